@@ -1,0 +1,25 @@
+package io.fenceline.core;
+
+import java.time.Instant;
+
+/** The injected clocks of a node. */
+public interface TimeSource {
+  TimeSource SYSTEM =
+      new TimeSource() {
+        @Override
+        public long getWallNanos() {
+          return Times.toNanos(Instant.now());
+        }
+
+        @Override
+        public long getMonotonicNanos() {
+          return System.nanoTime();
+        }
+      };
+
+  /** Returns nanoseconds since the Unix epoch. The value can jump in either direction. */
+  long getWallNanos();
+
+  /** Returns nanoseconds since an arbitrary origin. The value never decreases. */
+  long getMonotonicNanos();
+}
