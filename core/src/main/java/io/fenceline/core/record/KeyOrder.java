@@ -1,0 +1,21 @@
+package io.fenceline.core.record;
+
+/** The order of keys everywhere: by UTF-8 bytes, which is the order of code points. */
+public final class KeyOrder {
+  private KeyOrder() {}
+
+  public static int compare(String left, String right) {
+    int commonLength = Math.min(left.length(), right.length());
+    for (int index = 0; index < commonLength; index++) {
+      if (left.charAt(index) != right.charAt(index)) {
+        return getRank(left.charAt(index)) - getRank(right.charAt(index));
+      }
+    }
+    return left.length() - right.length();
+  }
+
+  /** A surrogate encodes a code point above every other UTF-16 code unit. */
+  private static int getRank(char codeUnit) {
+    return Character.isSurrogate(codeUnit) ? codeUnit + 0x10000 : codeUnit;
+  }
+}

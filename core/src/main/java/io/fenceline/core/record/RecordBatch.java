@@ -1,0 +1,38 @@
+package io.fenceline.core.record;
+
+import java.util.List;
+
+/**
+ * Record versions in columns, in no particular order. Arrays may be longer than {@code rowCount}.
+ * They are not copied, and readers never modify them.
+ *
+ * @param keys the key dictionary, in any order; entries may be unused or repeated
+ * @param keyCodes each row's index into {@code keys}
+ * @param ordinals each row's position in the append order, which breaks ties of known time
+ * @param columns one per column of {@code schema}, in its order
+ */
+public record RecordBatch(
+    Schema schema,
+    int rowCount,
+    String[] keys,
+    int[] keyCodes,
+    long[] eventTimes,
+    long[] recordIds,
+    long[] knownTimes,
+    long[] ordinals,
+    boolean[] deleted,
+    List<ValueColumn> columns) {
+
+  public RecordBatch {
+    List<ColumnType> expectedTypes = schema.columns().stream().map(Schema.Column::type).toList();
+    List<ColumnType> actualTypes = columns.stream().map(ValueColumn::type).toList();
+    if (!actualTypes.equals(expectedTypes)) {
+      throw new IllegalArgumentException(
+          "columns have types %s, but schema has %s".formatted(actualTypes, expectedTypes));
+    }
+  }
+
+  public String getKey(int row) {
+    return keys[keyCodes[row]];
+  }
+}

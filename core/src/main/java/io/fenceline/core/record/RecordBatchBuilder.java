@@ -1,0 +1,169 @@
+package io.fenceline.core.record;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds one {@link RecordBatch} row by row. {@link #addRow} starts a row whose values are all
+ * null, and the setters apply to the newest row. Not thread-safe.
+ */
+public final class RecordBatchBuilder {
+  private final Schema schema;
+  private final StringDictionary keys = new StringDictionary();
+  private final StringDictionary[] dictionaries;
+  private final long[][] values;
+  private final boolean[][] nulls;
+  private int[] keyCodes = {};
+  private long[] eventTimes = {};
+  private long[] recordIds = {};
+  private long[] knownTimes = {};
+  private long[] ordinals = {};
+  private boolean[] deleted = {};
+  private int rowCount;
+
+  public RecordBatchBuilder(Schema schema) {
+    this(schema, 64);
+  }
+
+  public RecordBatchBuilder(Schema schema, int expectedRowCount) {
+    this.schema = schema;
+    int columnCount = schema.columns().size();
+    values = new long[columnCount][0];
+    nulls = new boolean[columnCount][0];
+    dictionaries = new StringDictionary[columnCount];
+    Arrays.setAll(dictionaries, _ -> new StringDictionary());
+    resize(Math.max(1, expectedRowCount));
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Starts a row. Its ordinal is its index in the batch, unless {@link #setOrdinal} follows. */
+  public RecordBatchBuilder addRow(
+      String key, long eventTime, long recordId, long knownTime, boolean isDeleted) {
+    if (rowCount == keyCodes.length) {
+      resize(Math.multiplyExact(rowCount, 2));
+    }
+    keyCodes[rowCount] = keys.intern(key);
+    eventTimes[rowCount] = eventTime;
+    recordIds[rowCount] = recordId;
+    knownTimes[rowCount] = knownTime;
+    ordinals[rowCount] = rowCount;
+    deleted[rowCount] = isDeleted;
+    for (boolean[] columnNulls : nulls) {
+      columnNulls[rowCount] = true;
+    }
+    rowCount++;
+    return this;
+  }
+
+  public RecordBatchBuilder setOrdinal(long ordinal) {
+    ordinals[rowCount - 1] = ordinal;
+    return this;
+  }
+
+  public RecordBatchBuilder setDouble(int columnIndex, double value) {
+    return setBits(columnIndex, ColumnType.FLOAT64, Double.doubleToRawLongBits(value));
+  }
+
+  public RecordBatchBuilder setLong(int columnIndex, long value) {
+    return setBits(columnIndex, ColumnType.INT64, value);
+  }
+
+  public RecordBatchBuilder setBoolean(int columnIndex, boolean value) {
+    return setBits(columnIndex, ColumnType.BOOLEAN, value ? 1 : 0);
+  }
+
+  public RecordBatchBuilder setString(int columnIndex, String value) {
+    return setBits(columnIndex, ColumnType.STRING, dictionaries[columnIndex].intern(value));
+  }
+
+  /** Copies every row of {@code source}; see {@link #addRows}. */
+  public RecordBatchBuilder addBatch(RecordBatch source) {
+    return addRows(source, 0, source.rowCount());
+  }
+
+  /**
+   * Copies the rows [fromRow, toRow) of {@code source} with their ordinals. Columns are matched by
+   * name, and one that {@code source} lacks is null.
+   */
+  public RecordBatchBuilder addRows(RecordBatch source, int fromRow, int toRow) {
+    @Nullable ValueColumn[] sourceColumns = new ValueColumn[values.length];
+    for (int index = 0; index < values.length; index++) {
+      int sourceIndex = source.schema().indexOf(schema.columns().get(index).name());
+      sourceColumns[index] = sourceIndex < 0 ? null : source.columns().get(sourceIndex);
+    }
+    for (int row = fromRow; row < toRow; row++) {
+      addRow(
+          source.getKey(row),
+          source.eventTimes()[row],
+          source.recordIds()[row],
+          source.knownTimes()[row],
+          source.deleted()[row]);
+      setOrdinal(source.ordinals()[row]);
+      for (int index = 0; index < values.length; index++) {
+        copyValue(index, sourceColumns[index], row);
+      }
+    }
+    return this;
+  }
+
+  /** Returns the rows added so far. The batch shares this builder's arrays. */
+  public RecordBatch build() {
+    List<ValueColumn> columns = new ArrayList<>();
+    for (int index = 0; index < values.length; index++) {
+      ColumnType type = schema.columns().get(index).type();
+      columns.add(
+          new ValueColumn(type, values[index], nulls[index], dictionaries[index].toArray()));
+    }
+    return new RecordBatch(
+        schema,
+        rowCount,
+        keys.toArray(),
+        keyCodes,
+        eventTimes,
+        recordIds,
+        knownTimes,
+        ordinals,
+        deleted,
+        columns);
+  }
+
+  private void copyValue(int columnIndex, @Nullable ValueColumn source, int row) {
+    if (source == null || source.isNull(row)) {
+      return;
+    }
+    if (source.type() == ColumnType.STRING) {
+      setString(columnIndex, source.dictionary()[(int) source.values()[row]]);
+    } else {
+      setBits(columnIndex, source.type(), source.values()[row]);
+    }
+  }
+
+  private RecordBatchBuilder setBits(int columnIndex, ColumnType type, long bits) {
+    Schema.Column column = schema.columns().get(columnIndex);
+    if (column.type() != type) {
+      throw new IllegalArgumentException(
+          "column '%s' has type %s, not %s".formatted(column.name(), column.type(), type));
+    }
+    values[columnIndex][rowCount - 1] = bits;
+    nulls[columnIndex][rowCount - 1] = false;
+    return this;
+  }
+
+  private void resize(int capacity) {
+    keyCodes = Arrays.copyOf(keyCodes, capacity);
+    eventTimes = Arrays.copyOf(eventTimes, capacity);
+    recordIds = Arrays.copyOf(recordIds, capacity);
+    knownTimes = Arrays.copyOf(knownTimes, capacity);
+    ordinals = Arrays.copyOf(ordinals, capacity);
+    deleted = Arrays.copyOf(deleted, capacity);
+    for (int index = 0; index < values.length; index++) {
+      values[index] = Arrays.copyOf(values[index], capacity);
+      nulls[index] = Arrays.copyOf(nulls[index], capacity);
+    }
+  }
+}

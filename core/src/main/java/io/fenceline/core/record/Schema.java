@@ -1,0 +1,36 @@
+package io.fenceline.core.record;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import java.util.HashSet;
+import java.util.List;
+
+/** The value columns of a dataset. Names are unique and case-sensitive. */
+public record Schema(List<Column> columns) {
+  public record Column(String name, ColumnType type) {}
+
+  public Schema {
+    columns = List.copyOf(columns);
+    var names = new HashSet<String>();
+    for (Column column : columns) {
+      if (!names.add(column.name())) {
+        throw new FencelineException(
+            ErrorCode.INVALID_INPUT, "Duplicate column name '%s'".formatted(column.name()));
+      }
+    }
+  }
+
+  public static Schema of(Column... columns) {
+    return new Schema(List.of(columns));
+  }
+
+  /** Returns the index of the column called {@code name}, or -1. */
+  public int indexOf(String name) {
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).name().equals(name)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+}

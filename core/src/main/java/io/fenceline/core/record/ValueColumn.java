@@ -1,0 +1,38 @@
+package io.fenceline.core.record;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One value column of a {@link RecordBatch}. Every type takes 64 bits a row, so code that only
+ * moves rows needs no case per type.
+ *
+ * @param values by type: raw IEEE 754 bits, the integer, 0 or 1, or an index into {@code
+ *     dictionary}; arbitrary in a null row
+ * @param nulls true for a null row; may be absent if there is none
+ * @param dictionary empty unless the type is STRING; entries may be unused or repeated
+ */
+public record ValueColumn(
+    ColumnType type, long[] values, boolean @Nullable [] nulls, String[] dictionary) {
+
+  /** Creates a column of any type except STRING. */
+  public ValueColumn(ColumnType type, long[] values, boolean @Nullable [] nulls) {
+    this(type, values, nulls, new String[0]);
+  }
+
+  public boolean isNull(int row) {
+    return nulls != null && nulls[row];
+  }
+
+  /** Returns a Double, Long, Boolean or String, or null. */
+  public @Nullable Object getValue(int row) {
+    if (isNull(row)) {
+      return null;
+    }
+    return switch (type) {
+      case FLOAT64 -> Double.longBitsToDouble(values[row]);
+      case INT64 -> values[row];
+      case BOOLEAN -> values[row] != 0;
+      case STRING -> dictionary[(int) values[row]];
+    };
+  }
+}

@@ -1,0 +1,6 @@
+package io.fenceline.core.segment;
+
+import io.fenceline.core.BlobRef;
+
+/** A committed segment: imported, compacted or a feed batch. */
+public record SegmentRef(BlobRef blob, SegmentStatistics statistics) {}
