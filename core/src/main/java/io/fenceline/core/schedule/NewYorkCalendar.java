@@ -1,0 +1,69 @@
+package io.fenceline.core.schedule;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.core.Times;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.TemporalAdjusters;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * The sessions of the New York Stock Exchange from 2015 to 2027.
+ *
+ * <p>The calendar's content is part of flow ids, so UTC offsets come from the daylight-saving rule
+ * in this class and not from the JDK's time zone database, which differs between nodes.
+ */
+final class NewYorkCalendar {
+  private static final LocalDate START_DATE = LocalDate.of(2015, 1, 1);
+  private static final LocalDate END_DATE = LocalDate.of(2028, 1, 1);
+  private static final LocalTime OPEN = LocalTime.of(9, 30);
+  private static final LocalTime CLOSE = LocalTime.of(16, 0);
+
+  static final Calendar CALENDAR = buildCalendar();
+
+  private NewYorkCalendar() {}
+
+  private static Calendar buildCalendar() {
+    Map<String, String> exceptions = readExceptions();
+    LongStream.Builder opens = LongStream.builder();
+    LongStream.Builder closes = LongStream.builder();
+    for (LocalDate date = START_DATE; date.isBefore(END_DATE); date = date.plusDays(1)) {
+      String closeTime = exceptions.get(date.toString());
+      if (date.getDayOfWeek().compareTo(DayOfWeek.FRIDAY) <= 0 && !"closed".equals(closeTime)) {
+        opens.add(toNanos(date, OPEN));
+        closes.add(toNanos(date, closeTime == null ? CLOSE : LocalTime.parse(closeTime)));
+      }
+    }
+    return new Calendar(opens.build().toArray(), closes.build().toArray());
+  }
+
+  private static long toNanos(LocalDate date, LocalTime time) {
+    LocalDate daylightStart =
+        date.withMonth(3).with(TemporalAdjusters.dayOfWeekInMonth(2, DayOfWeek.SUNDAY));
+    LocalDate daylightEnd =
+        date.withMonth(11).with(TemporalAdjusters.firstInMonth(DayOfWeek.SUNDAY));
+    int offsetHours = !date.isBefore(daylightStart) && date.isBefore(daylightEnd) ? -4 : -5;
+    return Times.toNanos(date.atTime(time).toInstant(ZoneOffset.ofHours(offsetHours)));
+  }
+
+  /** Maps the ISO date of each holiday to {@code closed}, and of each early close to its time. */
+  private static Map<String, String> readExceptions() {
+    try (InputStream stream = NewYorkCalendar.class.getResourceAsStream("xnys.csv")) {
+      return new String(stream.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> !line.startsWith("#"))
+          .map(line -> line.split(",", 2))
+          .collect(Collectors.toMap(fields -> fields[0], fields -> fields[1]));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

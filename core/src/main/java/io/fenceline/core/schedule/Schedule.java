@@ -1,0 +1,190 @@
+package io.fenceline.core.schedule;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between times and the absolute indexes of a flow's bars and windows.
+ *
+ * <p>Without a calendar an index is the end time divided by the duration, and can be negative. With
+ * a calendar indexes count from 0. Bar {@code b} covers the event times in ({@code getBarStart(b)},
+ * {@code getBarEnd(b)}]. The session methods need a calendar. Immutable and thread-safe.
+ */
+public final class Schedule {
+  /** How far a run's bounds may lie outside the sessions, so that a bound may be a weekend date. */
+  private static final long CALENDAR_MARGIN = 3 * Times.DAY;
+
+  private final @Nullable Calendar calendar;
+  private final long barDuration;
+  private final long windowDuration;
+  private final long delay;
+  private final TimeGrid bars;
+  private final TimeGrid windows;
+  private final int maxBarsPerSession;
+
+  public Schedule(@Nullable Calendar calendar, long barDuration, long windowDuration, long delay) {
+    if (barDuration <= 0 || windowDuration <= 0 || windowDuration % barDuration != 0 || delay < 0) {
+      throw new IllegalArgumentException(
+          "Invalid schedule: barDuration=%d, windowDuration=%d, delay=%d"
+              .formatted(barDuration, windowDuration, delay));
+    }
+    this.calendar = calendar;
+    this.barDuration = barDuration;
+    this.windowDuration = windowDuration;
+    this.delay = delay;
+    this.bars = createGrid(calendar, barDuration);
+    this.windows = windowDuration == barDuration ? bars : createGrid(calendar, windowDuration);
+    this.maxBarsPerSession =
+        IntStream.range(0, calendar == null ? 0 : calendar.getSessionCount())
+            .map(this::getBarCount)
+            .max()
+            .orElse(0);
+  }
+
+  private static TimeGrid createGrid(@Nullable Calendar calendar, long step) {
+    return calendar == null ? new TimeGrid.Uniform(step) : TimeGrid.Sessions.of(calendar, step);
+  }
+
+  /** Returns {@code time - duration}, or {@link Long#MIN_VALUE} on underflow. */
+  public static long subtractSaturating(long time, long duration) {
+    return time < Long.MIN_VALUE + duration ? Long.MIN_VALUE : time - duration;
+  }
+
+  public @Nullable Calendar getCalendar() {
+    return calendar;
+  }
+
+  public long getBarDuration() {
+    return barDuration;
+  }
+
+  public long getWindowDuration() {
+    return windowDuration;
+  }
+
+  public long getDelay() {
+    return delay;
+  }
+
+  public long getFirstBar() {
+    return bars.getFirstIndex();
+  }
+
+  public long getLastBar() {
+    return bars.getLastIndex();
+  }
+
+  public long getBarEnd(long bar) {
+    return bars.getEnd(bar);
+  }
+
+  /** Returns the exclusive lower bound of the event times of {@code bar}. */
+  public long getBarStart(long bar) {
+    return calendar != null && bar == 0 ? bars.getEnd(0) - Times.DAY : bars.getEnd(bar - 1);
+  }
+
+  /**
+   * Returns the bar that covers {@code eventTime}: {@code getFirstBar() - 1} before the first bar,
+   * and {@code getLastBar() + 1} after the last.
+   */
+  public long findBar(long eventTime) {
+    if (calendar == null) {
+      return Math.ceilDiv(eventTime, barDuration);
+    }
+    long bar = bars.findIndexAtOrBefore(subtractSaturating(eventTime, 1)) + 1;
+    return bar == 0 && eventTime <= getBarStart(0) ? -1 : bar;
+  }
+
+  /** Returns whether {@code time} is inside a session. Always true without a calendar. */
+  public boolean isInSession(long time) {
+    return calendar == null || calendar.isInSession(time);
+  }
+
+  public int getSession(long bar) {
+    return getSessionGrid().getSession(bar);
+  }
+
+  public int getBarOfSession(long bar) {
+    return Math.toIntExact(bar - getFirstBarOfSession(getSession(bar)));
+  }
+
+  public long getFirstBarOfSession(int session) {
+    return getSessionGrid().firstIndexes()[session];
+  }
+
+  public int getBarCount(int session) {
+    return Math.toIntExact(getFirstBarOfSession(session + 1) - getFirstBarOfSession(session));
+  }
+
+  /** Returns the bar count of the longest session, or 0 without a calendar. */
+  public int getMaxBarsPerSession() {
+    return maxBarsPerSession;
+  }
+
+  private TimeGrid.Sessions getSessionGrid() {
+    if (bars instanceof TimeGrid.Sessions sessions) {
+      return sessions;
+    }
+    throw new IllegalStateException("A schedule without a calendar has no sessions");
+  }
+
+  public long getFirstWindow() {
+    return windows.getFirstIndex();
+  }
+
+  /** Returns the last window whose as-of time is representable, and inside the calendar. */
+  public long getLastWindow() {
+    return findLastSealedWindow(Long.MAX_VALUE);
+  }
+
+  public long getWindowEnd(long window) {
+    return windows.getEnd(window);
+  }
+
+  public long getAsOfTime(long window) {
+    return Math.addExact(getWindowEnd(window), delay);
+  }
+
+  public long getLastBarOfWindow(long window) {
+    return windowDuration == barDuration ? window : bars.findIndexAtOrBefore(getWindowEnd(window));
+  }
+
+  /** Returns the last window that ends at or before {@code time}, or the first window minus 1. */
+  public long findWindowAtOrBefore(long time) {
+    return windows.findIndexAtOrBefore(time);
+  }
+
+  /** Returns the last window whose as-of time is at or before {@code frontier}. */
+  public long findLastSealedWindow(long frontier) {
+    return findWindowAtOrBefore(subtractSaturating(frontier, delay));
+  }
+
+  /** Returns the windows that end in ({@code from}, {@code to}], which the calendar must cover. */
+  public WindowRange findWindows(long from, long to) {
+    requireCovered("from", from);
+    requireCovered("to", to);
+    return new WindowRange(findWindowAtOrBefore(from) + 1, findWindowAtOrBefore(to) + 1);
+  }
+
+  /** Refuses a bound of a run that is outside the calendar's range. */
+  public void requireCovered(String parameterName, long time) {
+    if (calendar == null) {
+      return;
+    }
+    long firstOpen = calendar.opens()[0];
+    long lastClose = calendar.closes()[calendar.getSessionCount() - 1];
+    if (time < firstOpen - CALENDAR_MARGIN || time > lastClose + CALENDAR_MARGIN) {
+      throw new FencelineException(
+          ErrorCode.OUTSIDE_CALENDAR,
+          "%s=%s is outside the flow's calendar, whose sessions run from %s to %s"
+              .formatted(
+                  parameterName,
+                  Times.format(time),
+                  Times.format(firstOpen),
+                  Times.format(lastClose)));
+    }
+  }
+}
