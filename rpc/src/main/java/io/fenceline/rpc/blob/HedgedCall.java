@@ -1,0 +1,127 @@
+package io.fenceline.rpc.blob;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.transport.Request;
+import io.fenceline.rpc.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * One request sent to stores in order of preference: to the next one whenever an earlier one fails,
+ * stops answering pings or exceeds the hedge delay. Confined to one thread.
+ */
+final class HedgedCall<R> implements AutoCloseable {
+  private static final long POLL_INTERVAL_MILLIS = 50;
+
+  /** A store's successful reply. */
+  record Reply<R>(NodeInfo store, R value) {}
+
+  private record Attempt<R>(NodeInfo store, CompletableFuture<R> reply, long startNanos) {}
+
+  private final Transport transport;
+  private final Request<R> request;
+  private final long hedgeDelayNanos;
+  private final List<NodeInfo> untriedStores;
+  private final List<Attempt<R>> pendingAttempts = new ArrayList<>();
+  private final BlockingQueue<Attempt<R>> finishedAttempts = new LinkedBlockingQueue<>();
+  private final Map<NodeId, FencelineException> failures = new TreeMap<>();
+
+  HedgedCall(Transport transport, Request<R> request, List<NodeInfo> stores, Duration hedgeDelay) {
+    this.transport = transport;
+    this.request = request;
+    hedgeDelayNanos = hedgeDelay.toNanos();
+    untriedStores = new ArrayList<>(stores);
+  }
+
+  /** Sends to the first untried store that matches. Returns false if there is none. */
+  boolean startAttempt(Predicate<NodeInfo> filter) {
+    Optional<NodeInfo> next = untriedStores.stream().filter(filter).findFirst();
+    next.ifPresent(store -> {
+      untriedStores.remove(store);
+      var attempt =
+          new Attempt<>(store, transport.send(store.address(), request), System.nanoTime());
+      pendingAttempts.add(attempt);
+      attempt.reply().whenComplete((_, _) -> finishedAttempts.add(attempt));
+    });
+    return next.isPresent();
+  }
+
+  boolean isResponsive(NodeInfo store) {
+    return transport.isResponsive(store.address());
+  }
+
+  List<NodeInfo> listPendingStores() {
+    return pendingAttempts.stream().map(Attempt::store).toList();
+  }
+
+  /** Returns the pending stores that are responsive and within the hedge delay. */
+  List<NodeInfo> listHealthyPendingStores() {
+    return pendingAttempts.stream()
+        .filter(attempt -> System.nanoTime() - attempt.startNanos() < hedgeDelayNanos)
+        .map(Attempt::store)
+        .filter(this::isResponsive)
+        .toList();
+  }
+
+  /** Waits briefly for an attempt to finish. Returns empty if none did, or if it failed. */
+  Optional<Reply<R>> pollReply() {
+    Attempt<R> attempt;
+    try {
+      attempt = finishedAttempts.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      throw Futures.toCancellation(e);
+    }
+    if (attempt == null) {
+      return Optional.empty();
+    }
+    pendingAttempts.remove(attempt);
+    try {
+      return Optional.of(new Reply<>(attempt.store(), Futures.await(attempt.reply())));
+    } catch (FencelineException e) {
+      // A conflict, such as a stale token, is the same at every store.
+      if (e.getErrorCode().getCategory() == ErrorCode.Category.CONFLICT) {
+        throw e;
+      }
+      recordFailure(attempt.store(), e);
+      return Optional.empty();
+    }
+  }
+
+  void recordFailure(NodeInfo store, FencelineException failure) {
+    failures.put(store.nodeId(), failure);
+  }
+
+  Set<ErrorCode> getErrorCodes() {
+    return failures.values().stream()
+        .map(FencelineException::getErrorCode)
+        .collect(Collectors.toSet());
+  }
+
+  String describeFailures() {
+    return failures.entrySet().stream()
+        .limit(6)
+        .map(entry -> entry.getKey() + ": " + entry.getValue().getMessage())
+        .collect(Collectors.joining("; ", "[", "]"));
+  }
+
+  /** Abandons the pending attempts, so that their queued frames are not sent. */
+  @Override
+  public void close() {
+    pendingAttempts.forEach(attempt -> attempt.reply().cancel(false));
+  }
+}

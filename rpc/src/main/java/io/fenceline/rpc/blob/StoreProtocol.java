@@ -1,0 +1,60 @@
+package io.fenceline.rpc.blob;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.rpc.transport.Ack;
+import io.fenceline.rpc.transport.Payload;
+import io.fenceline.rpc.transport.Request;
+import java.time.Duration;
+import java.util.List;
+
+/** The requests that a store serves. */
+public final class StoreProtocol {
+  private static final int MIN_BULK_BYTE_COUNT = 1 << 20;
+
+  private StoreProtocol() {}
+
+  /** A request that carries or returns a blob. Its caller hedges instead of timing out early. */
+  interface Transfer<R> extends Request<R> {
+    int byteCount();
+
+    @Override
+    default Duration getTimeout() {
+      return Duration.ofSeconds(60);
+    }
+
+    @Override
+    default Duration getSilenceTimeout() {
+      return Duration.ofSeconds(8);
+    }
+
+    @Override
+    default boolean isBulk() {
+      return byteCount() >= MIN_BULK_BYTE_COUNT;
+    }
+  }
+
+  /** Stores a blob durably. Fails with {@code STALE_FENCE_TOKEN} unless its token is current. */
+  public record StageBlob(BlobId blobId, Payload content) implements Transfer<Receipt> {
+    @Override
+    public int byteCount() {
+      return content.getByteCount();
+    }
+  }
+
+  /** Stores a copy of a committed blob durably, for repair and restore. It earns no receipt. */
+  public record CopyBlob(BlobId blobId, Payload content) implements Transfer<Ack> {
+    @Override
+    public int byteCount() {
+      return content.getByteCount();
+    }
+  }
+
+  /** Returns a blob's bytes unverified, or fails with {@code BLOB_NOT_FOUND}. */
+  public record ReadBlob(BlobId blobId, int byteCount) implements Transfer<Payload> {}
+
+  /** Asks, for each blob, whether the store holds a durable copy. */
+  public record FindBlobs(List<BlobId> blobIds) implements Request<List<Boolean>> {}
+
+  /** Makes the store check its copy now, and discard it if it is corrupt. */
+  public record ScrubBlob(BlobId blobId) implements Request<Ack> {}
+}

@@ -1,0 +1,99 @@
+package io.fenceline.rpc.cluster;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends requests to the leaders of Raft groups, across elections. Thread-safe. */
+public final class GroupClient {
+  private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(15);
+  private static final long MIN_BACKOFF_MILLIS = 10;
+  private static final long MAX_BACKOFF_MILLIS = 500;
+
+  private final Transport transport;
+  private final LeaderLocator leaderLocator;
+
+  public GroupClient(Transport transport, ClusterConfig config) {
+    this.transport = transport;
+    leaderLocator = new LeaderLocator(transport, config);
+  }
+
+  /** Calls with a retry timeout of 15 seconds. */
+  public <R> R call(GroupRequest<R> request) {
+    return call(request, DEFAULT_RETRY_TIMEOUT);
+  }
+
+  /**
+   * Blocks until the leader answers. Retries stop {@code retryTimeout} after the first failure,
+   * with {@code TIMEOUT} if an attempt's outcome is unknown and otherwise with {@code UNAVAILABLE}
+   * or {@code OVERLOADED}.
+   */
+  public <R> R call(GroupRequest<R> request, Duration retryTimeout) {
+    long firstFailureNanos = 0;
+    long retryNanos = 0;
+    boolean isOutcomeUnknown = false;
+    for (int attemptIndex = 0; ; attemptIndex++) {
+      // The backoff adds at most an eighth to the length of an outage.
+      Duration backoff =
+          Duration.ofMillis(
+              Math.clamp(
+                  retryNanos / Times.MILLISECOND / 8, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS));
+      Address leader = null;
+      try {
+        leader = leaderLocator.awaitLeader(request.groupId(), backoff);
+        return transport.call(leader, request);
+      } catch (FencelineException e) {
+        if (!isTransient(e.getErrorCode())) {
+          throw e;
+        }
+        if (leader != null && e.getErrorCode() != ErrorCode.OVERLOADED) {
+          leaderLocator.invalidateLeader(request.groupId(), leader);
+        }
+        isOutcomeUnknown |= e.getErrorCode() == ErrorCode.TIMEOUT;
+        firstFailureNanos = attemptIndex == 0 ? System.nanoTime() : firstFailureNanos;
+        retryNanos = System.nanoTime() - firstFailureNanos;
+        if (retryNanos >= retryTimeout.toNanos()) {
+          throw describeFailure(request, e, isOutcomeUnknown);
+        }
+      }
+      if (leader != null && attemptIndex > 0) {
+        Futures.sleep(backoff);
+      }
+    }
+  }
+
+  /** Runs {@link #call(GroupRequest)} on a virtual thread. */
+  public <R> CompletableFuture<R> send(GroupRequest<R> request) {
+    return CompletableFuture.supplyAsync(() -> call(request), Thread::startVirtualThread);
+  }
+
+  /** Returns the configured coordinators and those learned since, including removed ones. */
+  public List<Address> listCoordinatorAddresses() {
+    return leaderLocator.listCoordinatorAddresses();
+  }
+
+  private static boolean isTransient(ErrorCode errorCode) {
+    return switch (errorCode) {
+      case NOT_LEADER, UNAVAILABLE, TIMEOUT, OVERLOADED -> true;
+      default -> false;
+    };
+  }
+
+  private static FencelineException describeFailure(
+      GroupRequest<?> request, FencelineException lastFailure, boolean isOutcomeUnknown) {
+    ErrorCode knownCode =
+        lastFailure.getErrorCode() == ErrorCode.OVERLOADED
+            ? ErrorCode.OVERLOADED
+            : ErrorCode.UNAVAILABLE;
+    return new FencelineException(
+        isOutcomeUnknown ? ErrorCode.TIMEOUT : knownCode,
+        "%s failed: %s".formatted(request.getClass().getSimpleName(), lastFailure.getMessage()),
+        lastFailure);
+  }
+}

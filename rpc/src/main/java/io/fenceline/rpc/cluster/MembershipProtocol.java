@@ -1,0 +1,61 @@
+package io.fenceline.rpc.cluster;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The messages by which nodes find each other. Coordinators serve all but {@link GetMetrics}. */
+public final class MembershipProtocol {
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
+
+  /** A node is down after this silence, or as soon as its heartbeats' connection closes. */
+  public static final Duration NODE_TIMEOUT = Duration.ofSeconds(7);
+
+  private MembershipProtocol() {}
+
+  /** Asks any coordinator which groups it leads. */
+  public record GetLeadership() implements Request<Leadership> {}
+
+  /** The groups that a coordinator leads, and all the coordinators that it knows. */
+  public record Leadership(List<GroupId> ledGroupIds, List<Address> coordinatorAddresses) {}
+
+  /** Registers a node, or reports that it is still alive. */
+  public record Heartbeat(NodeInfo node, Map<String, Long> metrics)
+      implements GroupRequest<HeartbeatReply> {
+    @Override
+    public GroupId groupId() {
+      return GroupId.CATALOG;
+    }
+  }
+
+  /** Tells a node whether an operator is draining it. */
+  public record HeartbeatReply(boolean isDraining) {}
+
+  /** Lists the registered nodes of {@code role}, or of all roles if it is null. */
+  public record ListNodes(@Nullable NodeRole role) implements GroupRequest<List<NodeStatus>> {
+    @Override
+    public GroupId groupId() {
+      return GroupId.CATALOG;
+    }
+  }
+
+  /**
+   * A registered node. The registry is durable; liveness and metrics are the leader's soft state.
+   *
+   * @param silenceMillis the time since its last heartbeat or the leader's election, whichever is
+   *     later
+   */
+  public record NodeStatus(
+      NodeInfo node,
+      boolean isUp,
+      boolean isDraining,
+      long silenceMillis,
+      Map<String, Long> metrics) {}
+
+  /** Asks any node for its current metrics. */
+  public record GetMetrics() implements Request<Map<String, Long>> {}
+}

@@ -1,0 +1,48 @@
+package io.fenceline.rpc.cluster;
+
+import io.fenceline.core.Times;
+import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Caches the catalog's node registry by role. A stale list is served while it is reloaded, so that
+ * blobs stay reachable without the catalog. Thread-safe.
+ */
+public final class NodeDirectory {
+  private static final long MAX_AGE_NANOS = 2 * Times.SECOND;
+
+  private record Listing(List<NodeStatus> nodes, long loadNanos) {}
+
+  private final GroupClient groupClient;
+  private final Map<NodeRole, Listing> listings = new ConcurrentHashMap<>();
+  private final Set<NodeRole> reloadingRoles = ConcurrentHashMap.newKeySet();
+
+  public NodeDirectory(GroupClient groupClient) {
+    this.groupClient = groupClient;
+  }
+
+  /** Returns the registered nodes, up or down. Blocks only at the first call for {@code role}. */
+  public List<NodeStatus> getNodes(NodeRole role) {
+    Listing listing = listings.get(role);
+    if (listing == null) {
+      return reloadNodes(role);
+    }
+    if (System.nanoTime() - listing.loadNanos() > MAX_AGE_NANOS && reloadingRoles.add(role)) {
+      CompletableFuture.runAsync(() -> reloadNodes(role), Thread::startVirtualThread)
+          .whenComplete((_, _) -> reloadingRoles.remove(role));
+    }
+    return listing.nodes();
+  }
+
+  /** Asks the catalog now. */
+  public List<NodeStatus> reloadNodes(NodeRole role) {
+    List<NodeStatus> nodes = List.copyOf(groupClient.call(new ListNodes(role)));
+    listings.put(role, new Listing(nodes, System.nanoTime()));
+    return nodes;
+  }
+}

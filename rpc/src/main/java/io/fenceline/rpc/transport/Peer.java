@@ -1,0 +1,112 @@
+package io.fenceline.rpc.transport;
+
+import io.fenceline.core.Times;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to one address and the evidence that its process is alive. Pings use the control
+ * connection, so they never wait behind bulk data. Thread-safe.
+ */
+final class Peer {
+  private static final long LATE_PING_NANOS = 250 * Times.MILLISECOND;
+  private static final long MIN_PING_INTERVAL_NANOS = 50 * Times.MILLISECOND;
+
+  private final Address address;
+  private final NodeCredentials credentials;
+  private @Nullable ClientConnection controlConnection;
+  private @Nullable ClientConnection bulkConnection;
+  private volatile long lastActivityNanos = System.nanoTime();
+  private volatile boolean isUnreachable;
+  private volatile boolean isPingPending;
+  private volatile long pingStartNanos = lastActivityNanos - MIN_PING_INTERVAL_NANOS;
+
+  Peer(Address address, NodeCredentials credentials) {
+    this.address = address;
+    this.credentials = credentials;
+  }
+
+  <R> CompletableFuture<R> send(Request<R> request) {
+    CompletableFuture<R> reply = getConnection(request.isBulk()).send(request);
+    CallWatchdog.watchCall(this, request, reply);
+    reply.whenComplete((_, failure) -> {
+      if (failure != null && isControlConnectionClosed()) {
+        isUnreachable = true;
+      }
+    });
+    return reply;
+  }
+
+  boolean isResponsive() {
+    if (isUnreachable || getSilenceNanos() > MIN_PING_INTERVAL_NANOS) {
+      sendPing();
+    }
+    return !isUnreachable && getPingDelayNanos() < LATE_PING_NANOS;
+  }
+
+  long getSilenceNanos() {
+    return System.nanoTime() - lastActivityNanos;
+  }
+
+  /** Returns how long the peer has been silent with a ping pending. */
+  long getPingDelayNanos() {
+    return isPingPending ? Math.min(getSilenceNanos(), System.nanoTime() - pingStartNanos) : 0;
+  }
+
+  /** Sends a ping, unless one is pending or was just sent. */
+  void sendPing() {
+    synchronized (this) {
+      if (isPingPending || System.nanoTime() - pingStartNanos < MIN_PING_INTERVAL_NANOS) {
+        return;
+      }
+      pingStartNanos = System.nanoTime();
+      isPingPending = true;
+    }
+    send(new Ping())
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            isUnreachable = true;
+            // After a partition heals, a new connection is faster than TCP's retransmission
+            // backoff.
+            closeConnections("no reply to a ping");
+          }
+          isPingPending = false;
+        });
+  }
+
+  synchronized void closeConnections(String reason) {
+    Stream.of(controlConnection, bulkConnection)
+        .filter(Objects::nonNull)
+        .forEach(connection -> connection.close(reason));
+  }
+
+  Address getAddress() {
+    return address;
+  }
+
+  private synchronized boolean isControlConnectionClosed() {
+    return controlConnection != null && controlConnection.isClosed();
+  }
+
+  private synchronized ClientConnection getConnection(boolean isBulk) {
+    if (isBulk) {
+      bulkConnection = reopenIfClosed(bulkConnection);
+      return bulkConnection;
+    }
+    controlConnection = reopenIfClosed(controlConnection);
+    return controlConnection;
+  }
+
+  private ClientConnection reopenIfClosed(@Nullable ClientConnection connection) {
+    return connection == null || connection.isClosed()
+        ? new ClientConnection(address, credentials, this::recordActivity)
+        : connection;
+  }
+
+  private void recordActivity() {
+    lastActivityNanos = System.nanoTime();
+    isUnreachable = false;
+  }
+}
