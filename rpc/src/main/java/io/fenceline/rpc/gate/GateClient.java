@@ -1,0 +1,185 @@
+package io.fenceline.rpc.gate;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.cluster.GroupClient;
+import io.fenceline.rpc.cluster.GroupRequest;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.gate.GateCommand.CancelRun;
+import io.fenceline.rpc.gate.GateCommand.RetryRun;
+import io.fenceline.rpc.gate.GateCommand.StopStream;
+import io.fenceline.rpc.gate.GateCommand.SubmitRun;
+import io.fenceline.rpc.gate.GateQuery.GetGateStatistics;
+import io.fenceline.rpc.gate.GateQuery.GetRun;
+import io.fenceline.rpc.gate.GateQuery.GetRunSpec;
+import io.fenceline.rpc.gate.GateQuery.ListEvents;
+import io.fenceline.rpc.gate.GateQuery.ListPublications;
+import io.fenceline.rpc.gate.GateQuery.ListRuns;
+import io.fenceline.rpc.gate.GateQuery.ReadRun;
+import io.fenceline.rpc.gate.GateQuery.RunPage;
+import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
+import io.fenceline.rpc.gate.SchedulerRequest.GetClusterLoad;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Submits, controls and reads runs on all gate shards. Calls block. Thread-safe. */
+public final class GateClient {
+  private final GroupClient groupClient;
+  private final int shardCount;
+
+  public GateClient(NodeContext context) {
+    this(context.getGroupClient(), context.getConfig().gateShardCount());
+  }
+
+  public GateClient(GroupClient groupClient, int shardCount) {
+    this.groupClient = groupClient;
+    this.shardCount = shardCount;
+  }
+
+  /** Returns the shard that holds a flow's runs and publications. */
+  public static GroupId findShard(ContentHash flowId, int shardCount) {
+    return GroupId.ofGateShard((int) Long.remainderUnsigned(flowId.toLong(), shardCount));
+  }
+
+  /**
+   * Returns the id for a {@link RunSpec}. Equal arguments give the same id, and so the same run.
+   */
+  public RunId createRunId(ContentHash flowId, String owner, String idempotencyKey) {
+    return RunId.derive(findShard(flowId, shardCount), flowId, owner, idempotencyKey);
+  }
+
+  public RunStatus submitRun(RunSpec spec) {
+    long byteCount = (long) spec.flow().definition().length + spec.metadata().length;
+    if (byteCount > RunSpec.MAX_OPAQUE_BYTE_COUNT) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The flow's definition and metadata have %d bytes; the limit is %d"
+              .formatted(byteCount, RunSpec.MAX_OPAQUE_BYTE_COUNT));
+    }
+    return callShard(new SubmitRun(spec));
+  }
+
+  /** Cancels a running run; for any other, only returns its status. */
+  public RunStatus cancelRun(RunId runId) {
+    return callShard(new CancelRun(runId));
+  }
+
+  /** Ends a running stream at its cursor; for an ended one, only returns its status. */
+  public RunStatus stopStream(RunId runId) {
+    return callShard(new StopStream(runId));
+  }
+
+  /** Resumes a failed or cancelled run; for any other, only returns its status. */
+  public RunStatus retryRun(RunId runId) {
+    return callShard(new RetryRun(runId));
+  }
+
+  public RunStatus getRun(RunId runId) {
+    return awaitRun(runId, Duration.ZERO);
+  }
+
+  /** Returns as soon as the run has ended, or after {@code wait} (at most 30 seconds). */
+  public RunStatus awaitRun(RunId runId, Duration wait) {
+    return callShard(new GetRun(runId, wait.toMillis()));
+  }
+
+  public RunSpec getRunSpec(RunId runId) {
+    return callShard(new GetRunSpec(runId));
+  }
+
+  /** Lists the newest runs submitted before {@code beforeTime}. A null filter matches all. */
+  public List<RunStatus> listRuns(
+      @Nullable String owner, @Nullable RunState state, long beforeTime, int limit) {
+    return callAllShards(groupId -> new ListRuns(groupId, owner, state, beforeTime, limit))
+        .flatMap(List::stream)
+        .sorted(Comparator.comparingLong(RunStatus::submitTime).reversed())
+        .limit(Math.min(limit, GateQuery.MAX_PAGE_SIZE))
+        .toList();
+  }
+
+  /** Returns one page of a run's results, waiting up to {@code wait} for its first window. */
+  public RunPage readRun(RunId runId, WindowRange windows, int limit, Duration wait) {
+    return callShard(new ReadRun(runId, windows, limit, wait.toMillis()));
+  }
+
+  /** Streams a flow's publications in window order, clipped to {@code windows}, page by page. */
+  public Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows) {
+    GroupId groupId = findShard(flowId, shardCount);
+    return streamPages(
+        windows.start(),
+        start ->
+            new ListPublications(
+                groupId, flowId, new WindowRange(start, windows.end()), GateQuery.MAX_PAGE_SIZE),
+        publication -> publication.windows().end());
+  }
+
+  /** Returns the retained history of a run's attempts, oldest first. */
+  public List<AttemptEvent> listEvents(RunId runId) {
+    requireKnownShard(runId);
+    return streamEvents(runId.getGroupId(), runId, 0).toList();
+  }
+
+  /** Streams a shard's retained events after {@code afterSequence}, of one run or of all. */
+  public Stream<AttemptEvent> streamEvents(
+      GroupId groupId, @Nullable RunId runId, long afterSequence) {
+    return streamPages(
+        afterSequence,
+        sequence -> new ListEvents(groupId, runId, sequence, GateQuery.MAX_PAGE_SIZE),
+        AttemptEvent::sequence);
+  }
+
+  /** Returns the sum over all shards. */
+  public GateStatistics getStatistics() {
+    return callAllShards(GetGateStatistics::new).reduce(GateStatistics::merge).orElseThrow();
+  }
+
+  /** Returns the scheduler's view of the cluster: one cheap call, which can lag the shards. */
+  public ClusterLoad getClusterLoad() {
+    return groupClient.call(new GetClusterLoad());
+  }
+
+  private <T> Stream<T> streamPages(
+      long firstPosition,
+      LongFunction<GroupRequest<List<T>>> createRequest,
+      ToLongFunction<T> getNextPosition) {
+    UnaryOperator<List<T>> fetchNextPage =
+        page ->
+            page.size() < GateQuery.MAX_PAGE_SIZE
+                ? List.of()
+                : groupClient.call(
+                    createRequest.apply(getNextPosition.applyAsLong(page.getLast())));
+    List<T> firstPage = groupClient.call(createRequest.apply(firstPosition));
+    return Stream.iterate(firstPage, page -> !page.isEmpty(), fetchNextPage).flatMap(List::stream);
+  }
+
+  private <R> R callShard(RunRequest<R> request) {
+    requireKnownShard(request.runId());
+    return groupClient.call(request);
+  }
+
+  private void requireKnownShard(RunId runId) {
+    if (runId.getGroupId().getShardIndex() >= shardCount) {
+      throw runId.createNotFoundException();
+    }
+  }
+
+  private <R> Stream<R> callAllShards(Function<GroupId, GroupRequest<R>> createRequest) {
+    List<CompletableFuture<R>> replies =
+        IntStream.range(0, shardCount)
+            .mapToObj(index -> groupClient.send(createRequest.apply(GroupId.ofGateShard(index))))
+            .toList();
+    return replies.stream().map(Futures::await);
+  }
+}

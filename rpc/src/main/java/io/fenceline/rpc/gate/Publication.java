@@ -1,0 +1,27 @@
+package io.fenceline.rpc.gate;
+
+import io.fenceline.core.BlobRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The published version of contiguous windows of one flow. {@link PublicationReader} reads it.
+ *
+ * @param blob a result blob that holds {@code windows}; a reader must ignore its other windows,
+ *     which this publication does not make visible
+ * @param provenance null if this is a roll-up of many commits
+ * @param provenanceBlob for a roll-up, the provenance of each commit; otherwise null
+ */
+public record Publication(
+    WindowRange windows,
+    BlobRef blob,
+    @Nullable Provenance provenance,
+    @Nullable BlobRef provenanceBlob) {
+  public boolean isRollUp() {
+    return provenanceBlob != null;
+  }
+
+  /** Returns the part of this publication inside {@code range}. */
+  public Publication clipTo(WindowRange range) {
+    return new Publication(windows.intersect(range), blob, provenance, provenanceBlob);
+  }
+}

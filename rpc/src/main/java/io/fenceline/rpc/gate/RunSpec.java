@@ -1,0 +1,37 @@
+package io.fenceline.rpc.gate;
+
+import io.fenceline.core.ContentHash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable part of a run.
+ *
+ * @param snapshotId null for a live run
+ * @param windows {@link WindowRange#startingAt} for a live run
+ * @param recompute whether a batch run computes and verifies published windows too
+ * @param replaySpeed the multiple of real time at which a replay runs; 0 is flat out
+ * @param metadata opaque to the gate, and returned with every status; at most {@link
+ *     #MAX_OPAQUE_BYTE_COUNT} bytes together with the flow's definition
+ */
+public record RunSpec(
+    RunId runId,
+    String owner,
+    FlowDescriptor flow,
+    @Nullable ContentHash snapshotId,
+    RunMode mode,
+    WindowRange windows,
+    boolean recompute,
+    double replaySpeed,
+    byte[] metadata) {
+  public static final int MAX_OPAQUE_BYTE_COUNT = 4 << 20;
+
+  /** Returns whether a clock paces the run, so that it is one long task that takes no slot. */
+  public boolean isStream() {
+    return mode == RunMode.LIVE || (mode == RunMode.REPLAY && replaySpeed > 0);
+  }
+
+  /** Returns whether windows that other runs published count as finished. */
+  public boolean reusesPublications() {
+    return mode != RunMode.REPLAY && !recompute;
+  }
+}

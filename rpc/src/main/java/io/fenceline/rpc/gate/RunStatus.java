@@ -1,0 +1,36 @@
+package io.fenceline.rpc.gate;
+
+import io.fenceline.core.ContentHash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run's progress. Times are wall times in nanoseconds since the Unix epoch.
+ *
+ * @param windows ends at the cursor once a stream has been stopped
+ * @param cursor the run has finished every window before this index; it never decreases
+ * @param publishedWindowCount the finished windows: published, and verified if the run recomputes
+ * @param computedWindowCount the finished windows that this run's own tasks computed
+ * @param finishTime null while the run is running
+ */
+public record RunStatus(
+    RunId runId,
+    String owner,
+    ContentHash flowId,
+    @Nullable ContentHash snapshotId,
+    RunMode mode,
+    WindowRange windows,
+    RunState state,
+    long cursor,
+    long publishedWindowCount,
+    long computedWindowCount,
+    long submitTime,
+    @Nullable Long finishTime,
+    @Nullable RunFailure failure,
+    byte[] metadata) {
+  /** Returns the number of windows; for an unbounded run, the number so far. */
+  public long getWindowCount() {
+    return windows.end() == WindowRange.UNBOUNDED_END
+        ? publishedWindowCount
+        : windows.getWindowCount();
+  }
+}

@@ -1,0 +1,81 @@
+package io.fenceline.rpc.gate;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.cluster.GroupRequest;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.transport.Ack;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** A request to the scheduler, which runs beside the leader of {@link #HOST_GROUP}. */
+public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
+  GroupId HOST_GROUP = GroupId.ofGateShard(0);
+
+  /** The time after which the scheduler answers a poll without directives. */
+  Duration POLL_WAIT = Duration.ofSeconds(10);
+
+  /** The interval between the progress reports of a worker that has attempts. */
+  Duration PROGRESS_INTERVAL = Duration.ofMillis(300);
+
+  @Override
+  default GroupId groupId() {
+    return HOST_GROUP;
+  }
+
+  /**
+   * Registers a worker and waits for directives. An assignment is repeated until a poll
+   * acknowledges it.
+   *
+   * @param incarnation identifies the worker's process
+   * @param receivedLeases acknowledges the assignments in the previous reply
+   */
+  record PollDirectives(
+      NodeId workerId,
+      long incarnation,
+      WorkerCapacity capacity,
+      boolean isDraining,
+      List<Lease> receivedLeases)
+      implements SchedulerRequest<Directives> {
+    @Override
+    public Duration getTimeout() {
+      return POLL_WAIT.multipliedBy(2);
+    }
+
+    @Override
+    public Duration getSilenceTimeout() {
+      return Duration.ofSeconds(2);
+    }
+  }
+
+  /**
+   * The reply to a poll.
+   *
+   * @param endedLeases a hint that these leases have ended, which their shards must confirm
+   */
+  record Directives(List<Assignment> assignments, List<Lease> endedLeases) {}
+
+  /** Shows that a worker is alive, and lists all its attempts. */
+  record ReportProgress(NodeId workerId, long incarnation, List<AttemptProgress> attempts)
+      implements SchedulerRequest<Ack> {}
+
+  /** The work that an attempt has done, in units that are comparable within one run. */
+  record AttemptProgress(Lease lease, long workUnitCount) {}
+
+  /** Asks for the scheduler's view of the cluster. */
+  record GetClusterLoad() implements SchedulerRequest<ClusterLoad> {}
+
+  /**
+   * Capacity and demand over all shards.
+   *
+   * @param maxWorkerMemoryBytes the largest memory estimate that a connected worker accepts
+   */
+  record ClusterLoad(
+      int workerCount,
+      int slotCount,
+      int busySlotCount,
+      int streamCount,
+      long maxWorkerMemoryBytes,
+      Map<String, Integer> activeRunCountByOwner) {}
+}

@@ -1,0 +1,11 @@
+package io.fenceline.rpc.gate;
+
+import java.util.Set;
+
+/**
+ * What a worker offers to the scheduler.
+ *
+ * @param slotCount the number of range and roll-up tasks that it runs at once
+ * @param memoryBytes the limit of the sum of its tasks' and streams' memory estimates
+ */
+public record WorkerCapacity(int slotCount, long memoryBytes, Set<Integer> kernelVersions) {}

@@ -1,0 +1,88 @@
+package io.fenceline.rpc.gate.session;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.cluster.GroupClient;
+import io.fenceline.rpc.gate.AttemptRequest;
+import io.fenceline.rpc.gate.GateCommand.FailAttempt;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
+import io.fenceline.rpc.lease.Lease;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The worker's side of one attempt's lease: its lifetime, progress and fenced calls. Thread-safe.
+ */
+final class AttemptLease {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AttemptLease.class);
+
+  // After this time without an answer the lease has expired, and the gate has settled the task.
+  private static final Duration RETRY_TIMEOUT = Lease.DURATION.multipliedBy(3);
+
+  private final Lease lease;
+  private final GroupClient groupClient;
+  private final CompletableFuture<@Nullable Void> revocation = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> end = new CompletableFuture<>();
+  private final LongAdder workUnitCount = new LongAdder();
+
+  AttemptLease(Lease lease, GroupClient groupClient) {
+    this.lease = lease;
+    this.groupClient = groupClient;
+  }
+
+  /** Sends a fenced write, and repeats it while its outcome is unknown. */
+  <R> R callGate(AttemptRequest<R> request) {
+    return groupClient.call(request, RETRY_TIMEOUT);
+  }
+
+  void addProgress(long unitCount) {
+    workUnitCount.add(unitCount);
+  }
+
+  AttemptProgress getProgress() {
+    return new AttemptProgress(lease, workUnitCount.sum());
+  }
+
+  boolean isRevoked() {
+    return revocation.isDone();
+  }
+
+  void onRevoked(Runnable callback) {
+    revocation.thenRun(callback);
+  }
+
+  void onEnded(Runnable callback) {
+    end.thenRun(callback);
+  }
+
+  void markRevoked() {
+    if (end.complete(null)) {
+      revocation.complete(null);
+    }
+  }
+
+  void markCompleted() {
+    end.complete(null);
+  }
+
+  /** Ends the attempt, and reports {@code cause} to the gate unless it had ended already. */
+  void reportFailure(Throwable cause) {
+    FencelineException failure = FencelineException.from(cause);
+    if (failure.getErrorCode() == ErrorCode.STALE_FENCE_TOKEN) {
+      LOGGER.info("The attempt was fenced: {}", failure.getMessage());
+      markRevoked();
+    } else if (end.complete(null)) {
+      LOGGER
+          .atWarn()
+          .setCause(failure.getErrorCode() == ErrorCode.INTERNAL ? cause : null)
+          .log("The attempt with {} failed: {}", lease, failure.getMessage());
+      groupClient.send(
+          new FailAttempt(lease, new RunFailure(failure.getErrorCode(), failure.getMessage())));
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.fenceline.rpc.gate.session;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.GateCommand.CommitOutput;
+import io.fenceline.rpc.gate.GateCommand.ConfirmWindows;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.rpc.gate.OutputPart;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs the commit protocol for an attempt's uncommitted parts. Their bytes are kept until the
+ * commit, to stage them again after a store's restart and to verify overlaps. Not thread-safe.
+ */
+final class OutputCommitter {
+  private static final int MAX_RESTAGE_COUNT = 3;
+
+  private record Part(WindowRange windows, BlobId blobId, byte[] content, InputState inputs) {}
+
+  private final Assignment assignment;
+  private final AttemptLease lease;
+  private final SessionServices services;
+  private final List<Part> parts = new ArrayList<>();
+  private final List<CompletableFuture<OutputPart>> stagedParts = new ArrayList<>();
+  private long nextPartNumber;
+
+  OutputCommitter(Assignment assignment, AttemptLease lease, SessionServices services) {
+    this.assignment = assignment;
+    this.lease = lease;
+    this.services = services;
+  }
+
+  int getPartCount() {
+    return parts.size();
+  }
+
+  long getByteCount() {
+    return parts.stream().mapToLong(part -> part.content().length).sum();
+  }
+
+  void addPart(WindowRange windows, byte[] content, InputState inputs) {
+    var part = new Part(windows, assignment.lease().getBlobId(nextPartNumber++), content, inputs);
+    parts.add(part);
+    if (!assignment.isPublished()) {
+      stagedParts.add(startStaging(part));
+    }
+  }
+
+  /** Publishes or verifies all parts, and returns the index after their last window. */
+  long commitParts() {
+    var windows =
+        new WindowRange(parts.getFirst().windows().start(), parts.getLast().windows().end());
+    List<WindowRange> overlaps = assignment.isPublished() ? List.of(windows) : publishParts();
+    if (!overlaps.isEmpty()) {
+      overlaps.forEach(this::verifyOverlap);
+      lease.callGate(new ConfirmWindows(assignment.lease(), windows));
+    }
+    parts.clear();
+    stagedParts.clear();
+    return windows.end();
+  }
+
+  private CompletableFuture<OutputPart> startStaging(Part part) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          StagedBlob blob = services.blobClient().stage(part.blobId(), part.content());
+          lease.addProgress(blob.byteCount());
+          return new OutputPart(part.windows(), blob, part.inputs());
+        },
+        Thread::startVirtualThread);
+  }
+
+  private List<WindowRange> publishParts() {
+    for (int restageCount = 0; ; restageCount++) {
+      List<OutputPart> outputParts = stagedParts.stream().map(Futures::await).toList();
+      try {
+        return lease.callGate(new CommitOutput(assignment.lease(), outputParts)).overlaps();
+      } catch (FencelineException e) {
+        if (e.getErrorCode() != ErrorCode.STALE_STORE_EPOCH || restageCount == MAX_RESTAGE_COUNT) {
+          throw e;
+        }
+      }
+      stagedParts.clear();
+      parts.forEach(part -> stagedParts.add(startStaging(part)));
+    }
+  }
+
+  private void verifyOverlap(WindowRange overlap) {
+    ContentHash flowId = assignment.run().flow().flowId();
+    services
+        .gateClient()
+        .streamPublications(flowId, overlap)
+        .forEach(publication -> verifyPublication(flowId, publication));
+  }
+
+  private void verifyPublication(ContentHash flowId, Publication publication) {
+    byte[] publishedBlob = null;
+    for (Part part : parts) {
+      WindowRange commonWindows = part.windows().intersect(publication.windows());
+      if (!commonWindows.isEmpty() && !hasContent(publication.blob(), part.content())) {
+        if (publishedBlob == null) {
+          publishedBlob = services.publicationReader().readResultBlob(flowId, publication);
+        }
+        services.resultFormat().verifyWindows(commonWindows, part.content(), publishedBlob);
+      }
+    }
+    lease.addProgress(publication.blob().byteCount());
+  }
+
+  private static boolean hasContent(BlobRef blob, byte[] content) {
+    return blob.byteCount() == content.length && blob.contentHash().equals(ContentHash.of(content));
+  }
+}

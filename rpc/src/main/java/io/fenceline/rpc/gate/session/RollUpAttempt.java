@@ -1,0 +1,97 @@
+package io.fenceline.rpc.gate.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
+import io.fenceline.rpc.gate.GateCommand.RollUp;
+import io.fenceline.rpc.gate.Provenance;
+import io.fenceline.rpc.gate.ProvenanceBlob;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Merges the small publications of a stream into range blobs. The gate cannot read blobs, so each
+ * merged blob is verified against its originals here, before it replaces them.
+ */
+final class RollUpAttempt implements Runnable {
+  private static final long MAX_GROUP_BYTE_COUNT = 24 << 20;
+
+  private final Assignment assignment;
+  private final AttemptLease lease;
+  private final SessionServices services;
+  private final ContentHash flowId;
+  private long nextPartNumber;
+
+  RollUpAttempt(Assignment assignment, AttemptLease lease, SessionServices services) {
+    this.assignment = assignment;
+    this.lease = lease;
+    this.services = services;
+    flowId = assignment.run().flow().flowId();
+  }
+
+  @Override
+  public void run() {
+    try {
+      List<RollUp> rollUps =
+          groupPublications().stream()
+              .filter(group -> group.size() > 1)
+              .map(this::mergeGroup)
+              .toList();
+      lease.callGate(new CommitRollUps(assignment.lease(), rollUps));
+      lease.markCompleted();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      lease.reportFailure(e);
+    }
+  }
+
+  /** Groups the contiguous commits that lie wholly inside the task's windows. */
+  private List<List<Publication>> groupPublications() {
+    List<List<Publication>> groups = new ArrayList<>();
+    long groupByteCount = 0;
+    for (Publication publication :
+        services.gateClient().streamPublications(flowId, assignment.windows()).toList()) {
+      Provenance provenance = publication.provenance();
+      if (provenance == null || !provenance.windows().equals(publication.windows())) {
+        continue;
+      }
+      groupByteCount += publication.blob().byteCount();
+      if (groups.isEmpty()
+          || groups.getLast().getLast().windows().end() != publication.windows().start()
+          || groupByteCount > MAX_GROUP_BYTE_COUNT) {
+        groups.add(new ArrayList<>());
+        groupByteCount = publication.blob().byteCount();
+      }
+      groups.getLast().add(publication);
+    }
+    return groups;
+  }
+
+  private RollUp mergeGroup(List<Publication> group) {
+    List<ResultFormat.Slice> slices = group.stream().map(this::readSlice).toList();
+    byte[] mergedBlob = services.resultFormat().mergeSlices(slices);
+    for (ResultFormat.Slice slice : slices) {
+      services.resultFormat().verifyWindows(slice.windows(), mergedBlob, slice.blob());
+    }
+    List<Provenance> provenance =
+        group.stream().map(publication -> requireNonNull(publication.provenance())).toList();
+    return new RollUp(
+        new WindowRange(group.getFirst().windows().start(), group.getLast().windows().end()),
+        stageBlob(mergedBlob),
+        stageBlob(ProvenanceBlob.encode(provenance)));
+  }
+
+  private ResultFormat.Slice readSlice(Publication publication) {
+    byte[] blob = services.publicationReader().readResultBlob(flowId, publication);
+    lease.addProgress(blob.length);
+    return new ResultFormat.Slice(publication.windows(), blob);
+  }
+
+  private StagedBlob stageBlob(byte[] content) {
+    return services.blobClient().stage(assignment.lease().getBlobId(nextPartNumber++), content);
+  }
+}

@@ -1,0 +1,157 @@
+package io.fenceline.rpc.gate.session;
+
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.SchedulerRequest;
+import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
+import io.fenceline.rpc.gate.SchedulerRequest.Directives;
+import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
+import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WorkerCapacity;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.lease.LeaseKeeper;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/**
+ * A worker's connection to the scheduler: receives assignments, renews their leases, reports their
+ * progress, and runs roll-up tasks itself.
+ *
+ * <p>Invariant: a lease starts at most one attempt, however often its assignment is delivered.
+ * Thread-safe.
+ */
+public final class WorkerSession implements AutoCloseable {
+  private static final int REMEMBERED_LEASE_COUNT = 4_096;
+  private static final Duration POLL_RETRY_INTERVAL = Duration.ofMillis(200);
+
+  private final NodeContext context;
+  private final WorkerCapacity capacity;
+  private final Consumer<TaskAttempt> executor;
+  private final SessionServices services;
+  private final LeaseKeeper leaseKeeper;
+  private final Map<Lease, AttemptLease> attempts = new ConcurrentHashMap<>();
+  private final List<PeriodicTask> loops = new CopyOnWriteArrayList<>();
+  private volatile boolean isClosed;
+
+  // Confined to the polling thread.
+  private final SequencedSet<Lease> startedLeases = new LinkedHashSet<>();
+
+  private WorkerSession(
+      NodeContext context,
+      WorkerCapacity capacity,
+      ResultFormat resultFormat,
+      Consumer<TaskAttempt> executor) {
+    this.context = context;
+    this.capacity = capacity;
+    this.executor = executor;
+    services = SessionServices.create(context, resultFormat);
+    leaseKeeper = new LeaseKeeper(context.getGroupClient());
+  }
+
+  /**
+   * Registers the worker in the background.
+   *
+   * @param executor starts each range or stream attempt on another thread, without blocking. A
+   *     revoked attempt's slot can be assigned again before that attempt has stopped
+   */
+  public static WorkerSession start(
+      NodeContext context,
+      WorkerCapacity capacity,
+      ResultFormat resultFormat,
+      Consumer<TaskAttempt> executor) {
+    var session = new WorkerSession(context, capacity, resultFormat, executor);
+    session.loops.add(
+        PeriodicTask.start("directive-poll", POLL_RETRY_INTERVAL, session::pollDirectives));
+    session.loops.add(
+        PeriodicTask.start(
+            "progress-report", SchedulerRequest.PROGRESS_INTERVAL, session::reportProgress));
+    return session;
+  }
+
+  /** Returns the number of attempts that have not ended. */
+  public int getAttemptCount() {
+    return attempts.size();
+  }
+
+  /** Revokes all attempts locally. The scheduler reassigns them when the connection closes. */
+  @Override
+  public void close() {
+    isClosed = true;
+    loops.forEach(PeriodicTask::close);
+    leaseKeeper.close();
+    attempts.values().forEach(AttemptLease::markRevoked);
+  }
+
+  private void pollDirectives() {
+    NodeInfo node = context.getNodeInfo();
+    Directives directives = new Directives(List.of(), List.of());
+    while (!isClosed) {
+      directives.assignments().forEach(this::startAttempt);
+      if (!directives.endedLeases().isEmpty()) {
+        leaseKeeper.renewLeases(Set.copyOf(directives.endedLeases())::contains);
+      }
+      List<Lease> receivedLeases =
+          directives.assignments().stream().map(Assignment::lease).toList();
+      var poll =
+          new PollDirectives(
+              node.nodeId(), node.incarnation(), capacity, context.isDraining(), receivedLeases);
+      directives = context.getGroupClient().call(poll);
+    }
+  }
+
+  private void startAttempt(Assignment assignment) {
+    Lease lease = assignment.lease();
+    if (!rememberLease(lease)) {
+      return;
+    }
+    var attemptLease = new AttemptLease(lease, context.getGroupClient());
+    attempts.put(lease, attemptLease);
+    attemptLease.onEnded(leaseKeeper.keepLease(lease, attemptLease::markRevoked)::close);
+    attemptLease.onEnded(() -> attempts.remove(lease));
+    try {
+      if (assignment.kind() == TaskKind.ROLL_UP) {
+        Thread.ofPlatform()
+            .daemon()
+            .name("roll-up")
+            .start(new RollUpAttempt(assignment, attemptLease, services));
+      } else {
+        executor.accept(new TaskAttempt(assignment, attemptLease, services));
+      }
+    } catch (RuntimeException e) {
+      attemptLease.reportFailure(e);
+    }
+  }
+
+  /** Returns false for a repeat. The oldest lease is forgotten only if its attempt has ended. */
+  private boolean rememberLease(Lease lease) {
+    if (startedLeases.size() >= REMEMBERED_LEASE_COUNT + attempts.size()) {
+      Lease oldestLease = startedLeases.removeFirst();
+      while (attempts.containsKey(oldestLease)) {
+        startedLeases.add(oldestLease);
+        oldestLease = startedLeases.removeFirst();
+      }
+    }
+    return startedLeases.add(lease);
+  }
+
+  private void reportProgress() {
+    List<AttemptProgress> progress =
+        attempts.values().stream().map(AttemptLease::getProgress).toList();
+    if (!progress.isEmpty()) {
+      NodeInfo node = context.getNodeInfo();
+      context
+          .getGroupClient()
+          .call(new ReportProgress(node.nodeId(), node.incarnation(), progress));
+    }
+  }
+}
