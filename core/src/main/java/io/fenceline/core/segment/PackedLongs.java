@@ -1,0 +1,82 @@
+package io.fenceline.core.segment;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * An immutable array of integers with random access, read in place. A value is {@code base +
+ * multiplier * code} modulo 2^64, where the codes have a fixed bit width. An outlier has the
+ * all-ones code, and its value is in a list of exceptions that is sorted by row.
+ */
+public final class PackedLongs {
+  static final int HEADER_WORDS = 4;
+
+  private final MemorySegment exceptions;
+  private final MemorySegment codes;
+  private final long base;
+  private final long multiplier;
+  private final int bitWidth;
+  private final long mask;
+  private final int exceptionCount;
+
+  PackedLongs(MemorySegment memory) {
+    base = memory.getAtIndex(JAVA_LONG_UNALIGNED, 0);
+    multiplier = memory.getAtIndex(JAVA_LONG_UNALIGNED, 1);
+    bitWidth = (int) memory.getAtIndex(JAVA_LONG_UNALIGNED, 2);
+    exceptionCount = (int) memory.getAtIndex(JAVA_LONG_UNALIGNED, 3);
+    mask = getMask(bitWidth);
+    exceptions = memory.asSlice(8L * HEADER_WORDS, 16L * exceptionCount);
+    codes = memory.asSlice(8L * HEADER_WORDS + exceptions.byteSize());
+  }
+
+  static long getMask(int bitWidth) {
+    return bitWidth == 0 ? 0 : -1L >>> -bitWidth;
+  }
+
+  public long get(int row) {
+    long code = getCode((long) row * bitWidth);
+    if (code == mask && exceptionCount > 0) {
+      int index = findException(row);
+      if (index < exceptionCount && getExceptionRow(index) == row) {
+        return getExceptionValue(index);
+      }
+    }
+    return base + multiplier * code;
+  }
+
+  /** Decodes the rows [fromRow, toRow) into {@code target}, starting at {@code offset}. */
+  public void read(int fromRow, int toRow, long[] target, int offset) {
+    long bitOffset = (long) fromRow * bitWidth;
+    for (int index = offset; index < offset + toRow - fromRow; index++) {
+      target[index] = base + multiplier * getCode(bitOffset);
+      bitOffset += bitWidth;
+    }
+    for (int index = findException(fromRow);
+        index < exceptionCount && getExceptionRow(index) < toRow;
+        index++) {
+      target[offset + getExceptionRow(index) - fromRow] = getExceptionValue(index);
+    }
+  }
+
+  /** Returns the first row of the ascending range [fromRow, toRow) above {@code value}. */
+  public int findFirstAbove(int fromRow, int toRow, long value) {
+    return BinarySearch.findFirst(fromRow, toRow, row -> get(row) > value);
+  }
+
+  private long getCode(long bitOffset) {
+    return (codes.get(JAVA_LONG_UNALIGNED, bitOffset >>> 3) >>> (bitOffset & 7)) & mask;
+  }
+
+  private int findException(int row) {
+    return BinarySearch.findFirst(0, exceptionCount, index -> getExceptionRow(index) >= row);
+  }
+
+  private int getExceptionRow(int index) {
+    return (int) exceptions.getAtIndex(JAVA_LONG_UNALIGNED, 2L * index);
+  }
+
+  private long getExceptionValue(int index) {
+    return exceptions.getAtIndex(JAVA_LONG_UNALIGNED, 2L * index + 1);
+  }
+}

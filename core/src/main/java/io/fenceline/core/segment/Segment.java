@@ -1,0 +1,197 @@
+package io.fenceline.core.segment;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Record versions sorted by (key, event time, record id, known time, ordinal), read in place. The
+ * format is in docs/formats/segments.md.
+ *
+ * <p>Immutable and thread-safe. Opening costs neither time nor heap in proportion to the rows or
+ * keys. The bytes are trusted, because the caller has verified their hash.
+ */
+public final class Segment {
+  static final SectionFormat FORMAT = new SectionFormat("FLSG", 1);
+
+  private final SegmentStatistics statistics;
+  private final long ordinalOffset;
+  private final Schema schema;
+  private final StringTable keys;
+  private final MemorySegment keyStarts;
+  private final PackedLongs eventTimes;
+  private final PackedLongs recordIds;
+  private final Bitmap supersededRows;
+  private final Bitmap deletedRows;
+  private final @Nullable PackedLongs knownDelays;
+  private final PackedLongs ordinals;
+  private final List<SegmentColumn> columns = new ArrayList<>();
+
+  private Segment(Iterator<MemorySegment> sections, SegmentStatistics statistics) {
+    this.statistics = statistics;
+    long[] header = sections.next().toArray(JAVA_LONG_UNALIGNED);
+    if (header[0] != statistics.rowCount()) {
+      throw new FencelineException(
+          ErrorCode.CORRUPT_DATA,
+          "Segment has rowCount=%d, but its catalog entry has %d"
+              .formatted(header[0], statistics.rowCount()));
+    }
+    ordinalOffset = statistics.minOrdinal() - header[1];
+    schema = decodeSchema(new StringTable(sections.next()));
+    keys = new StringTable(sections.next());
+    keyStarts = sections.next();
+    eventTimes = new PackedLongs(sections.next());
+    recordIds = new PackedLongs(sections.next());
+    supersededRows = new Bitmap(sections.next());
+    deletedRows = new Bitmap(sections.next());
+    MemorySegment delays = sections.next();
+    knownDelays = delays.byteSize() == 0 ? null : new PackedLongs(delays);
+    ordinals = new PackedLongs(sections.next());
+    for (Schema.Column column : schema.columns()) {
+      columns.add(new SegmentColumn(column.type(), sections));
+    }
+  }
+
+  /** Opens a segment with the ordinals and known time that {@code statistics} were stamped with. */
+  public static Segment open(MemorySegment memory, SegmentStatistics statistics) {
+    return new Segment(FORMAT.splitSections(memory).iterator(), statistics);
+  }
+
+  public static Segment open(byte[] bytes, SegmentStatistics statistics) {
+    return open(MemorySegment.ofArray(bytes), statistics);
+  }
+
+  public SegmentStatistics getStatistics() {
+    return statistics;
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  /** Returns the keys, ascending. Each has at least one row. */
+  public StringTable getKeys() {
+    return keys;
+  }
+
+  /** Returns the first row of a key, or the row count if {@code keyIndex} is the key count. */
+  public int getKeyStart(int keyIndex) {
+    return keyStarts.getAtIndex(JAVA_INT_UNALIGNED, keyIndex);
+  }
+
+  /** Returns the first row of a key with an event time above {@code time}, or the key's end. */
+  public int findFirstRowAfter(int keyIndex, long time) {
+    if (time < statistics.minEventTime()) {
+      return getKeyStart(keyIndex);
+    }
+    int end = getKeyStart(keyIndex + 1);
+    return time >= statistics.maxEventTime()
+        ? end
+        : eventTimes.findFirstAbove(getKeyStart(keyIndex), end, time);
+  }
+
+  public PackedLongs getEventTimes() {
+    return eventTimes;
+  }
+
+  public PackedLongs getRecordIds() {
+    return recordIds;
+  }
+
+  /** Returns the rows whose next row in this segment is a later version of the same record. */
+  public Bitmap getSupersededRows() {
+    return supersededRows;
+  }
+
+  public Bitmap getDeletedRows() {
+    return deletedRows;
+  }
+
+  /** Returns null if the segment has no such column, which means that all its values are null. */
+  public @Nullable SegmentColumn findColumn(String name) {
+    int index = schema.indexOf(name);
+    return index < 0 ? null : columns.get(index);
+  }
+
+  /**
+   * Decodes the known times of the rows [fromRow, toRow) into {@code target} at {@code offset}.
+   *
+   * @param decodedEventTimes those rows' event times, also at {@code offset}
+   */
+  public void readKnownTimes(
+      int fromRow, int toRow, long[] decodedEventTimes, long[] target, int offset) {
+    int end = offset + toRow - fromRow;
+    if (knownDelays == null) {
+      Arrays.fill(target, offset, end, statistics.minKnownTime());
+      return;
+    }
+    knownDelays.read(fromRow, toRow, target, offset);
+    for (int index = offset; index < end; index++) {
+      target[index] += decodedEventTimes[index];
+    }
+  }
+
+  /** Decodes the ordinals of the rows [fromRow, toRow) into {@code target} at {@code offset}. */
+  public void readOrdinals(int fromRow, int toRow, long[] target, int offset) {
+    ordinals.read(fromRow, toRow, target, offset);
+    for (int index = offset; index < offset + toRow - fromRow; index++) {
+      target[index] += ordinalOffset;
+    }
+  }
+
+  /** Decodes every row, in segment order. */
+  public RecordBatch readBatch() {
+    return readBatch(0, statistics.rowCount());
+  }
+
+  /** Decodes the rows [fromRow, toRow), in segment order. */
+  public RecordBatch readBatch(int fromRow, int toRow) {
+    int rowCount = toRow - fromRow;
+    int[] keyCodes = new int[rowCount];
+    List<String> batchKeys = new ArrayList<>();
+    int keyIndex = BinarySearch.findFirst(0, keys.size(), each -> getKeyStart(each + 1) > fromRow);
+    for (int row = fromRow; row < toRow; keyIndex++) {
+      int end = Math.min(toRow, getKeyStart(keyIndex + 1));
+      Arrays.fill(keyCodes, row - fromRow, end - fromRow, batchKeys.size());
+      batchKeys.add(keys.getString(keyIndex));
+      row = end;
+    }
+    var batch =
+        new RecordBatch(
+            schema,
+            rowCount,
+            batchKeys.toArray(String[]::new),
+            keyCodes,
+            new long[rowCount],
+            new long[rowCount],
+            new long[rowCount],
+            new long[rowCount],
+            deletedRows.toArray(fromRow, toRow),
+            columns.stream().map(column -> column.readValues(fromRow, toRow)).toList());
+    eventTimes.read(fromRow, toRow, batch.eventTimes(), 0);
+    recordIds.read(fromRow, toRow, batch.recordIds(), 0);
+    readKnownTimes(fromRow, toRow, batch.eventTimes(), batch.knownTimes(), 0);
+    readOrdinals(fromRow, toRow, batch.ordinals(), 0);
+    return batch;
+  }
+
+  private static Schema decodeSchema(StringTable namesAndTypes) {
+    List<Schema.Column> columns = new ArrayList<>();
+    for (int index = 0; index < namesAndTypes.size(); index += 2) {
+      ColumnType type = ColumnType.valueOf(namesAndTypes.getString(index + 1));
+      columns.add(new Schema.Column(namesAndTypes.getString(index), type));
+    }
+    return new Schema(columns);
+  }
+}

@@ -1,0 +1,81 @@
+package io.fenceline.core.segment;
+
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
+
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.ValueColumn;
+import java.lang.foreign.MemorySegment;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/** One value column of a {@link Segment}. Immutable and thread-safe. */
+public final class SegmentColumn {
+  /** The scale of a FLOAT64 column that stores IEEE 754 bits instead of scaled integers. */
+  static final double RAW_BITS_SCALE = 0;
+
+  private final ColumnType type;
+  private final double scale;
+  private final PackedLongs values;
+  private final Bitmap nulls;
+  private final StringTable dictionary;
+  private volatile String @Nullable [] decodedDictionary;
+
+  SegmentColumn(ColumnType type, Iterator<MemorySegment> sections) {
+    this.type = type;
+    scale = sections.next().get(JAVA_DOUBLE_UNALIGNED, 0);
+    values = new PackedLongs(sections.next());
+    nulls = new Bitmap(sections.next());
+    dictionary = new StringTable(sections.next());
+  }
+
+  public ColumnType getType() {
+    return type;
+  }
+
+  /** Returns the strings that the values of a STRING column index. */
+  public StringTable getDictionary() {
+    return dictionary;
+  }
+
+  /**
+   * Decodes the rows [fromRow, toRow) as the engine's numbers: NaN for a null or non-finite value,
+   * and the dictionary index for a string.
+   *
+   * @param scratch has room for {@code toRow - fromRow} values
+   */
+  public void readNumbers(int fromRow, int toRow, double[] target, int offset, long[] scratch) {
+    int rowCount = toRow - fromRow;
+    values.read(fromRow, toRow, scratch, 0);
+    if (scale == RAW_BITS_SCALE) {
+      for (int index = 0; index < rowCount; index++) {
+        double value = Double.longBitsToDouble(scratch[index]);
+        target[offset + index] = Double.isFinite(value) ? value : Double.NaN;
+      }
+    } else {
+      for (int index = 0; index < rowCount; index++) {
+        target[offset + index] = scratch[index] / scale;
+      }
+    }
+    for (int row = nulls.findNext(fromRow, toRow);
+        row < toRow;
+        row = nulls.findNext(row + 1, toRow)) {
+      target[offset + row - fromRow] = Double.NaN;
+    }
+  }
+
+  ValueColumn readValues(int fromRow, int toRow) {
+    long[] bits = new long[toRow - fromRow];
+    values.read(fromRow, toRow, bits, 0);
+    if (type == ColumnType.FLOAT64 && scale != RAW_BITS_SCALE) {
+      for (int index = 0; index < bits.length; index++) {
+        bits[index] = Double.doubleToRawLongBits(bits[index] / scale);
+      }
+    }
+    String[] strings = decodedDictionary;
+    if (strings == null) {
+      strings = dictionary.toArray();
+      decodedDictionary = strings;
+    }
+    return new ValueColumn(type, bits, nulls.toArray(fromRow, toRow), strings);
+  }
+}

@@ -1,0 +1,141 @@
+package io.fenceline.core.segment;
+
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.ValueColumn;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Sorts and encodes a batch as a {@link Segment}. It needs about 25 bytes of working memory a row.
+ * The caller sizes its batches so that a segment fits in a blob.
+ */
+public final class SegmentWriter {
+  public static final int MAX_ROW_COUNT = 1 << 24;
+
+  private final RecordBatch batch;
+  private final RowOrder order;
+  private final long[] buffer;
+  private final List<MemorySegment> sections = new ArrayList<>();
+
+  private SegmentWriter(RecordBatch batch) {
+    if (batch.rowCount() < 1 || batch.rowCount() > MAX_ROW_COUNT) {
+      throw new IllegalArgumentException(
+          "rowCount=%d is outside [1, %d]".formatted(batch.rowCount(), MAX_ROW_COUNT));
+    }
+    this.batch = batch;
+    order = RowOrder.of(batch);
+    buffer = new long[batch.rowCount()];
+  }
+
+  /** Encodes rows with their own known times and ordinals, for an import or a compaction. */
+  public static EncodedSegment write(RecordBatch batch) {
+    return new SegmentWriter(batch).encode(true);
+  }
+
+  /**
+   * Encodes a feed batch. The batch's known times and ordinals are ignored: the commit stamps the
+   * known time, and the append order is the row order.
+   */
+  public static EncodedSegment writeFeedBatch(RecordBatch batch) {
+    var unstamped =
+        new RecordBatch(
+            batch.schema(),
+            batch.rowCount(),
+            batch.keys(),
+            batch.keyCodes(),
+            batch.eventTimes(),
+            batch.recordIds(),
+            new long[batch.rowCount()],
+            LongStream.range(0, batch.rowCount()).toArray(),
+            batch.deleted(),
+            batch.columns());
+    return new SegmentWriter(unstamped).encode(false);
+  }
+
+  record Range(long min, long max) {}
+
+  static Range findRange(long[] values, int count) {
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int index = 0; index < count; index++) {
+      min = Math.min(min, values[index]);
+      max = Math.max(max, values[index]);
+    }
+    return new Range(min, max);
+  }
+
+  private EncodedSegment encode(boolean hasKnownTimes) {
+    SegmentStatistics statistics = computeStatistics();
+    long[] header = {batch.rowCount(), statistics.minOrdinal()};
+    String[] schema =
+        batch.schema().columns().stream()
+            .flatMap(column -> Stream.of(column.name(), column.type().name()))
+            .toArray(String[]::new);
+    sections.add(MemorySegment.ofArray(header));
+    sections.add(StringTable.encode(schema).memory());
+    sections.add(StringTable.encode(order.keys()).memory());
+    sections.add(MemorySegment.ofArray(order.keyStarts()));
+    addIdentities();
+    sections.add(Bitmap.encode(ColumnEncoder.gatherFlags(batch.deleted(), order.rows())).memory());
+    sections.add(hasKnownTimes ? encodeKnownDelays() : MemorySegment.ofArray(new byte[0]));
+    sections.add(PackedLongsEncoder.encode(gather(batch.ordinals())));
+    for (ValueColumn column : batch.columns()) {
+      sections.addAll(ColumnEncoder.encode(column, order.rows(), gather(column.values())));
+    }
+    return new EncodedSegment(Segment.FORMAT.joinSections(sections), statistics);
+  }
+
+  private SegmentStatistics computeStatistics() {
+    Range eventTimes = findRange(batch.eventTimes(), batch.rowCount());
+    Range knownTimes = findRange(batch.knownTimes(), batch.rowCount());
+    Range ordinals = findRange(batch.ordinals(), batch.rowCount());
+    return new SegmentStatistics(
+        batch.rowCount(),
+        eventTimes.min(),
+        eventTimes.max(),
+        knownTimes.min(),
+        knownTimes.max(),
+        ordinals.min(),
+        ordinals.max());
+  }
+
+  /** Adds the event times, the record ids, and the rows that the next row supersedes. */
+  private void addIdentities() {
+    int[] rows = order.rows();
+    int[] keyStarts = order.keyStarts();
+    long[] eventTimes = gather(batch.eventTimes());
+    var superseded = new BitSet();
+    for (int keyIndex = 0; keyIndex < order.keys().length; keyIndex++) {
+      for (int row = keyStarts[keyIndex]; row < keyStarts[keyIndex + 1] - 1; row++) {
+        if (eventTimes[row] == eventTimes[row + 1]
+            && batch.recordIds()[rows[row]] == batch.recordIds()[rows[row + 1]]) {
+          superseded.set(row);
+        }
+      }
+    }
+    sections.add(PackedLongsEncoder.encode(eventTimes));
+    sections.add(PackedLongsEncoder.encode(gather(batch.recordIds())));
+    sections.add(Bitmap.encode(superseded).memory());
+  }
+
+  private MemorySegment encodeKnownDelays() {
+    int[] rows = order.rows();
+    for (int row = 0; row < buffer.length; row++) {
+      buffer[row] = batch.knownTimes()[rows[row]] - batch.eventTimes()[rows[row]];
+    }
+    return PackedLongsEncoder.encode(buffer);
+  }
+
+  /** Returns the shared buffer, filled with {@code values} in sorted row order. */
+  private long[] gather(long[] values) {
+    int[] rows = order.rows();
+    for (int row = 0; row < buffer.length; row++) {
+      buffer[row] = values[rows[row]];
+    }
+    return buffer;
+  }
+}

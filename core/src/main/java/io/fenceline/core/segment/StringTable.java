@@ -1,0 +1,62 @@
+package io.fenceline.core.segment;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.core.record.KeyOrder;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** An immutable array of strings, read in place: count + 1 offsets, then the UTF-8 bytes. */
+public record StringTable(MemorySegment memory) {
+
+  public static StringTable encode(String[] strings) {
+    byte[][] encoded = new byte[strings.length][];
+    int[] offsets = new int[strings.length + 1];
+    offsets[0] = Integer.BYTES * offsets.length;
+    for (int index = 0; index < strings.length; index++) {
+      encoded[index] = strings[index].getBytes(UTF_8);
+      offsets[index + 1] = Math.addExact(offsets[index], encoded[index].length);
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(offsets[strings.length]).order(ByteOrder.LITTLE_ENDIAN);
+    buffer.asIntBuffer().put(offsets);
+    for (int index = 0; index < strings.length; index++) {
+      buffer.put(offsets[index], encoded[index]);
+    }
+    return new StringTable(MemorySegment.ofArray(buffer.array()));
+  }
+
+  public int size() {
+    return getOffset(0) / Integer.BYTES - 1;
+  }
+
+  public String getString(int index) {
+    byte[] bytes = new byte[getOffset(index + 1) - getOffset(index)];
+    MemorySegment.copy(memory, JAVA_BYTE, getOffset(index), bytes, 0, bytes.length);
+    return new String(bytes, UTF_8);
+  }
+
+  public String[] toArray() {
+    String[] strings = new String[size()];
+    Arrays.setAll(strings, this::getString);
+    return strings;
+  }
+
+  /** Returns the index of {@code string} in a table that is sorted by {@link KeyOrder}, or -1. */
+  public int findIndex(String string) {
+    int index =
+        BinarySearch.findFirst(0, size(), each -> KeyOrder.compare(getString(each), string) >= 0);
+    return index < size() && getString(index).equals(string) ? index : -1;
+  }
+
+  public boolean hasSameStrings(StringTable other) {
+    return memory.mismatch(other.memory) < 0;
+  }
+
+  private int getOffset(int index) {
+    return memory.getAtIndex(JAVA_INT_UNALIGNED, index);
+  }
+}

@@ -1,0 +1,42 @@
+package io.fenceline.engine.bars;
+
+/**
+ * The versioned bars of a plan's aggregates: the input of stage 2 in every mode.
+ *
+ * <p>A <em>step</em> is a bar index that stands for the view as of that bar's end plus the delay. A
+ * bar is first released at the step with its own index, and may be revised at later steps. An
+ * {@code aggregateIndex} refers to the plan's list of aggregates. Null is NaN. Not thread-safe.
+ */
+public interface BarSource {
+  /** Receives the new value of a revised cell. */
+  @FunctionalInterface
+  interface RevisionSink {
+    void accept(long bar, int slot, double value);
+  }
+
+  /**
+   * Returns the number of key slots. In a batch source they are fixed and in key order. A live
+   * source appends slots, and never reassigns one.
+   */
+  int getKeyCount();
+
+  String getKey(int slot);
+
+  /** Returns the code of a string in this source's rows. Codes have equality, but no order. */
+  double internString(String string);
+
+  /** Inverts {@link #internString}. */
+  String getString(double code);
+
+  /** Overwrites the first {@link #getKeyCount} elements of {@code row} with a first release. */
+  void readBar(int aggregateIndex, long bar, double[] row);
+
+  /**
+   * Reports the cells of the bars [minBar, step) whose value at {@code step} differs from that at
+   * the step before, each once and in no particular order.
+   */
+  void readRevisions(int aggregateIndex, long step, long minBar, RevisionSink sink);
+
+  /** Fills {@code rows[i]} with the bar {@code firstBar + i} at {@code step}, for a warm-up. */
+  void readRestatedBars(int aggregateIndex, long firstBar, long step, double[][] rows);
+}
