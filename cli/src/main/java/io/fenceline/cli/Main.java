@@ -1,0 +1,135 @@
+package io.fenceline.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code fenceline} command. */
+@Command(
+    name = "fenceline",
+    description = "Point-in-time flows over revised data: backtest, replay and live.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = "%nExit codes: 0 success, 1 the operation failed, 2 invalid usage or input.")
+public final class Main {
+  private static final int EXIT_FAILED = 1;
+  private static final int EXIT_INVALID = 2;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      scope = ScopeType.INHERIT,
+      description = "The cluster's client.json. Default: FENCELINE_CONFIG, or the local cluster's.")
+  private @Nullable Path configFile;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean isVersionRequested;
+
+  private final Terminal terminal;
+
+  private Main(Terminal terminal) {
+    this.terminal = terminal;
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(execute(Terminal.createSystemTerminal(), arguments));
+  }
+
+  /** Runs one command in this process and returns its exit code. */
+  public static int execute(Terminal terminal, String... arguments) {
+    var main = new Main(terminal);
+    var root = new CommandLine(main);
+    root.getCommandSpec()
+        .versionProvider(
+            () -> new String[] {"fenceline " + Main.class.getPackage().getImplementationVersion()});
+    CommandTable.addCommands(root, List.of(arguments));
+    return root.registerConverter(Instant.class, Main::parseTime)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setOut(new PrintWriter(terminal.out(), true, UTF_8))
+        .setErr(new PrintWriter(terminal.err(), true, UTF_8))
+        .setParameterExceptionHandler((failure, _) -> main.reportUsageError(failure))
+        .setExecutionExceptionHandler((failure, _, _) -> main.reportFailure(failure))
+        .execute(arguments);
+  }
+
+  ClientConfig readConfig() {
+    return configFile == null ? ClientConfig.readDefault() : ClientConfig.read(configFile);
+  }
+
+  Terminal getTerminal() {
+    return terminal;
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      return Times.toInstant(Times.parse(text));
+    } catch (FencelineException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
+  }
+
+  private int reportUsageError(ParameterException failure) {
+    printError(String.valueOf(failure.getMessage()));
+    CommandLine command = failure.getCommandLine();
+    if (!CommandLine.UnmatchedArgumentException.printSuggestions(failure, command.getErr())
+        && !command.getSubcommands().isEmpty()) {
+      command.usage(command.getErr());
+    } else {
+      terminal.err().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    }
+    return EXIT_INVALID;
+  }
+
+  private int reportFailure(Throwable failure) {
+    switch (failure) {
+      case UncheckedIOException unchecked -> {
+        return reportFailure(Objects.requireNonNull(unchecked.getCause()));
+      }
+      case FencelineException coded -> {
+        printError("[%s] %s".formatted(coded.getErrorCode(), coded.getMessage()));
+        return coded.getErrorCode().getCategory() == ErrorCode.Category.USER
+            ? EXIT_INVALID
+            : EXIT_FAILED;
+      }
+      case NoSuchFileException missing -> {
+        printError("No such file or directory: " + missing.getFile());
+        return EXIT_INVALID;
+      }
+      case AccessDeniedException denied -> printError("Permission denied: " + denied.getFile());
+      // The reader of stdout, such as head, has all that it asked for.
+      case IOException io when "Broken pipe".equals(io.getMessage()) -> {}
+      case IOException io -> printError(String.valueOf(io.getMessage()));
+      default -> failure.printStackTrace(terminal.err());
+    }
+    return EXIT_FAILED;
+  }
+
+  private void printError(String message) {
+    terminal.err().println("error: " + TerminalText.escapeControls(message));
+  }
+}

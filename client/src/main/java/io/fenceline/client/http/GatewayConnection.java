@@ -1,0 +1,152 @@
+package io.fenceline.client.http;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Calls {@link Endpoint}s on a cluster's gateways. It stays with one gateway until that fails, and
+ * then repeats the request on the next. Every failure is a {@link FencelineException} with the
+ * server's code, or {@code UNAVAILABLE} if no gateway answered. Thread-safe.
+ */
+public final class GatewayConnection {
+  public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Checks the token, and nothing else. */
+  public static final Endpoint<Empty, Empty> PING =
+      Endpoint.get(
+          "/v1/ping",
+          Permission.AUTHENTICATED,
+          "Check that the token is valid",
+          Empty.class,
+          Empty.class);
+
+  private static final long MAX_BACKOFF_MILLIS = 500;
+
+  private final List<String> gateways;
+  private final HttpExchanges exchanges;
+  private final Duration retryTimeout;
+  private final AtomicInteger gatewayIndex;
+  private volatile boolean hasConnected;
+
+  /** One attempt against the gateway with base URL {@code gateway}. */
+  private interface Attempt<T> {
+    T run(String gateway) throws IOException;
+  }
+
+  /**
+   * Creates a connection without contacting a gateway.
+   *
+   * @param retryTimeout how long a request is repeated after transient failures. Until a gateway
+   *     has answered once, each is tried only once, so that a stopped cluster is reported at once
+   */
+  public GatewayConnection(ClientConfig config, Duration retryTimeout) {
+    this.gateways = config.gateways();
+    this.exchanges = new HttpExchanges(config);
+    this.retryTimeout = retryTimeout;
+    this.gatewayIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));
+  }
+
+  /** Calls an endpoint with a JSON response. */
+  public <Q extends Record, R extends Record> R call(Endpoint<Q, R> endpoint, Q request) {
+    EncodedRequest encoded = EncodedRequest.encode(endpoint, request);
+    return sendBytes(endpoint, encoded.target(), encoded.jsonBody());
+  }
+
+  /** Calls an upload endpoint with a body that is in memory. */
+  public <Q extends Record, R extends Record> R upload(
+      Endpoint<Q, R> endpoint, Q request, byte[] body) {
+    return sendBytes(endpoint, EncodedRequest.encode(endpoint, request).target(), body);
+  }
+
+  /** Calls an upload endpoint with a body of any size. */
+  public <Q extends Record, R extends Record> R upload(
+      Endpoint<Q, R> endpoint, Q request, BodyWriter body) {
+    // A gateway does not read an unauthenticated body, which would look like a broken connection.
+    call(PING, new Empty());
+    String target = EncodedRequest.encode(endpoint, request).target();
+    return runWithFailover(
+        gateway -> parseResponse(endpoint, exchanges.sendStream(gateway + target, endpoint, body)));
+  }
+
+  /**
+   * Opens a streamed response, which the caller closes. If the gateway fails midway, reading throws
+   * {@link IOException}: the end of the stream is reported only for a complete response.
+   */
+  public <Q extends Record> InputStream openStream(Endpoint<Q, ByteStream> endpoint, Q request) {
+    EncodedRequest encoded = EncodedRequest.encode(endpoint, request);
+    return runWithFailover(
+        gateway -> exchanges.sendBytes(gateway + encoded.target(), endpoint, encoded.jsonBody()));
+  }
+
+  /** Makes the next request prefer another gateway, after a stream from the current one broke. */
+  public void selectNextGateway() {
+    gatewayIndex.updateAndGet(index -> (index + 1) % gateways.size());
+  }
+
+  private <R> R sendBytes(Endpoint<?, R> endpoint, String target, byte[] body) {
+    return runWithFailover(
+        gateway -> parseResponse(endpoint, exchanges.sendBytes(gateway + target, endpoint, body)));
+  }
+
+  private <T> T runWithFailover(Attempt<T> attempt) {
+    long startNanos = System.nanoTime();
+    for (int attemptCount = 1; ; attemptCount++) {
+      int index = gatewayIndex.get();
+      try {
+        return runAttempt(attempt, gateways.get(index));
+      } catch (FencelineException e) {
+        boolean hasTimeLeft =
+            hasConnected && System.nanoTime() - startNanos < retryTimeout.toNanos();
+        if (!isTransient(e.getErrorCode()) || (attemptCount >= gateways.size() && !hasTimeLeft)) {
+          throw e;
+        }
+      }
+      gatewayIndex.compareAndSet(index, (index + 1) % gateways.size());
+      if (attemptCount % gateways.size() == 0) {
+        long limitMillis = Math.min(MAX_BACKOFF_MILLIS, 20L * attemptCount);
+        Futures.sleep(
+            Duration.ofMillis(ThreadLocalRandom.current().nextLong(limitMillis / 2, limitMillis)));
+      }
+    }
+  }
+
+  private <T> T runAttempt(Attempt<T> attempt, String gateway) {
+    try {
+      T response =
+          attempt.run(gateway.endsWith("/") ? gateway.substring(0, gateway.length() - 1) : gateway);
+      hasConnected = true;
+      return response;
+    } catch (FencelineException e) {
+      hasConnected = true;
+      throw e;
+    } catch (IOException e) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE,
+          "Gateway %s is unreachable: %s".formatted(gateway, e.getMessage()),
+          e);
+    }
+  }
+
+  /** A quota frees only when the user's runs end, so the caller decides whether to wait. */
+  private static boolean isTransient(ErrorCode errorCode) {
+    return errorCode.isRetryable() && errorCode != ErrorCode.QUOTA_EXCEEDED;
+  }
+
+  private static <R> R parseResponse(Endpoint<?, R> endpoint, InputStream body) throws IOException {
+    try (body) {
+      return Codec.getJsonMapper().readValue(body.readAllBytes(), endpoint.responseType());
+    } catch (JacksonException e) {
+      throw new IOException("the response to %s is not the expected JSON".formatted(endpoint), e);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.fenceline.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Performs single HTTP exchanges. It uses {@link HttpURLConnection}, which starts 200 ms sooner
+ * than {@code java.net.http}. Thread-safe.
+ */
+final class HttpExchanges {
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+  private static final int UPLOAD_CHUNK_BYTES = 256 << 10;
+  private static final int MAX_ERROR_BYTES = 1 << 20;
+
+  private final String token;
+  private final @Nullable SSLSocketFactory socketFactory;
+
+  HttpExchanges(ClientConfig config) {
+    token = config.token();
+    String caCertificate = config.caCertificate();
+    socketFactory = caCertificate == null ? null : createSocketFactory(caCertificate);
+  }
+
+  /** Sends a request and returns the body of its successful response. */
+  InputStream sendBytes(String url, Endpoint<?, ?> endpoint, byte[] body) throws IOException {
+    HttpURLConnection connection = openConnection(url, endpoint);
+    if (connection.getDoOutput()) {
+      connection.getOutputStream().write(body);
+    }
+    return readResponse(connection);
+  }
+
+  /** Sends a request with a chunked body and returns the body of its successful response. */
+  InputStream sendStream(String url, Endpoint<?, ?> endpoint, BodyWriter body) throws IOException {
+    HttpURLConnection connection = openConnection(url, endpoint);
+    connection.setChunkedStreamingMode(UPLOAD_CHUNK_BYTES);
+    try {
+      OutputStream output = connection.getOutputStream();
+      body.writeTo(output);
+      output.close();
+    } catch (IOException | RuntimeException e) {
+      // Closing the output would send the last chunk, and a partial body would look complete.
+      connection.disconnect();
+      throw e;
+    }
+    return readResponse(connection);
+  }
+
+  private HttpURLConnection openConnection(String url, Endpoint<?, ?> endpoint) throws IOException {
+    var connection = (HttpURLConnection) URI.create(url).toURL().openConnection();
+    if (socketFactory != null && connection instanceof HttpsURLConnection secureConnection) {
+      secureConnection.setSSLSocketFactory(socketFactory);
+    }
+    connection.setRequestMethod(endpoint.method());
+    connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+    connection.setReadTimeout(Math.toIntExact(endpoint.readTimeout().toMillis()));
+    connection.setInstanceFollowRedirects(false);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    if (endpoint.method().equals("POST")) {
+      connection.setDoOutput(true);
+      connection.setRequestProperty(
+          "Content-Type",
+          endpoint.isUpload() ? Endpoint.BINARY_MEDIA_TYPE : Endpoint.JSON_MEDIA_TYPE);
+    }
+    return connection;
+  }
+
+  private static InputStream readResponse(HttpURLConnection connection) throws IOException {
+    int status = connection.getResponseCode();
+    if (status == HttpURLConnection.HTTP_OK) {
+      return connection.getInputStream();
+    }
+    try (InputStream body = connection.getErrorStream()) {
+      if (body != null) {
+        ErrorResponse error =
+            Codec.getJsonMapper().readValue(body.readNBytes(MAX_ERROR_BYTES), ErrorResponse.class);
+        throw error.toException();
+      }
+    } catch (JacksonException e) {
+      throw new IOException("HTTP status " + status, e);
+    }
+    throw new IOException("HTTP status " + status);
+  }
+
+  private static SSLSocketFactory createSocketFactory(String caCertificate) {
+    try {
+      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+      trustStore.load(null, null);
+      trustStore.setCertificateEntry(
+          "ca",
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(caCertificate.getBytes(UTF_8))));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trustStore);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException | IOException e) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "ca_certificate is not a PEM certificate: " + e.getMessage(),
+          e);
+    }
+  }
+}

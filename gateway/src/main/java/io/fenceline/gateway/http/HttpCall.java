@@ -1,0 +1,120 @@
+package io.fenceline.gateway.http;
+
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.ErrorResponse;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.javalin.http.Context;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+
+/** One HTTP request in progress. Confined to its handler's thread. */
+public final class HttpCall {
+  private final Context context;
+  private final Principal principal;
+
+  HttpCall(Context context, Principal principal) {
+    this.context = context;
+    this.principal = principal;
+  }
+
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  /** Returns the body of an upload. Reading throws if the client disconnects before its end. */
+  public InputStream openRequestBody() throws IOException {
+    return context.req().getInputStream();
+  }
+
+  /** Reads the whole body, refusing one of more than {@code maxByteCount} bytes. */
+  public byte[] readRequestBody(int maxByteCount) throws IOException {
+    if (context.req().getContentLengthLong() <= maxByteCount) {
+      byte[] body = openRequestBody().readNBytes(maxByteCount + 1);
+      if (body.length <= maxByteCount) {
+        return body;
+      }
+    }
+    throw new FencelineException(
+        ErrorCode.LIMIT_EXCEEDED,
+        "The request body exceeds the limit of %d bytes".formatted(maxByteCount));
+  }
+
+  /**
+   * Starts a streamed response. Closing the stream has no effect: the response is complete only
+   * when the handler returns. If the handler throws after bytes were sent, the connection is
+   * aborted without the last chunk, so that no client takes the response for complete.
+   */
+  public OutputStream openResponseBody(String mediaType) throws IOException {
+    if (context.protocol().equals("HTTP/1.0")) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A streamed response requires HTTP/1.1: HTTP/1.0 cannot signal a truncated body");
+    }
+    context.contentType(mediaType);
+    // Without this header, "Connection: close" would delimit the body by the end of the connection.
+    context.header("Transfer-Encoding", "chunked");
+    return new FilterOutputStream(context.res().getOutputStream()) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        out.write(bytes, offset, length);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  void sendJson(Record response) throws IOException {
+    byte[] body = Codec.getJsonMapper().writeValueAsBytes(response);
+    context.contentType(Endpoint.JSON_MEDIA_TYPE);
+    context.res().setContentLength(body.length);
+    context.res().getOutputStream().write(body);
+  }
+
+  /** Answers with {@code failure}, or aborts the connection if the response has begun. */
+  void sendFailure(FencelineException failure) {
+    if (context.res().isCommitted()) {
+      abortConnection(failure);
+      return;
+    }
+    try {
+      context.res().resetBuffer();
+      context.res().setHeader("Transfer-Encoding", null);
+      context.status(getHttpStatus(failure.getErrorCode()));
+      if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
+        context.header("WWW-Authenticate", "Bearer");
+      }
+      sendJson(ErrorResponse.of(failure.getErrorCode(), failure.getMessage()));
+    } catch (IOException e) {
+      abortConnection(e);
+    }
+  }
+
+  private void abortConnection(Throwable cause) {
+    ServletContextRequest.getServletContextRequest(context.req())
+        .getServletChannel()
+        .getEndPoint()
+        .close(cause);
+  }
+
+  private static int getHttpStatus(ErrorCode errorCode) {
+    return switch (errorCode.getCategory()) {
+      case USER ->
+          switch (errorCode) {
+            case NOT_FOUND -> 404;
+            case ALREADY_EXISTS -> 409;
+            default -> 400;
+          };
+      case ACCESS -> errorCode == ErrorCode.UNAUTHENTICATED ? 401 : 403;
+      case CONFLICT -> 409;
+      case RESOURCE ->
+          errorCode == ErrorCode.OVERLOADED || errorCode == ErrorCode.QUOTA_EXCEEDED ? 429 : 503;
+      case INTERNAL -> 500;
+    };
+  }
+}

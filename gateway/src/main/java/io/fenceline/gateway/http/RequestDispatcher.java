@@ -1,0 +1,114 @@
+package io.fenceline.gateway.http;
+
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.Permission;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.cluster.NodeMetrics;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Locale;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.io.QuietException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one path from a connection to a handler: it authenticates, checks the endpoint's permission,
+ * binds the request and reports failures. Thread-safe.
+ */
+public final class RequestDispatcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
+  private static final int MAX_JSON_BYTES = 4 << 20;
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  private final Authenticator authenticator;
+  private final NodeMetrics metrics;
+
+  public RequestDispatcher(Authenticator authenticator, NodeMetrics metrics) {
+    this.authenticator = authenticator;
+    this.metrics = metrics;
+  }
+
+  <Q extends Record> void dispatchRequest(Router.Route<Q> route, Context context) {
+    Endpoint<Q, ?> endpoint = route.endpoint();
+    metrics.getCounter("http_requests_total").increment();
+    var call = new HttpCall(context, Principal.ANONYMOUS);
+    try {
+      if (endpoint.permission() != Permission.PUBLIC) {
+        call = new HttpCall(context, authenticator.authenticate(getBearerToken(context)));
+        checkPermission(call.getPrincipal(), endpoint);
+      }
+      byte[] jsonBody = endpoint.hasJsonBody() ? call.readRequestBody(MAX_JSON_BYTES) : new byte[0];
+      route
+          .handler()
+          .handle(
+              call,
+              RequestBinder.bindRequest(
+                  endpoint.requestType(),
+                  context.pathParamMap(),
+                  context.queryParamMap(),
+                  jsonBody));
+    } catch (Throwable failure) {
+      // An Error too: left to the server, it would end a streamed response as if it were complete.
+      reportFailure(endpoint, call, failure);
+    }
+  }
+
+  private static String getBearerToken(Context context) {
+    String header = context.header("Authorization");
+    if (header == null
+        || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      throw new FencelineException(
+          ErrorCode.UNAUTHENTICATED, "The request lacks the header 'Authorization: Bearer TOKEN'");
+    }
+    return header.substring(BEARER_PREFIX.length()).strip();
+  }
+
+  private static void checkPermission(Principal principal, Endpoint<?, ?> endpoint) {
+    Permission permission = endpoint.permission();
+    if (permission != Permission.AUTHENTICATED && !principal.hasPermission(permission)) {
+      throw new FencelineException(
+          ErrorCode.PERMISSION_DENIED,
+          "User %s lacks permission %s, which %s requires"
+              .formatted(principal.name(), permission, endpoint));
+    }
+  }
+
+  private void reportFailure(Endpoint<?, ?> endpoint, HttpCall call, Throwable failure) {
+    FencelineException coded = FencelineException.from(failure);
+    if (isDisconnection(failure)) {
+      coded =
+          new FencelineException(
+              ErrorCode.UNAVAILABLE, "The connection broke or timed out", failure);
+    } else {
+      String category = coded.getErrorCode().getCategory().name().toLowerCase(Locale.ROOT);
+      metrics.getCounter("http_" + category + "_errors_total").increment();
+    }
+    if (coded.getErrorCode().getCategory() == ErrorCode.Category.INTERNAL) {
+      LOGGER.error("{} failed for user {}", endpoint, call.getPrincipal().name(), failure);
+    }
+    if (!call.getPrincipal().equals(Principal.ANONYMOUS)) {
+      discardRequestBody(call);
+    }
+    call.sendFailure(coded);
+  }
+
+  private static boolean isDisconnection(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof QuietException
+            || (failure instanceof IOException && failure.getCause() instanceof TimeoutException)
+            || isDisconnection(failure.getCause()));
+  }
+
+  /** Most clients read a response only after they have sent the whole request. */
+  private static void discardRequestBody(HttpCall call) {
+    try {
+      call.openRequestBody().transferTo(OutputStream.nullOutputStream());
+    } catch (IOException | RuntimeException e) {
+      LOGGER.debug("The client disconnected during its request", e);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.fenceline.gateway.http;
+
+import io.fenceline.client.http.ByteStream;
+import io.fenceline.client.http.Endpoint;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Binds handlers to endpoints. A handler runs on a platform thread of its own, after the endpoint's
+ * permission has been checked, and rejects a request by throwing {@link FencelineException}.
+ */
+public final class Router {
+  /** Returns the JSON response. */
+  @FunctionalInterface
+  public interface JsonHandler<Q, R> {
+    R handle(HttpCall call, Q request) throws IOException;
+  }
+
+  /** Writes the response to {@link HttpCall#openResponseBody}. */
+  @FunctionalInterface
+  public interface StreamHandler<Q> {
+    void handle(HttpCall call, Q request) throws IOException;
+  }
+
+  record Route<Q extends Record>(Endpoint<Q, ?> endpoint, StreamHandler<Q> handler) {}
+
+  private final List<Route<?>> routes = new ArrayList<>();
+
+  public <Q extends Record, R extends Record> void add(
+      Endpoint<Q, R> endpoint, JsonHandler<Q, R> handler) {
+    routes.add(
+        new Route<>(endpoint, (call, request) -> call.sendJson(handler.handle(call, request))));
+  }
+
+  public <Q extends Record> void addStream(
+      Endpoint<Q, ByteStream> endpoint, StreamHandler<Q> handler) {
+    routes.add(new Route<>(endpoint, handler));
+  }
+
+  public List<Endpoint<?, ?>> listEndpoints() {
+    return routes.stream().<Endpoint<?, ?>>map(Route::endpoint).toList();
+  }
+
+  List<Route<?>> getRoutes() {
+    return routes;
+  }
+}
