@@ -26,6 +26,15 @@ public final class DurableFiles {
     syncPath(directory);
   }
 
+  /** Creates {@code directory} and its ancestors, and makes their entries durable. */
+  public static void createDirectories(Path directory) throws IOException {
+    Path parent = Files.createDirectories(directory).toAbsolutePath().getParent();
+    while (parent != null && Files.isWritable(parent)) {
+      syncPath(parent);
+      parent = parent.getParent();
+    }
+  }
+
   /** Flushes a file's content or a directory's entries to the device. */
   public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {

@@ -1,0 +1,41 @@
+package io.fenceline.store;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
+import io.fenceline.rpc.blob.FencingProtocol.Verdict;
+import io.fenceline.rpc.cluster.GroupClient;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+
+/** Asks a group for verdicts on its blobs, and deletes only those that it declares dead. */
+final class GarbageCollector {
+  /** Small enough that one request does not delay the group's commits. */
+  private static final int BATCH_SIZE = 500;
+
+  private final GroupClient groupClient;
+  private final Inventory inventory;
+  private final Consumer<BlobId> commitListener;
+
+  GarbageCollector(GroupClient groupClient, Inventory inventory, Consumer<BlobId> commitListener) {
+    this.groupClient = groupClient;
+    this.inventory = inventory;
+    this.commitListener = commitListener;
+  }
+
+  void collectGarbage(GroupId groupId) {
+    inventory.listBlobsDueForVerdict(groupId).stream()
+        .gather(Gatherers.windowFixed(BATCH_SIZE))
+        .forEach(blobIds -> applyVerdicts(groupId, blobIds));
+  }
+
+  private void applyVerdicts(GroupId groupId, List<BlobId> blobIds) {
+    List<Verdict> verdicts = groupClient.call(new GetVerdicts(groupId, blobIds));
+    for (int index = 0; index < blobIds.size(); index++) {
+      if (inventory.applyVerdict(blobIds.get(index), verdicts.get(index))) {
+        commitListener.accept(blobIds.get(index));
+      }
+    }
+  }
+}

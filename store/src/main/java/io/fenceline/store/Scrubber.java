@@ -1,0 +1,60 @@
+package io.fenceline.store;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.cluster.NodeMetrics;
+import io.fenceline.store.disk.BlobDisk;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies checksums in the background and discards corrupt copies. Peers see {@link
+ * #CORRUPT_BLOB_METRIC} change, and replace them.
+ */
+final class Scrubber {
+  static final String CORRUPT_BLOB_METRIC = "corrupt_blob_count";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+  private static final long STEP_BYTE_COUNT = 32 << 20;
+  private static final int MIN_READ_BYTE_COUNT = 16 << 10;
+  private static final long CYCLE_INTERVAL_NANOS = Times.HOUR;
+
+  private final BlobDisk disk;
+  private final TimeSource timeSource;
+  private final LongAdder corruptBlobCount;
+  private final Deque<BlobId> remainingBlobIds = new ArrayDeque<>();
+  private long nextCycleNanos;
+
+  Scrubber(BlobDisk disk, TimeSource timeSource, NodeMetrics metrics) {
+    this.disk = disk;
+    this.timeSource = timeSource;
+    corruptBlobCount = metrics.getCounter(CORRUPT_BLOB_METRIC);
+    nextCycleNanos = timeSource.getMonotonicNanos();
+  }
+
+  /** Verifies the next 32 MiB of the current cycle. Confined to one thread. */
+  void scrubNextBlobs() {
+    if (remainingBlobIds.isEmpty() && timeSource.getMonotonicNanos() - nextCycleNanos >= 0) {
+      nextCycleNanos = timeSource.getMonotonicNanos() + CYCLE_INTERVAL_NANOS;
+      remainingBlobIds.addAll(disk.getBlobIds());
+    }
+    long byteCount = 0;
+    while (byteCount < STEP_BYTE_COUNT && !remainingBlobIds.isEmpty()) {
+      BlobId blobId = remainingBlobIds.remove();
+      byteCount += Math.max(MIN_READ_BYTE_COUNT, disk.getByteCount(blobId));
+      scrubBlob(blobId);
+    }
+  }
+
+  /** Verifies one blob. Thread-safe. */
+  void scrubBlob(BlobId blobId) {
+    if (disk.deleteIfCorrupt(blobId)) {
+      LOGGER.error("Discarded the corrupt copy of blob {}", blobId);
+      corruptBlobCount.increment();
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.fenceline.store;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
+import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
+import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
+import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
+import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeMetrics;
+import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.rpc.transport.Ack;
+import io.fenceline.rpc.transport.Payload;
+import io.fenceline.rpc.transport.RequestRouter;
+import io.fenceline.store.disk.BlobDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Assembles a store: its disk, request handlers and background tasks. */
+public final class StoreNode implements AutoCloseable {
+  private static final int DISK_THREAD_COUNT = 32;
+  private static final Duration TASK_INTERVAL = Duration.ofSeconds(1);
+
+  /** Packs with little garbage are rewritten seldom, because a rewrite copies their live blobs. */
+  private static final Duration FULL_RECLAIM_INTERVAL = Duration.ofSeconds(30);
+
+  private static final double QUICK_RECLAIM_GARBAGE_FRACTION = 0.8;
+  private static final double FULL_RECLAIM_GARBAGE_FRACTION = 0.01;
+
+  private final NodeContext context;
+  private final BlobDisk disk;
+  private final Inventory inventory;
+  private final Scrubber scrubber;
+  private final Replicator replicator;
+  private final Map<GroupId, TokenChecker> tokenCheckers = new HashMap<>();
+  private final List<PeriodicTask> tasks = new ArrayList<>();
+  private final ExecutorService diskExecutor =
+      Executors.newFixedThreadPool(
+          DISK_THREAD_COUNT, Thread.ofPlatform().name("store-disk-", 0).daemon().factory());
+
+  private StoreNode(NodeContext context, BlobDisk disk) {
+    this.context = context;
+    this.disk = disk;
+    inventory = new Inventory(disk, context.getTimeSource());
+    scrubber = new Scrubber(disk, context.getTimeSource(), context.getMetrics());
+    replicator = new Replicator(context, disk, inventory, scrubber);
+    for (GroupId groupId : context.getConfig().listGroupIds()) {
+      tokenCheckers.put(
+          groupId, new TokenChecker(context.getGroupClient(), groupId, context.getNodeInfo()));
+    }
+  }
+
+  public static StoreNode start(NodeContext context, StoreOptions options) {
+    try {
+      var node =
+          new StoreNode(
+              context,
+              BlobDisk.open(
+                  context.getDataDirectory().resolve("blobs"), options.capacityByteCount()));
+      node.registerHandlers(context.getRouter());
+      node.registerMetrics(context.getMetrics());
+      node.startTasks();
+      return node;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    tasks.forEach(PeriodicTask::close);
+    diskExecutor.close();
+    disk.close();
+  }
+
+  private void registerHandlers(RequestRouter router) {
+    var staging = new StagingService(context, inventory, tokenCheckers, diskExecutor);
+    router.registerAsync(StageBlob.class, (request, _) -> staging.stageBlob(request));
+    router.register(
+        CopyBlob.class,
+        diskExecutor,
+        request -> {
+          inventory.addBlob(request.blobId(), request.content().getBytes());
+          return Ack.INSTANCE;
+        });
+    router.registerAsync(
+        ReadBlob.class,
+        (request, _) -> CompletableFuture.completedFuture(getContent(request.blobId())));
+    router.register(
+        FindBlobs.class,
+        request -> request.blobIds().stream().map(disk.getBlobIds()::contains).toList());
+    router.register(
+        ScrubBlob.class,
+        diskExecutor,
+        request -> {
+          scrubber.scrubBlob(request.blobId());
+          return Ack.INSTANCE;
+        });
+  }
+
+  private Payload getContent(BlobId blobId) {
+    return disk.findContent(blobId)
+        .orElseThrow(
+            () -> new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The store has no copy"));
+  }
+
+  private void registerMetrics(NodeMetrics metrics) {
+    metrics.registerGauge("staged_bytes", inventory::countStagedBytes);
+    metrics.registerGauge("stored_bytes", disk::getStoredByteCount);
+    metrics.registerGauge("free_bytes", disk::getFreeByteCount);
+    metrics.registerGauge("blob_count", () -> disk.getBlobIds().size());
+    metrics.registerGauge("file_count", disk::getFileCount);
+    metrics.registerGauge("repair_pending_count", replicator::countPendingBlobs);
+    metrics.registerGauge(
+        "is_drained", () -> context.isDraining() && replicator.countPendingBlobs() == 0 ? 1 : 0);
+  }
+
+  private void startTasks() {
+    var collector =
+        new GarbageCollector(context.getGroupClient(), inventory, replicator::scheduleCheck);
+    tokenCheckers.forEach((groupId, tokenChecker) ->
+        startTask(
+            "collect-" + groupId,
+            TASK_INTERVAL,
+            () -> {
+              tokenChecker.acquireEpoch();
+              collector.collectGarbage(groupId);
+            }));
+    startTask(
+        "quick-reclaim", TASK_INTERVAL, () -> disk.reclaimSpace(QUICK_RECLAIM_GARBAGE_FRACTION));
+    startTask(
+        "full-reclaim",
+        FULL_RECLAIM_INTERVAL,
+        () -> disk.reclaimSpace(FULL_RECLAIM_GARBAGE_FRACTION));
+    startTask("repair", TASK_INTERVAL, replicator::repairBlobs);
+    startTask("scrub", TASK_INTERVAL, scrubber::scrubNextBlobs);
+  }
+
+  private void startTask(String name, Duration interval, Runnable action) {
+    tasks.add(PeriodicTask.startOnPlatformThread(name, interval, action));
+  }
+}

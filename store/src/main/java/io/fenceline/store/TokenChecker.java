@@ -1,0 +1,102 @@
+package io.fenceline.store;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
+import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
+import io.fenceline.rpc.cluster.GroupClient;
+import io.fenceline.rpc.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Confirms fence tokens with one group. Checks that arrive during a request share the next one, so
+ * no answer predates its check. The store's epoch is raised before the first. Thread-safe.
+ */
+final class TokenChecker {
+  private record Check(BlobId blobId, CompletableFuture<Long> epoch) {}
+
+  private final GroupClient groupClient;
+  private final GroupId groupId;
+  private final NodeInfo store;
+  private final Object epochLock = new Object();
+  private final List<Check> waitingChecks = new ArrayList<>();
+  private boolean isSending;
+  private long epoch;
+
+  TokenChecker(GroupClient groupClient, GroupId groupId, NodeInfo store) {
+    this.groupClient = groupClient;
+    this.groupId = groupId;
+    this.store = store;
+  }
+
+  /** Completes with the store's epoch, or fails with {@code STALE_FENCE_TOKEN}. */
+  synchronized CompletableFuture<Long> confirmToken(BlobId blobId) {
+    var check = new Check(blobId, new CompletableFuture<>());
+    waitingChecks.add(check);
+    if (!isSending) {
+      isSending = true;
+      Thread.startVirtualThread(this::sendChecks);
+    }
+    return check.epoch();
+  }
+
+  /** Returns this process's epoch. Acquiring it voids the receipts of all earlier processes. */
+  long acquireEpoch() {
+    synchronized (epochLock) {
+      long proposedEpoch = 1;
+      while (epoch == 0) {
+        StoreEpoch current =
+            groupClient.call(
+                new RaiseStoreEpoch(
+                    groupId, store.nodeId(), new StoreEpoch(proposedEpoch, store.incarnation())));
+        if (current.incarnation() == store.incarnation()) {
+          epoch = current.epoch();
+        }
+        proposedEpoch = current.epoch() + 1;
+      }
+      return epoch;
+    }
+  }
+
+  private void sendChecks() {
+    for (List<Check> checks = takeChecks(); !checks.isEmpty(); checks = takeChecks()) {
+      try {
+        answerChecks(checks);
+      } catch (RuntimeException e) {
+        checks.forEach(check -> check.epoch().completeExceptionally(e));
+      }
+    }
+  }
+
+  private synchronized List<Check> takeChecks() {
+    List<Check> checks = List.copyOf(waitingChecks);
+    waitingChecks.clear();
+    isSending = !checks.isEmpty();
+    return checks;
+  }
+
+  private void answerChecks(List<Check> checks) {
+    long currentEpoch = acquireEpoch();
+    List<Boolean> answers =
+        groupClient.call(new CheckTokens(groupId, checks.stream().map(Check::blobId).toList()));
+    for (int index = 0; index < checks.size(); index++) {
+      Check check = checks.get(index);
+      if (answers.get(index)) {
+        check.epoch().complete(currentEpoch);
+      } else {
+        check
+            .epoch()
+            .completeExceptionally(
+                new FencelineException(
+                    ErrorCode.STALE_FENCE_TOKEN,
+                    "Staging rejected: fenceToken=%d is not the current token of %s"
+                        .formatted(check.blobId().fenceToken(), check.blobId().resource())));
+      }
+    }
+  }
+}
