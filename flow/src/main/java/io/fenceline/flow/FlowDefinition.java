@@ -1,0 +1,58 @@
+package io.fenceline.flow;
+
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.Calendar;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Everything from which any node compiles the same plan, without access to the catalog.
+ *
+ * @param parameters the overrides of {@code param} values
+ * @param calendars the flow's calendar by name, unless it is built in
+ * @param plugins the content of each plug-in's jar by name
+ */
+public record FlowDefinition(
+    int formatVersion,
+    FlowSource source,
+    Map<String, Double> parameters,
+    Map<String, DatasetBinding> datasets,
+    Map<String, Calendar> calendars,
+    Map<String, byte[]> plugins)
+    implements FlowEnvironment {
+  public static final int FORMAT_VERSION = 1;
+
+  private record Header(int formatVersion) {}
+
+  public static FlowDefinition decode(byte[] bytes) {
+    int version = Codec.decode(bytes, Header.class).formatVersion();
+    if (version != FORMAT_VERSION) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "Flow definition has formatVersion=%s, but this release reads only %s"
+              .formatted(version, FORMAT_VERSION));
+    }
+    return Codec.decode(bytes, FlowDefinition.class);
+  }
+
+  public byte[] encode() {
+    return Codec.encode(this);
+  }
+
+  @Override
+  public Optional<DatasetBinding> findDataset(String name) {
+    return Optional.ofNullable(datasets.get(name));
+  }
+
+  @Override
+  public Optional<Calendar> findCalendar(String name) {
+    return Optional.ofNullable(calendars.get(name));
+  }
+
+  @Override
+  public Optional<byte[]> findPlugin(String name) {
+    return Optional.ofNullable(plugins.get(name));
+  }
+}

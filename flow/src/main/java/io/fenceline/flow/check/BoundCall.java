@@ -1,0 +1,170 @@
+package io.fenceline.flow.check;
+
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.operator.Parameter;
+import io.fenceline.flow.operator.Scope;
+import io.fenceline.flow.operator.ValueType;
+import io.fenceline.flow.syntax.Expression;
+import io.fenceline.flow.syntax.Position;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** The arguments of one call, matched with the operator's parameters and validated. */
+final class BoundCall {
+  private static final int MAX_REGRESSOR_COUNT = 64;
+  private static final int MAX_LIST_LENGTH = 1_000;
+
+  private final OperatorDefinition operator;
+  private final Position position;
+  private final Map<String, Argument> arguments;
+  private final List<Argument> operands = new ArrayList<>();
+  private final Map<String, Object> options = new HashMap<>();
+
+  BoundCall(OperatorDefinition operator, Expression.Call call, List<Argument> checkedArguments) {
+    this.operator = operator;
+    this.position = call.position();
+    this.arguments =
+        ArgumentMatcher.matchArguments(operator.getParameters(), call, checkedArguments);
+    for (Parameter parameter : operator.getParameters()) {
+      Argument argument = arguments.get(parameter.name());
+      String defaultValue = parameter.defaultValue();
+      if (argument != null) {
+        bindArgument(parameter, argument);
+      } else if (defaultValue != null) {
+        options.put(
+            parameter.name(),
+            Objects.requireNonNullElseGet(
+                options.get(defaultValue), () -> Double.valueOf(defaultValue)));
+      }
+    }
+  }
+
+  OperatorDefinition getOperator() {
+    return operator;
+  }
+
+  Position getPosition() {
+    return position;
+  }
+
+  /** Returns the expression arguments in order, with lists flattened, without by and where. */
+  List<Argument> getOperands() {
+    return operands;
+  }
+
+  Options getOptions() {
+    return new Options(options);
+  }
+
+  Optional<Argument> findArgument(String parameterName) {
+    return Optional.ofNullable(arguments.get(parameterName));
+  }
+
+  private void bindArgument(Parameter parameter, Argument argument) {
+    String name = parameter.name();
+    switch (parameter.kind()) {
+      case VALUE -> operands.add(argument.requireNumber());
+      case ANY_VALUE -> bindAnyValue(argument);
+      case VALUE_LIST, VARIADIC -> bindList(argument);
+      case GROUP -> argument.requireKeyBoundTerm(name);
+      case CONDITION -> argument.requireNumber();
+      case INPUT ->
+          argument.requireKind(
+              Value.Dataset.class,
+              "the name of an input",
+              "input my_model, then predict(my_model, [x1, x2])");
+      case INTEGER, NUMBER -> options.put(name, readNumber(parameter, argument));
+      case LIST_POSITION ->
+          options.put(name, readNumber(Parameter.integer(name, 1, operands.size() - 1), argument));
+      case DURATION -> options.put(name, readDuration(name, argument));
+      case TEXT -> options.put(name, argument.requireText(name));
+      case SCOPE -> options.put(name, readScope(argument));
+    }
+  }
+
+  private void bindAnyValue(Argument argument) {
+    ValueType type = argument.requireOperand().getType();
+    if (!operands.isEmpty() && operands.getFirst().requireOperand().getType() != type) {
+      throw position.createError(
+          "'%s' cannot compare a string with a number".formatted(operator),
+          "Put string literals in double quotes, and test for null with is_null(x).");
+    }
+    operands.add(argument);
+  }
+
+  private void bindList(Argument argument) {
+    List<Argument> elements =
+        argument.requireKind(Value.Elements.class, "a list", "[x1, x2]").elements();
+    int maxLength =
+        operator.getParameters().contains(Parameter.RIDGE) ? MAX_REGRESSOR_COUNT : MAX_LIST_LENGTH;
+    if (elements.isEmpty() || elements.size() > maxLength) {
+      throw argument
+          .position()
+          .createError(
+              "The list has %s elements".formatted(elements.size()),
+              "'%s' takes 1 to %s.".formatted(operator, maxLength));
+    }
+    elements.forEach(element -> operands.add(element.requireNumber()));
+  }
+
+  private double readNumber(Parameter parameter, Argument argument) {
+    double number = argument.requireConstant(parameter.name());
+    boolean integer = parameter.kind() == Parameter.Kind.INTEGER;
+    if (number < parameter.minimum()
+        || number > parameter.maximum()
+        || (integer && number != Math.rint(number))) {
+      throw argument
+          .position()
+          .createError(
+              "%s = %s is invalid for '%s'"
+                  .formatted(parameter.name(), formatNumber(number), operator),
+              "Write %s %s."
+                  .formatted(integer ? "an integer" : "a number", formatRange(parameter)));
+    }
+    return number + 0.0;
+  }
+
+  private static String formatRange(Parameter parameter) {
+    if (parameter.maximum() < Double.MAX_VALUE) {
+      return "from %s to %s"
+          .formatted(formatNumber(parameter.minimum()), formatNumber(parameter.maximum()));
+    }
+    return parameter.minimum() == Double.MIN_VALUE
+        ? "above 0"
+        : "of at least " + formatNumber(parameter.minimum());
+  }
+
+  private static String formatNumber(double number) {
+    return number == Math.rint(number) && Math.abs(number) < 1e15
+        ? Long.toString((long) number)
+        : Double.toString(number);
+  }
+
+  private static long readDuration(String name, Argument argument) {
+    long nanos = argument.requireKind(Value.TimeSpan.class, "a duration for " + name, "5m").nanos();
+    if (nanos == 0) {
+      throw argument
+          .position()
+          .createError(name + " is 0, which no record satisfies", "Write at least 1ms.");
+    }
+    return nanos;
+  }
+
+  private static Scope readScope(Argument argument) {
+    String text = argument.requireText("scope");
+    return switch (text) {
+      case "session" -> Scope.SESSION;
+      case "time_of_day" -> Scope.TIME_OF_DAY;
+      default ->
+          throw argument
+              .position()
+              .createError(
+                  "Unknown scope \"%s\"".formatted(text), "Write \"session\" or \"time_of_day\".");
+    };
+  }
+}

@@ -1,0 +1,207 @@
+package io.fenceline.flow.check;
+
+import io.fenceline.flow.model.ModelDataset;
+import io.fenceline.flow.operator.OperatorCatalog;
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Typing;
+import io.fenceline.flow.operator.TypingRule;
+import io.fenceline.flow.operator.ValueType;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.PlanBuilder;
+import io.fenceline.flow.plan.RecordExpression;
+import io.fenceline.flow.plan.Term;
+import io.fenceline.flow.syntax.Position;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Turns literals and bound calls into plan terms or record expressions, and derives their typing.
+ */
+final class CallLowering {
+  private final PlanBuilder builder;
+
+  CallLowering(PlanBuilder builder) {
+    this.builder = builder;
+  }
+
+  Value.Bars lowerNumber(double number) {
+    return new Value.Bars(
+        builder.createTerm(
+            Typing.ofNumber(Double.isNaN(number), true), List.of(), _ -> new Node.Constant(number)),
+        new RecordExpression.Constant(number));
+  }
+
+  Value.Bars lowerText(String text) {
+    return new Value.Bars(
+        builder.createTerm(
+            new Typing(ValueType.STRING, false, true), List.of(), _ -> new Node.Text(text)),
+        new RecordExpression.Text(text));
+  }
+
+  Value lowerCall(BoundCall call) {
+    return switch (call.getOperator().getFamily()) {
+      case ELEMENTWISE -> lowerElementwise(call);
+      case RECORD_JOIN -> RecordLowering.lowerJoin(call);
+      case AGGREGATE ->
+          new Value.Bars(RecordLowering.lowerAggregate(call, call.getOperator(), builder));
+      case TIME_SERIES -> new Value.Bars(lowerTimeSeries(call));
+      case PANEL -> new Value.Bars(lowerPanel(call));
+      case CROSS_SECTION -> new Value.Bars(lowerCrossSection(call));
+      case SPECIAL -> new Value.Bars(lowerSpecial(call));
+    };
+  }
+
+  private Value lowerElementwise(BoundCall call) {
+    List<Argument> variables =
+        call.getOperands().stream().filter(operand -> operand.findConstant() == null).toList();
+    if (!variables.isEmpty()
+        && variables.stream().allMatch(operand -> operand.value() instanceof Value.Records)) {
+      return RecordLowering.lowerElementwise(call);
+    }
+    OperatorDefinition operator = call.getOperator();
+    Term term = createTerm(call, ids -> new Node.Elementwise(operator, ids));
+    return new Value.Bars(term, variables.isEmpty() ? ConstantFolder.foldCall(call) : null);
+  }
+
+  private Term lowerTimeSeries(BoundCall call) {
+    call.findArgument("scope").ifPresent(scope -> requireCalendar(scope.position(), "scope"));
+    return createTerm(call, ids -> new Node.TimeSeries(call.getOperator(), ids, call.getOptions()));
+  }
+
+  private Term lowerPanel(BoundCall call) {
+    call.getOperands().getFirst().requireKeyBoundTerm("y of '%s'".formatted(call.getOperator()));
+    return createTerm(call, ids -> new Node.Panel(call.getOperator(), ids, call.getOptions()));
+  }
+
+  private Term lowerCrossSection(BoundCall call) {
+    List<Term> values = getTerms(call);
+    if (values.stream().noneMatch(value -> value.getTyping().keyBound())) {
+      throw Argument.createKeyBindingError(
+          call.getPosition(), "'%s' needs a key-bound argument".formatted(call.getOperator()));
+    }
+    Optional<Term> by = call.findArgument("by").map(Argument::requireTerm);
+    if (by.isEmpty()) {
+      return createTerm(
+          call,
+          ids ->
+              new Node.CrossSection(
+                  call.getOperator(), ids, OptionalInt.empty(), call.getOptions()));
+    }
+    return builder.createTerm(
+        Typing.KEY_BOUND,
+        Stream.concat(values.stream(), by.stream()).toList(),
+        ids ->
+            new Node.CrossSection(
+                call.getOperator(),
+                ids.subList(0, values.size()),
+                OptionalInt.of(ids.getLast()),
+                call.getOptions()));
+  }
+
+  private Term lowerSpecial(BoundCall call) {
+    return switch (call.getOperator().getName()) {
+      case "at_key" -> {
+        call.getOperands().getFirst().requireKeyBoundTerm("x of 'at_key'");
+        yield createTerm(
+            call, ids -> new Node.AtKey(ids.getFirst(), call.getOptions().getText("key")));
+      }
+      case "first_release" -> createTerm(call, ids -> new Node.FirstRelease(ids.getFirst()));
+      case "adjustment_factor" ->
+          builder.createTerm(
+              Typing.ofNumber(false, false),
+              List.of(
+                  RecordLowering.lowerAggregate(
+                      call, OperatorCatalog.getDefinition("product"), builder)),
+              ids -> new Node.AdjustmentFactor(ids.getFirst()));
+      case "bar_index" -> createTerm(call, _ -> new Node.BarIndex());
+      case "bar_of_session" -> {
+        requireCalendar(call.getPosition(), "bar_of_session");
+        yield createTerm(call, _ -> new Node.BarOfSession());
+      }
+      case "predict" -> lowerPrediction(call);
+      default -> throw new IllegalStateException("No lowering for operator " + call.getOperator());
+    };
+  }
+
+  /** A model scores missing values too, so a mask makes the result null for an absent key. */
+  private Term lowerPrediction(BoundCall call) {
+    List<Term> features = getTerms(call);
+    Typing typing = deriveTyping(call.getOperator().getTypingRule(), features);
+    Typing unbound = Typing.ofNumber(false, typing.global());
+    Term model = lowerModel(call.findArgument("model").orElseThrow());
+    Term prediction =
+        builder.createTerm(
+            unbound,
+            Stream.concat(Stream.of(model), features.stream()).toList(),
+            ids -> new Node.Predict(ids.getFirst(), ids.subList(1, ids.size())));
+    return features.stream()
+        .filter(feature -> feature.getTyping().keyBound())
+        .reduce((left, right) -> createElementwise("coalesce", left, right))
+        .map(anyFeature ->
+            List.of(
+                createElementwise("is_null", anyFeature),
+                lowerNumber(Double.NaN).term(),
+                prediction))
+        .map(arguments ->
+            builder.createTerm(
+                typing,
+                arguments,
+                ids -> new Node.Elementwise(OperatorCatalog.getDefinition("if"), ids)))
+        .orElse(prediction);
+  }
+
+  private Term lowerModel(Argument argument) {
+    var dataset = (Value.Dataset) argument.value();
+    if (!dataset.schema().equals(ModelDataset.SCHEMA)) {
+      throw argument
+          .position()
+          .createError(
+              "Dataset '%s' is not a model".formatted(dataset.input().name()),
+              "Create a model with 'fenceline model add'.");
+    }
+    Term versions =
+        builder.createAggregate(
+            dataset.input(),
+            OperatorCatalog.getDefinition("latest"),
+            new RecordExpression.Column(ModelDataset.COLUMN, ValueType.STRING),
+            null,
+            ModelDataset.MAX_AGE);
+    return builder.createTerm(
+        new Typing(ValueType.STRING, false, true),
+        List.of(versions),
+        ids -> new Node.AtKey(ids.getFirst(), ModelDataset.KEY));
+  }
+
+  private Term createElementwise(String name, Term... arguments) {
+    OperatorDefinition operator = OperatorCatalog.getDefinition(name);
+    List<Term> terms = List.of(arguments);
+    return builder.createTerm(
+        deriveTyping(operator.getTypingRule(), terms),
+        terms,
+        ids -> new Node.Elementwise(operator, ids));
+  }
+
+  private Term createTerm(BoundCall call, Function<List<Integer>, Node> nodeFactory) {
+    List<Term> terms = getTerms(call);
+    return builder.createTerm(
+        deriveTyping(call.getOperator().getTypingRule(), terms), terms, nodeFactory);
+  }
+
+  private static Typing deriveTyping(TypingRule rule, List<Term> arguments) {
+    return rule.deriveTyping(arguments.stream().map(Term::getTyping).toList());
+  }
+
+  private static List<Term> getTerms(BoundCall call) {
+    return call.getOperands().stream().map(Argument::requireTerm).toList();
+  }
+
+  private void requireCalendar(Position position, String feature) {
+    if (builder.getSchedule().getCalendar() == null) {
+      throw position.createError(
+          feature + " needs a calendar", "Add a statement such as 'calendar XNYS'.");
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.fenceline.flow.check;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.BuiltInCalendars;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.DatasetBinding;
+import io.fenceline.flow.FlowEnvironment;
+import io.fenceline.flow.operator.OperatorCatalog;
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.syntax.CompileException;
+import io.fenceline.flow.syntax.Expression;
+import io.fenceline.flow.syntax.Position;
+import io.fenceline.flow.syntax.Statement;
+import io.fenceline.flow.syntax.Suggestions;
+import io.fenceline.flow.syntax.Token;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The statements that apply to the whole flow, wherever they stand, resolved against the catalog.
+ */
+final class Declarations {
+  private static final int MAX_INPUT_COUNT = 32;
+
+  private final FlowEnvironment environment;
+  private final Map<String, Token> names = new HashMap<>();
+  private final Map<String, Expression.DurationLiteral> durations = new HashMap<>();
+  private final Map<String, Value.Dataset> datasets = new LinkedHashMap<>();
+  private final Map<String, OperatorDefinition> operators = new HashMap<>();
+  private final Set<ContentHash> pluginIds = new HashSet<>();
+
+  Declarations(List<Statement> statements, FlowEnvironment environment) {
+    this.environment = environment;
+    OperatorCatalog.getDefinitions()
+        .forEach(operator -> operators.put(operator.getName(), operator));
+    for (Statement statement : statements) {
+      switch (statement) {
+        case Statement.Directive(Token keyword, Token name) when keyword.text().equals("plugin") ->
+            addPlugin(name);
+        case Statement.Directive(Token keyword, Token name) -> putOnce(names, keyword, name);
+        case Statement.Timing(Token keyword, var duration) -> putOnce(durations, keyword, duration);
+        case Statement.InputDeclaration input -> addInput(input);
+        default -> {}
+      }
+    }
+  }
+
+  static CompileException createDuplicateError(Token name) {
+    return name.position()
+        .createError(
+            "'%s' is already defined".formatted(name.text()), "Remove or rename one of the two.");
+  }
+
+  private static <T> void putOnce(Map<String, T> definitions, Token name, T value) {
+    if (definitions.put(name.text(), value) != null) {
+      throw createDuplicateError(name);
+    }
+  }
+
+  String getFlowName() {
+    Token name = names.get("flow");
+    return name == null ? "unnamed" : name.text();
+  }
+
+  /** Returns the inputs by the names that expressions use, in declaration order. */
+  Map<String, Value.Dataset> getDatasets() {
+    return datasets;
+  }
+
+  Map<String, OperatorDefinition> getOperators() {
+    return operators;
+  }
+
+  Set<ContentHash> getPluginIds() {
+    return pluginIds;
+  }
+
+  private void addPlugin(Token name) {
+    byte[] jar =
+        environment
+            .findPlugin(name.text())
+            .orElseThrow(() ->
+                name.position()
+                    .createError(
+                        "Unknown plug-in '%s'".formatted(name.text()),
+                        "Upload it with 'fenceline plugin add'."));
+    pluginIds.add(ContentHash.of(jar));
+  }
+
+  /** An exact repeat is allowed, so that a flow and a file that it includes can both declare it. */
+  private void addInput(Statement.InputDeclaration declaration) {
+    Token name = declaration.dataset();
+    List<String> keys =
+        declaration.keys() == null ? null : List.copyOf(new TreeSet<>(declaration.keys()));
+    for (var existing : datasets.entrySet()) {
+      Input input = existing.getValue().input();
+      if (input.name().equals(name.text())) {
+        if (existing.getKey().equals(declaration.alias().text())
+            && Objects.equals(input.keys(), keys)) {
+          return;
+        }
+        throw name.position()
+            .createError(
+                "Dataset '%s' is already an input, with another name or other keys"
+                    .formatted(name.text()),
+                "Keep one 'input' statement for each dataset.");
+      }
+    }
+    if (datasets.size() == MAX_INPUT_COUNT) {
+      throw name.position()
+          .createError(
+              "The flow has more than %s inputs".formatted(MAX_INPUT_COUNT), "Split the flow.");
+    }
+    DatasetBinding binding =
+        environment
+            .findDataset(name.text())
+            .orElseThrow(() ->
+                name.position()
+                    .createError(
+                        "Unknown dataset '%s'".formatted(name.text()),
+                        Suggestions.suggestOneOf(
+                            name.text(), environment.listDatasetNames(), "datasets")));
+    putOnce(
+        datasets,
+        declaration.alias(),
+        new Value.Dataset(new Input(name.text(), binding.datasetId(), keys), binding.schema()));
+  }
+
+  /** Reports a missing {@code bar} statement at {@code flowStart}. */
+  Schedule createSchedule(Position flowStart) {
+    Expression.DurationLiteral bar = durations.get("bar");
+    if (bar == null) {
+      throw flowStart.createError(
+          "The flow has no 'bar' statement", "Add one, such as 'bar 1m' or 'bar 1d'.");
+    }
+    if (bar.nanos() == 0) {
+      throw bar.position().createError("The bar duration is 0", "Write at least 1ms.");
+    }
+    Expression.DurationLiteral window = durations.getOrDefault("window", bar);
+    if (window.nanos() == 0 || window.nanos() % bar.nanos() != 0) {
+      throw window
+          .position()
+          .createError(
+              "The window is not a positive multiple of the bar",
+              "Change one of the two durations.");
+    }
+    Token calendarName = names.get("calendar");
+    if (calendarName != null && window.nanos() > Times.DAY) {
+      throw window
+          .position()
+          .createError(
+              "With a calendar, bars and windows are at most 1d",
+              "Write 1d for one in each session.");
+    }
+    Expression.DurationLiteral delay = durations.get("delay");
+    return new Schedule(
+        calendarName == null ? null : resolveCalendar(calendarName),
+        bar.nanos(),
+        window.nanos(),
+        delay == null ? 0 : delay.nanos());
+  }
+
+  private Calendar resolveCalendar(Token name) {
+    return BuiltInCalendars.find(name.text())
+        .or(() -> environment.findCalendar(name.text()))
+        .orElseThrow(() ->
+            name.position()
+                .createError(
+                    "Unknown calendar '%s'".formatted(name.text()),
+                    "XNYS is built in. Add others with 'fenceline calendar add'."));
+  }
+}

@@ -1,0 +1,210 @@
+package io.fenceline.flow.check;
+
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Parameter;
+import io.fenceline.flow.syntax.Expression;
+import io.fenceline.flow.syntax.Position;
+import io.fenceline.flow.syntax.Statement;
+import io.fenceline.flow.syntax.Suggestions;
+import io.fenceline.flow.syntax.Token;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Resolves the names in expressions and checks them. A function is expanded at each call and sees
+ * only the definitions before its own, so it cannot recurse. Not thread-safe.
+ */
+final class ExpressionChecker {
+  private static final int MAX_DEPTH = 250;
+  private static final int MAX_EXPRESSION_COUNT = 100_000;
+
+  /** {@code ordinal} is the number of earlier definitions. */
+  private record Definition<T>(int ordinal, T content) {}
+
+  /** What an expression can see: the first {@code visibleCount} definitions, and the arguments. */
+  private record Frame(int visibleCount, Map<String, Argument> arguments) {}
+
+  private final Declarations declarations;
+  private final CallLowering lowering;
+  private final Map<String, Definition<Value>> values = new HashMap<>();
+  private final Map<String, Definition<Statement.FunctionDeclaration>> functions = new HashMap<>();
+  private int expressionCount;
+  private int depth;
+
+  ExpressionChecker(Declarations declarations, CallLowering lowering) {
+    this.declarations = declarations;
+    this.lowering = lowering;
+  }
+
+  void defineValue(Token name, Value value) {
+    addDefinition(values, name, value);
+  }
+
+  void defineFunction(Statement.FunctionDeclaration function) {
+    Token name = function.name();
+    if (declarations.getOperators().containsKey(name.text())) {
+      throw Declarations.createDuplicateError(name);
+    }
+    Set<String> parameterNames = new HashSet<>();
+    for (Token parameter : function.parameters()) {
+      if (!parameterNames.add(parameter.text())) {
+        throw Declarations.createDuplicateError(parameter);
+      }
+    }
+    addDefinition(functions, name, function);
+  }
+
+  private <T> void addDefinition(Map<String, Definition<T>> definitions, Token name, T content) {
+    if (definitions.put(name.text(), new Definition<>(getDefinitionCount(), content)) != null) {
+      throw Declarations.createDuplicateError(name);
+    }
+  }
+
+  private int getDefinitionCount() {
+    return values.size() + functions.size();
+  }
+
+  Argument checkExpression(Expression expression) {
+    return checkExpression(expression, new Frame(getDefinitionCount(), Map.of()));
+  }
+
+  private Argument checkExpression(Expression expression, Frame frame) {
+    Position position = expression.position();
+    if (++depth > MAX_DEPTH) {
+      throw position.createError(
+          "The expression is nested more than %s levels deep".formatted(MAX_DEPTH),
+          "Split it with 'let'.");
+    }
+    if (++expressionCount > MAX_EXPRESSION_COUNT) {
+      throw position.createError(
+          "The flow expands to more than %s expressions".formatted(MAX_EXPRESSION_COUNT),
+          "Keep the result of a repeated call in a 'let', or split the flow.");
+    }
+    Value value =
+        switch (expression) {
+          case Expression.NumberLiteral number -> lowering.lowerNumber(number.value());
+          case Expression.StringLiteral string -> lowering.lowerText(string.value());
+          case Expression.DurationLiteral duration -> new Value.TimeSpan(duration.nanos());
+          case Expression.ListLiteral list ->
+              new Value.Elements(checkExpressions(list.elements(), frame));
+          case Expression.Name name -> resolveName(name, frame);
+          case Expression.ColumnReference reference ->
+              RecordLowering.lowerColumn(resolveInput(reference, frame), reference.column());
+          case Expression.Call call -> checkCall(call, frame);
+        };
+    if (value instanceof Value.Bars bars
+        && bars.term().getLookbackBars() > Parameter.MAX_BAR_COUNT) {
+      throw position.createError(
+          "The lookback is %s bars, and the limit is %s"
+              .formatted(bars.term().getLookbackBars(), Parameter.MAX_BAR_COUNT),
+          "Use longer bars or smaller bar counts.");
+    }
+    depth--;
+    return new Argument(value, position);
+  }
+
+  // A loop needs fewer stack frames for each level of nesting than a stream.
+  private List<Argument> checkExpressions(List<Expression> expressions, Frame frame) {
+    List<Argument> arguments = new ArrayList<>();
+    for (Expression expression : expressions) {
+      arguments.add(checkExpression(expression, frame));
+    }
+    return arguments;
+  }
+
+  private Value resolveName(Expression.Name reference, Frame frame) {
+    String name = reference.name();
+    return Optional.ofNullable(frame.arguments().get(name))
+        .map(Argument::value)
+        .or(() -> findVisible(values, name, frame))
+        .or(() -> Optional.ofNullable(declarations.getDatasets().get(name)))
+        .orElseThrow(() ->
+            reference
+                .position()
+                .createError("Unknown name '%s'".formatted(name), suggestValue(name, frame)));
+  }
+
+  private String suggestValue(String name, Frame frame) {
+    if (name.equalsIgnoreCase("true") || name.equalsIgnoreCase("false")) {
+      return "Booleans are written 1 and 0.";
+    }
+    for (var input : declarations.getDatasets().entrySet()) {
+      if (input.getValue().schema().indexOf(name) >= 0) {
+        return "Did you mean '%s.%s'?".formatted(input.getKey(), name);
+      }
+    }
+    return Suggestions.suggestName(
+        name,
+        listVisible(values, frame, frame.arguments().keySet()),
+        "Define it on an earlier line with 'let' or 'param'.");
+  }
+
+  private Value.Dataset resolveInput(Expression.ColumnReference reference, Frame frame) {
+    if (frame.arguments().get(reference.input()) instanceof Argument(Value.Dataset passed, _)) {
+      return passed;
+    }
+    Value.Dataset dataset = declarations.getDatasets().get(reference.input());
+    if (dataset == null) {
+      throw reference
+          .position()
+          .createError(
+              "Unknown input '%s'".formatted(reference.input()),
+              Suggestions.suggestName(
+                  reference.input(),
+                  declarations.getDatasets().keySet(),
+                  "Add the statement 'input %s'.".formatted(reference.input())));
+    }
+    return dataset;
+  }
+
+  private Value checkCall(Expression.Call call, Frame frame) {
+    OperatorDefinition operator = declarations.getOperators().get(call.name());
+    List<Expression> arguments = call.arguments().stream().map(Expression.Argument::value).toList();
+    if (operator != null) {
+      return lowering.lowerCall(new BoundCall(operator, call, checkExpressions(arguments, frame)));
+    }
+    Definition<Statement.FunctionDeclaration> function = functions.get(call.name());
+    if (function == null || function.ordinal() >= frame.visibleCount()) {
+      throw call.position()
+          .createError(
+              "Unknown operator '%s'".formatted(call.name()),
+              Suggestions.suggestName(
+                  call.name(),
+                  listVisible(functions, frame, declarations.getOperators().keySet()),
+                  "Define it on an earlier line, or name its jar in a 'plugin' statement."));
+    }
+    List<Parameter> parameters =
+        function.content().parameters().stream()
+            .map(name -> Parameter.of(name.text(), Parameter.Kind.ANY_VALUE))
+            .toList();
+    return checkExpression(
+            function.content().body(),
+            new Frame(
+                function.ordinal(),
+                ArgumentMatcher.matchArguments(
+                    parameters, call, checkExpressions(arguments, frame))))
+        .value();
+  }
+
+  private static <T> Optional<T> findVisible(
+      Map<String, Definition<T>> definitions, String name, Frame frame) {
+    return Optional.ofNullable(definitions.get(name))
+        .filter(definition -> definition.ordinal() < frame.visibleCount())
+        .map(Definition::content);
+  }
+
+  private static <T> List<String> listVisible(
+      Map<String, Definition<T>> definitions, Frame frame, Set<String> otherNames) {
+    return Stream.concat(
+            otherNames.stream(),
+            definitions.keySet().stream()
+                .filter(name -> findVisible(definitions, name, frame).isPresent()))
+        .toList();
+  }
+}

@@ -1,0 +1,180 @@
+package io.fenceline.flow.check;
+
+import io.fenceline.flow.FlowEnvironment;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.operator.Typing;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.PlanBuilder;
+import io.fenceline.flow.syntax.Expression;
+import io.fenceline.flow.syntax.Position;
+import io.fenceline.flow.syntax.SourceExpander;
+import io.fenceline.flow.syntax.Statement;
+import io.fenceline.flow.syntax.Suggestions;
+import io.fenceline.flow.syntax.Token;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the definitions of a flow in source order, and builds its plan. */
+public final class FlowChecker {
+  private static final int MAX_NODE_COUNT = 10_000;
+  private static final int MAX_OUTPUT_COUNT = 1_000;
+  private static final Set<String> RESERVED_COLUMNS = Set.of("window_end", "as_of", "key");
+
+  private final Position flowStart;
+  private final Map<String, Double> overrides;
+  private final Declarations declarations;
+  private final PlanBuilder builder;
+  private final CallLowering lowering;
+  private final ExpressionChecker expressions;
+  private final Map<String, Double> parameters = new LinkedHashMap<>();
+  private final SequencedMap<String, Argument> outputs = new LinkedHashMap<>();
+  private @Nullable Token filterKeyword;
+
+  private FlowChecker(
+      Position flowStart, Map<String, Double> overrides, Declarations declarations) {
+    this.flowStart = flowStart;
+    this.overrides = overrides;
+    this.declarations = declarations;
+    this.builder = new PlanBuilder(declarations.createSchedule(flowStart));
+    this.lowering = new CallLowering(builder);
+    this.expressions = new ExpressionChecker(declarations, lowering);
+  }
+
+  public static Plan checkFlow(
+      FlowSource source, Map<String, Double> overrides, FlowEnvironment environment) {
+    List<Statement> statements =
+        SourceExpander.parseWithIncludes(
+            source.fileName(),
+            source.text(),
+            path -> Optional.ofNullable(source.includes().get(path)));
+    var checker =
+        new FlowChecker(
+            new Position(source.fileName(), source.text(), 0),
+            overrides,
+            new Declarations(statements, environment));
+    statements.forEach(checker::checkStatement);
+    checker.checkOverrides();
+    checker.checkRows();
+    return checker.buildPlan();
+  }
+
+  private void checkStatement(Statement statement) {
+    switch (statement) {
+      case Statement.Assignment assignment -> checkAssignment(assignment);
+      case Statement.FunctionDeclaration function -> expressions.defineFunction(function);
+      case Statement.Filter filter -> checkFilter(filter);
+      default -> {}
+    }
+  }
+
+  private void checkAssignment(Statement.Assignment assignment) {
+    Token name = assignment.name();
+    Argument argument = expressions.checkExpression(assignment.value());
+    switch (assignment.keyword().text()) {
+      case "param" -> defineParameter(name, argument);
+      case "let" -> expressions.defineValue(name, argument.value());
+      default -> {
+        addOutput(name, argument);
+        // `output x = x` publishes an earlier definition under its own name.
+        if (!(assignment.value() instanceof Expression.Name reference
+            && reference.name().equals(name.text()))) {
+          expressions.defineValue(name, argument.value());
+        }
+      }
+    }
+  }
+
+  private void defineParameter(Token name, Argument defaultValue) {
+    double number =
+        overrides.getOrDefault(name.text(), defaultValue.requireConstant("param " + name.text()))
+            + 0.0;
+    if (!Double.isFinite(number)) {
+      throw name.position()
+          .createError(
+              "The run overrides %s with %s".formatted(name.text(), number),
+              "Pass a finite number.");
+    }
+    parameters.put(name.text(), number);
+    expressions.defineValue(name, lowering.lowerNumber(number));
+  }
+
+  private void addOutput(Token name, Argument argument) {
+    if (RESERVED_COLUMNS.contains(name.text()) || outputs.put(name.text(), argument) != null) {
+      throw name.position()
+          .createError(
+              "The result already has a column '%s'".formatted(name.text()), "Rename this output.");
+    }
+    builder.addOutput(name.text(), argument.requireNumber().requireTerm());
+    checkSize(name.position());
+  }
+
+  private void checkFilter(Statement.Filter filter) {
+    if (filterKeyword != null) {
+      throw filter
+          .keyword()
+          .position()
+          .createError("The flow already has a filter", "Combine the conditions with 'and'.");
+    }
+    filterKeyword = filter.keyword();
+    builder.setFilter(
+        expressions.checkExpression(filter.condition()).requireNumber().requireTerm());
+    checkSize(filter.keyword().position());
+  }
+
+  private void checkSize(Position position) {
+    if (builder.getNodeCount() > MAX_NODE_COUNT || outputs.size() > MAX_OUTPUT_COUNT) {
+      throw position.createError(
+          "The flow has %s outputs and %s distinct expressions"
+              .formatted(outputs.size(), builder.getNodeCount()),
+          "The limits are %s and %s. Split the flow.".formatted(MAX_OUTPUT_COUNT, MAX_NODE_COUNT));
+    }
+  }
+
+  private void checkOverrides() {
+    for (String name : overrides.keySet()) {
+      if (!parameters.containsKey(name)) {
+        throw flowStart.createError(
+            "The flow has no param '%s' to override".formatted(name),
+            Suggestions.suggestOneOf(name, parameters.keySet(), "params"));
+      }
+    }
+  }
+
+  /** Checks that the rows of a window cannot depend on keys without records. */
+  private void checkRows() {
+    if (outputs.isEmpty()) {
+      throw flowStart.createError(
+          "The flow has no output", "Add a statement 'output NAME = EXPRESSION'.");
+    }
+    List<Typing> typings =
+        outputs.values().stream().map(output -> output.requireTerm().getTyping()).toList();
+    if (typings.stream().allMatch(Typing::global)) {
+      if (filterKeyword != null) {
+        throw filterKeyword
+            .position()
+            .createError(
+                "A flow whose outputs are all global has one row, and takes no filter",
+                "To narrow a cross-section, write cs_mean(if(condition, x, null)).");
+      }
+    } else if (typings.stream().noneMatch(Typing::keyBound)) {
+      throw Argument.createKeyBindingError(
+          outputs.firstEntry().getValue().position(), "The flow needs a key-bound output");
+    }
+  }
+
+  private Plan buildPlan() {
+    List<Input> inputs =
+        declarations.getDatasets().values().stream().map(Value.Dataset::input).toList();
+    if (inputs.isEmpty()) {
+      throw flowStart.createError("The flow has no input", "Add a statement 'input DATASET'.");
+    }
+    return builder.build(
+        declarations.getFlowName(), inputs, parameters, declarations.getPluginIds());
+  }
+}

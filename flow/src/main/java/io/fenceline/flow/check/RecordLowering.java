@@ -1,0 +1,128 @@
+package io.fenceline.flow.check;
+
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.operator.ValueType;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.PlanBuilder;
+import io.fenceline.flow.plan.RecordExpression;
+import io.fenceline.flow.plan.Term;
+import io.fenceline.flow.syntax.Suggestions;
+import io.fenceline.flow.syntax.Token;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds record expressions, and checks that each reads one dataset and has a bounded size. */
+final class RecordLowering {
+  private static final int MAX_SIZE = 1_000;
+  private static final int MAX_DEPTH = 64;
+  private static final String IN_SESSION = "in_session";
+
+  private RecordLowering() {}
+
+  static Value.Records lowerColumn(Value.Dataset dataset, Token column) {
+    List<Schema.Column> columns = dataset.schema().columns();
+    int index = dataset.schema().indexOf(column.text());
+    if (column.text().equals(IN_SESSION)) {
+      return new Value.Records(new RecordExpression.InSession(), dataset.input(), 1, 1);
+    }
+    if (index < 0) {
+      List<String> names =
+          Stream.concat(columns.stream().map(Schema.Column::name), Stream.of(IN_SESSION)).toList();
+      throw column
+          .position()
+          .createError(
+              "Dataset '%s' has no column '%s'".formatted(dataset.input().name(), column.text()),
+              Suggestions.suggestOneOf(column.text(), names, "columns"));
+    }
+    ValueType type =
+        columns.get(index).type() == ColumnType.STRING ? ValueType.STRING : ValueType.NUMBER;
+    return new Value.Records(
+        new RecordExpression.Column(column.text(), type), dataset.input(), 1, 1);
+  }
+
+  static Value.Records lowerElementwise(BoundCall call) {
+    List<Value.Records> operands =
+        call.getOperands().stream().map(Argument::requireRecords).toList();
+    var expression =
+        new RecordExpression.Elementwise(
+            call.getOperator(), operands.stream().map(Value.Records::expression).toList());
+    return createValue(call, expression, findInput(call, operands), operands);
+  }
+
+  static Value.Records lowerJoin(BoundCall call) {
+    Value.Records operand = call.getOperands().getFirst().requireRecords();
+    List<Value.Records> operands = List.of(operand);
+    long maxAge = call.getOptions().getDuration("max_age");
+    if (call.getOperator().getName().equals("previous")) {
+      return createValue(
+          call,
+          new RecordExpression.Previous(operand.expression(), maxAge),
+          operand.input(),
+          operands);
+    }
+    return createValue(
+        call,
+        new RecordExpression.AsOf(requireInput(call, operands), operand.expression(), maxAge),
+        null,
+        operands);
+  }
+
+  static Term lowerAggregate(BoundCall call, OperatorDefinition operator, PlanBuilder builder) {
+    Value.Records value = call.getOperands().getFirst().requireRecords();
+    Optional<Value.Records> where = call.findArgument("where").map(Argument::requireRecords);
+    Options options = call.getOptions();
+    return builder.createAggregate(
+        requireInput(call, Stream.concat(Stream.of(value), where.stream()).toList()),
+        operator,
+        value.expression(),
+        where.map(Value.Records::expression).orElse(null),
+        options.contains("max_age") ? options.getDuration("max_age") : 0);
+  }
+
+  private static Input requireInput(BoundCall call, List<Value.Records> operands) {
+    Input input = findInput(call, operands);
+    if (input == null) {
+      throw call.getPosition()
+          .createError(
+              "'%s' reads no dataset".formatted(call.getOperator()),
+              "Use a column such as ticks.price in it, outside any nested asof(...).");
+    }
+    return input;
+  }
+
+  private static @Nullable Input findInput(BoundCall call, List<Value.Records> operands) {
+    List<Input> inputs =
+        operands.stream().map(Value.Records::input).filter(Objects::nonNull).distinct().toList();
+    if (inputs.size() > 1) {
+      throw call.getPosition()
+          .createError(
+              "'%s' combines the records of the datasets '%s' and '%s'"
+                  .formatted(call.getOperator(), inputs.get(0).name(), inputs.get(1).name()),
+              "Join one of them with asof(e, max_age), or aggregate each by itself.");
+    }
+    return inputs.isEmpty() ? null : inputs.getFirst();
+  }
+
+  private static Value.Records createValue(
+      BoundCall call,
+      RecordExpression expression,
+      @Nullable Input input,
+      List<Value.Records> operands) {
+    int size = 1 + operands.stream().mapToInt(Value.Records::size).sum();
+    int depth = 1 + operands.stream().mapToInt(Value.Records::depth).max().orElseThrow();
+    if (size > MAX_SIZE || depth > MAX_DEPTH) {
+      throw call.getPosition()
+          .createError(
+              "The record expression expands to %s terms in %s levels".formatted(size, depth),
+              "The limits are %s terms and %s levels. Move part of it outside the aggregate."
+                  .formatted(MAX_SIZE, MAX_DEPTH));
+    }
+    return new Value.Records(expression, input, size, depth);
+  }
+}

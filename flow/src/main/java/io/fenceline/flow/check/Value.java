@@ -1,0 +1,57 @@
+package io.fenceline.flow.check;
+
+import io.fenceline.core.record.Schema;
+import io.fenceline.flow.operator.ValueType;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.RecordExpression;
+import io.fenceline.flow.plan.Term;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The checked meaning of an expression. */
+sealed interface Value {
+  /** A number or string, per bar or per record. */
+  sealed interface Operand extends Value {
+    ValueType getType();
+  }
+
+  /**
+   * A value per key and bar.
+   *
+   * @param constant the folded literal, if the expression is constant. The term is not folded,
+   *     because {@code 1 / 0} and the literal {@code null} have different typings
+   */
+  record Bars(Term term, @Nullable RecordExpression constant) implements Operand {
+    Bars(Term term) {
+      this(term, null);
+    }
+
+    @Override
+    public ValueType getType() {
+      return term.getTyping().type();
+    }
+  }
+
+  /**
+   * A value per record.
+   *
+   * @param input the input whose columns it reads outside {@code asof}, if any
+   * @param size the number of nodes in the expression's tree
+   */
+  record Records(RecordExpression expression, @Nullable Input input, int size, int depth)
+      implements Operand {
+    @Override
+    public ValueType getType() {
+      return expression.type();
+    }
+  }
+
+  /** A duration. */
+  record TimeSpan(long nanos) implements Value {}
+
+  /** A bracketed list. */
+  record Elements(List<Argument> elements) implements Value {}
+
+  /** The name of an input. */
+  record Dataset(Input input, Schema schema) implements Value {}
+}

@@ -1,0 +1,48 @@
+package io.fenceline.flow.operator;
+
+import java.util.List;
+
+/** Defines the operators that read records: the aggregates, and the joins used inside them. */
+final class AggregateOperators {
+  static final List<OperatorDefinition> DEFINITIONS =
+      OperatorDefinition.buildAll(
+          define("first", "The number or string e of the bar's first record.")
+              .anyValues("e")
+              .keepArgumentType(),
+          define("last", "The number or string e of the bar's last record.")
+              .anyValues("e")
+              .keepArgumentType(),
+          define("min", "The minimum of e over the bar's records.").values("e"),
+          define("max", "The maximum of e over the bar's records.").values("e"),
+          define("sum", "The sum of e over the bar's records.").values("e"),
+          define("product", "The product of e over the bar's records.").values("e"),
+          define("mean", "The mean of e over the bar's records.").values("e"),
+          define("count", "The number of the bar's records; null, not 0, if there are none.")
+              .values("e"),
+          define(
+                  "latest",
+                  "The number or string e of the last record whose event time is in (bar end - max_age, bar end].")
+              .anyValues("e")
+              .parameters(Parameter.MAX_AGE)
+              .keepArgumentType(),
+          define("latest_age", "The seconds from the record that `latest` selects to the bar end.")
+              .values("e")
+              .parameters(Parameter.MAX_AGE),
+          defineJoin("previous", "e of the last record before this one in the same dataset."),
+          defineJoin(
+              "asof",
+              "e of the last record of e's own dataset, at or before this record's event time."));
+
+  private AggregateOperators() {}
+
+  private static OperatorDefinition.Builder define(String name, String description) {
+    return OperatorDefinition.define(Family.AGGREGATE, name, description)
+        .parameters(Parameter.WHERE);
+  }
+
+  private static OperatorDefinition.Builder defineJoin(String name, String description) {
+    return OperatorDefinition.define(Family.RECORD_JOIN, name, description)
+        .values("e")
+        .parameters(Parameter.MAX_AGE);
+  }
+}

@@ -1,0 +1,53 @@
+package io.fenceline.flow.operator;
+
+import java.util.List;
+
+/** Defines the operators that read all keys of one bar. */
+final class CrossSectionOperators {
+  static final List<OperatorDefinition> DEFINITIONS =
+      OperatorDefinition.buildAll(
+          defineStatistic("cs_sum", "The sum.", "x"),
+          defineStatistic("cs_mean", "The mean.", "x"),
+          defineStatistic("cs_min", "The minimum.", "x"),
+          defineStatistic("cs_max", "The maximum.", "x"),
+          defineStatistic(
+              "cs_std",
+              "The sample standard deviation; null below 2 members, exactly 0 if x is constant.",
+              "x"),
+          defineStatistic("cs_count", "The number of members.", "x"),
+          defineStatistic(
+                  "cs_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
+              .parameters(Parameter.QUANTILE),
+          defineStatistic(
+              "cs_corr", "Pearson's correlation; null if x or y is constant.", "x", "y"),
+          defineStatistic("cs_slope", "Slope i, from 1, of the regression of y on the x.", "y")
+              .parameters(Parameter.REGRESSORS, Parameter.of("i", Parameter.Kind.LIST_POSITION))
+              .parameters(Parameter.INTERCEPT, Parameter.RIDGE),
+          defineTransform("cs_demean", "x - mean.", "x"),
+          defineTransform("cs_zscore", "(x - mean) / standard deviation.", "x"),
+          defineTransform(
+              "cs_rank", "The average rank (from 1), divided by the number of members.", "x"),
+          defineTransform(
+                  "cs_top",
+                  "1 for the n greatest, with ties resolved by ascending key; 0 for the other members.",
+                  "x")
+              .parameters(Parameter.integer("n", 0, Integer.MAX_VALUE)),
+          defineTransform("cs_residual", "The residual of the regression of y on the x.", "y")
+              .parameters(Parameter.REGRESSORS, Parameter.INTERCEPT, Parameter.RIDGE));
+
+  private CrossSectionOperators() {}
+
+  /** With {@code by}, the compiler makes the result key-bound. */
+  private static OperatorDefinition.Builder defineStatistic(
+      String name, String description, String... valueNames) {
+    return defineTransform(name, description, valueNames).typing(TypingRule.GLOBAL);
+  }
+
+  private static OperatorDefinition.Builder defineTransform(
+      String name, String description, String... valueNames) {
+    return OperatorDefinition.define(Family.CROSS_SECTION, name, description)
+        .values(valueNames)
+        .parameters(Parameter.BY)
+        .typing(TypingRule.KEY_BOUND);
+  }
+}

@@ -1,0 +1,78 @@
+package io.fenceline.flow.operator;
+
+import java.util.List;
+
+/** Defines the operators that read the last bars. */
+final class TimeSeriesOperators {
+  static final List<OperatorDefinition> DEFINITIONS =
+      OperatorDefinition.buildAll(
+          defineShift("lag", "x at age n."),
+          defineShift("diff", "`x - lag(x, n)`."),
+          defineShift("ffill", "The newest x of age 0 to n that is not null."),
+          defineRolling("ts_sum", "The sum.", "x"),
+          defineRolling("ts_product", "The product.", "x"),
+          defineRolling("ts_mean", "The mean.", "x"),
+          defineRolling("ts_min", "The minimum.", "x"),
+          defineRolling("ts_max", "The maximum.", "x"),
+          defineRolling("ts_count", "The number of observations.", "x"),
+          defineRolling(
+              "ts_var",
+              "The sample variance; null below 2 observations, exactly 0 if x is constant.",
+              "x"),
+          defineRolling("ts_std", "The square root of `ts_var`.", "x"),
+          defineRolling(
+              "ts_cov",
+              "The sample covariance; null below 2 observations, exactly 0 if x or y is constant.",
+              "x",
+              "y"),
+          defineRolling("ts_corr", "Pearson's correlation; null if x or y is constant.", "x", "y"),
+          defineRolling("ts_beta", "cov(y, x) / var(x); null if x is constant.", "y", "x"),
+          defineRolling(
+                  "ts_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
+              .parameters(Parameter.QUANTILE),
+          defineRolling("ts_median", "The quantile 0.5.", "x"),
+          defineRolling(
+              "ts_rank",
+              "The average rank (from 1) of the current x, divided by the number of observations.",
+              "x"),
+          defineRolling("ts_argmin", "The age of the minimum; the newest on a tie.", "x"),
+          defineRolling("ts_argmax", "The age of the maximum; the newest on a tie.", "x"),
+          defineRolling("ts_ewma", "The mean weighted by 0.5^(age / half_life).", "x")
+              .parameters(Parameter.number("half_life", Double.MIN_VALUE, Double.MAX_VALUE)),
+          defineRolling("ts_decay_linear", "The mean weighted by n - age.", "x"),
+          defineForecast(
+              Family.TIME_SERIES,
+              "ts_forecast",
+              "Fits y on `lag(x, horizon)` over the key's complete rows in the last n bars, and applies the fit to the current x."),
+          defineForecast(
+                  Family.PANEL,
+                  "panel_forecast",
+                  "Like `ts_forecast`, with one fit over the rows of all keys. min_count counts rows, and y must be key-bound.")
+              .typing(TypingRule.ANY_REGRESSOR));
+
+  private TimeSeriesOperators() {}
+
+  private static OperatorDefinition.Builder defineShift(String name, String description) {
+    return OperatorDefinition.define(Family.TIME_SERIES, name, description)
+        .values("x")
+        .parameters(Parameter.barCount("n", 0), Parameter.SCOPE)
+        .reach(options -> options.getInt("n"));
+  }
+
+  private static OperatorDefinition.Builder defineRolling(
+      String name, String description, String... valueNames) {
+    return OperatorDefinition.define(Family.TIME_SERIES, name, description)
+        .values(valueNames)
+        .parameters(Parameter.N, Parameter.MIN_COUNT, Parameter.SCOPE)
+        .reach(options -> options.getInt("n") - 1);
+  }
+
+  private static OperatorDefinition.Builder defineForecast(
+      Family family, String name, String description) {
+    return OperatorDefinition.define(family, name, description)
+        .values("y")
+        .parameters(Parameter.REGRESSORS, Parameter.N, Parameter.HORIZON, Parameter.MIN_COUNT)
+        .parameters(Parameter.INTERCEPT, Parameter.RIDGE)
+        .reach(options -> options.getInt("n") - 1 + options.getInt("horizon"));
+  }
+}

@@ -1,0 +1,7 @@
+package io.fenceline.flow.operator;
+
+/** The type of an expression. Booleans and integers are numbers. */
+public enum ValueType {
+  NUMBER,
+  STRING
+}

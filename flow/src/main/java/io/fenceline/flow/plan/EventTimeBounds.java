@@ -1,0 +1,52 @@
+package io.fenceline.flow.plan;
+
+import io.fenceline.core.schedule.Schedule;
+
+/** Derives the event times that a window can read from a plan's lookback and maximum ages. */
+final class EventTimeBounds {
+  private EventTimeBounds() {}
+
+  static long findEarliestEventTime(Plan plan, Input input, long window) {
+    Schedule schedule = plan.getSchedule();
+    long lastBar = schedule.getLastBarOfWindow(window);
+    long earliest = schedule.getWindowEnd(window);
+    for (int id = 0; id < plan.getNodes().size(); id++) {
+      if (plan.getNodes().get(id) instanceof Node.Aggregate aggregate) {
+        long bar = Math.max(schedule.getFirstBar(), lastBar - plan.getHistory(id));
+        long start =
+            aggregate.maxAge() == 0
+                ? schedule.getBarStart(bar)
+                : Schedule.subtractSaturating(schedule.getBarEnd(bar), aggregate.maxAge());
+        earliest =
+            Math.min(earliest, findBound(aggregate.value(), aggregate.input(), input, start));
+        if (aggregate.where() != null) {
+          earliest =
+              Math.min(earliest, findBound(aggregate.where(), aggregate.input(), input, start));
+        }
+      }
+    }
+    return earliest;
+  }
+
+  /**
+   * Bounds what {@code expression} reads of {@code target}, on records of {@code current} after
+   * {@code start}.
+   */
+  private static long findBound(
+      RecordExpression expression, Input current, Input target, long start) {
+    long ownBound = current.equals(target) ? start : Long.MAX_VALUE;
+    return switch (expression) {
+      case RecordExpression.Elementwise call ->
+          call.arguments().stream()
+              .mapToLong(argument -> findBound(argument, current, target, start))
+              .reduce(ownBound, Math::min);
+      case RecordExpression.Previous(var value, long maxAge) ->
+          findBound(value, current, target, Schedule.subtractSaturating(start, maxAge));
+      case RecordExpression.AsOf(var joined, var value, long maxAge) ->
+          Math.min(
+              ownBound,
+              findBound(value, joined, target, Schedule.subtractSaturating(start, maxAge)));
+      default -> ownBound;
+    };
+  }
+}

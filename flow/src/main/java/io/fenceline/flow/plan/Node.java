@@ -1,0 +1,97 @@
+package io.fenceline.flow.plan;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Options;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A bar-level expression of a {@link Plan}. It refers to its arguments by node id. */
+public sealed interface Node {
+  /** Returns the ids of all nodes that this node reads. Each is less than this node's id. */
+  default List<Integer> arguments() {
+    return List.of();
+  }
+
+  /** A number; NaN is null. */
+  record Constant(double value) implements Node {}
+
+  /** A string literal. */
+  record Text(String value) implements Node {}
+
+  /** The absolute index of the bar. */
+  record BarIndex() implements Node {}
+
+  /** The number of the bar in its session. */
+  record BarOfSession() implements Node {}
+
+  /**
+   * Folds the records of one input into a value per key and bar.
+   *
+   * @param maxAge the {@code max_age} of {@code latest} and {@code latest_age}; 0 for the others
+   * @param contentId equal between flows exactly if they define the same bars. It covers the
+   *     datasets, keys, expressions, calendar, bar duration and kernel version, but not the window
+   *     duration or delay
+   */
+  record Aggregate(
+      Input input,
+      OperatorDefinition operator,
+      RecordExpression value,
+      @Nullable RecordExpression where,
+      long maxAge,
+      ContentHash contentId)
+      implements Node {}
+
+  /** An element-wise operator. */
+  record Elementwise(OperatorDefinition operator, List<Integer> arguments) implements Node {}
+
+  /** An operator over one key's last bars. A regression's arguments are y, x1, x2 and so on. */
+  record TimeSeries(OperatorDefinition operator, List<Integer> arguments, Options options)
+      implements Node {}
+
+  /** An operator over the last bars of all keys. */
+  record Panel(OperatorDefinition operator, List<Integer> arguments, Options options)
+      implements Node {}
+
+  /** An operator over the keys of one bar, within each value of {@code by} if that is present. */
+  record CrossSection(
+      OperatorDefinition operator, List<Integer> values, OptionalInt by, Options options)
+      implements Node {
+    @Override
+    public List<Integer> arguments() {
+      return Stream.concat(values.stream(), by.stream().boxed()).toList();
+    }
+  }
+
+  /** A node with one argument. */
+  sealed interface Unary extends Node {
+    int argument();
+
+    @Override
+    default List<Integer> arguments() {
+      return List.of(argument());
+    }
+  }
+
+  /** The value of {@code argument} for one key. */
+  record AtKey(int argument, String key) implements Unary {}
+
+  /** At bar b, {@code argument} as a window that ends at b gives it. */
+  record FirstRelease(int argument) implements Unary {}
+
+  /**
+   * At bar b, the product of the non-null values of {@code argument}, a {@code product} aggregate,
+   * over the bars after b up to the window's last bar; 1 if there are none.
+   */
+  record AdjustmentFactor(int argument) implements Unary {}
+
+  /** Scores {@code features} with the model whose text is the global string node {@code model}. */
+  record Predict(int model, List<Integer> features) implements Node {
+    @Override
+    public List<Integer> arguments() {
+      return Stream.concat(Stream.of(model), features.stream()).toList();
+    }
+  }
+}

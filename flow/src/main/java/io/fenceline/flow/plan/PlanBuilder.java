@@ -1,0 +1,156 @@
+package io.fenceline.flow.plan;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Typing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assembles a {@link Plan}. Only the terms that an output or the filter reaches become nodes, and
+ * equal terms become one node. Not thread-safe.
+ */
+public final class PlanBuilder {
+  private final Schedule schedule;
+  private final ContentHash barsId;
+  private final Map<ContentHash, Integer> nodeIds = new HashMap<>();
+  private final List<Term> terms = new ArrayList<>();
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Output> outputs = new ArrayList<>();
+  private OptionalInt filter = OptionalInt.empty();
+
+  public PlanBuilder(Schedule schedule) {
+    this.schedule = schedule;
+    Calendar calendar = schedule.getCalendar();
+    barsId =
+        new CanonicalHasher("bars")
+            .addLong(Plan.KERNEL_VERSION)
+            .addHash(calendar == null ? ContentHash.ZERO : calendar.getId())
+            .addLong(schedule.getBarDuration())
+            .finishHash();
+  }
+
+  public Schedule getSchedule() {
+    return schedule;
+  }
+
+  public int getNodeCount() {
+    return nodes.size();
+  }
+
+  /** Creates a term, whose node {@code nodeFactory} creates from the ids of {@code arguments}. */
+  public Term createTerm(
+      Typing typing, List<Term> arguments, Function<List<Integer>, Node> nodeFactory) {
+    return new Term(typing, arguments, nodeFactory, schedule);
+  }
+
+  public Term createAggregate(
+      Input input,
+      OperatorDefinition operator,
+      RecordExpression value,
+      @Nullable RecordExpression where,
+      long maxAge) {
+    ContentHash contentId =
+        new CanonicalHasher("aggregate")
+            .addHash(barsId)
+            .addInput(input)
+            .addText(operator.getCanonicalName())
+            .addAll(
+                where == null ? List.of(value) : List.of(value, where),
+                CanonicalHasher::addExpression)
+            .addLong(maxAge)
+            .finishHash();
+    return createTerm(
+        new Typing(operator.getResultType(value.type()), true, false),
+        List.of(),
+        _ -> new Node.Aggregate(input, operator, value, where, maxAge, contentId));
+  }
+
+  public void addOutput(String name, Term term) {
+    outputs.add(new Output(name, addNodes(term)));
+  }
+
+  public void setFilter(Term term) {
+    filter = OptionalInt.of(addNodes(term));
+  }
+
+  /** Adds the nodes of {@code root} in post-order. Iterative, because chains of lets are deep. */
+  private int addNodes(Term root) {
+    Deque<Term> stack = new ArrayDeque<>(List.of(root));
+    while (!stack.isEmpty()) {
+      Term term = stack.pop();
+      if (nodeIds.containsKey(term.getHash())) {
+        continue;
+      }
+      List<Term> missing =
+          term.getArguments().stream()
+              .filter(argument -> !nodeIds.containsKey(argument.getHash()))
+              .toList();
+      if (missing.isEmpty()) {
+        nodeIds.put(term.getHash(), nodes.size());
+        nodes.add(term.createNode(term.getArguments().stream().map(this::getNodeId).toList()));
+        terms.add(term);
+      } else {
+        stack.push(term);
+        missing.reversed().forEach(stack::push);
+      }
+    }
+    return getNodeId(root);
+  }
+
+  private int getNodeId(Term term) {
+    return Objects.requireNonNull(nodeIds.get(term.getHash()));
+  }
+
+  public Plan build(
+      String name,
+      List<Input> inputs,
+      Map<String, Double> parameters,
+      Collection<ContentHash> pluginIds) {
+    ContentHash flowId =
+        new CanonicalHasher("flow")
+            .addHash(barsId)
+            .addLong(schedule.getWindowDuration())
+            .addLong(schedule.getDelay())
+            .addAll(
+                inputs.stream().sorted(Comparator.comparing(Input::datasetId)).toList(),
+                CanonicalHasher::addInput)
+            .addAll(
+                new TreeMap<>(parameters).entrySet(),
+                (hasher, entry) -> hasher.addText(entry.getKey()).addDouble(entry.getValue()))
+            .addAll(new TreeSet<>(pluginIds), CanonicalHasher::addHash)
+            .addAll(
+                outputs,
+                (hasher, output) ->
+                    hasher.addText(output.name()).addHash(terms.get(output.node()).getHash()))
+            .addHash(filter.isPresent() ? terms.get(filter.getAsInt()).getHash() : ContentHash.ZERO)
+            .finishHash();
+    return new Plan(
+        new Plan.Header(
+            name,
+            flowId,
+            schedule,
+            List.copyOf(inputs),
+            Collections.unmodifiableMap(new LinkedHashMap<>(parameters))),
+        terms,
+        nodes,
+        outputs,
+        filter);
+  }
+}

@@ -1,0 +1,46 @@
+package io.fenceline.flow.plan;
+
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.ValueType;
+import java.util.List;
+
+/**
+ * An expression over one record of the enclosing aggregate's or {@link AsOf}'s input. The compiler
+ * bounds the size and depth of the tree, so plain recursion is safe.
+ */
+public sealed interface RecordExpression {
+  default ValueType type() {
+    return ValueType.NUMBER;
+  }
+
+  /** A number; NaN is null. */
+  record Constant(double value) implements RecordExpression {}
+
+  /** A string literal. */
+  record Text(String value) implements RecordExpression {
+    @Override
+    public ValueType type() {
+      return ValueType.STRING;
+    }
+  }
+
+  /** A value column. */
+  record Column(String name, ValueType type) implements RecordExpression {}
+
+  /** Whether the event time is inside a session of the flow's calendar. */
+  record InSession() implements RecordExpression {}
+
+  /** An element-wise operator. */
+  record Elementwise(OperatorDefinition operator, List<RecordExpression> arguments)
+      implements RecordExpression {}
+
+  /**
+   * The last non-null {@code value} of an earlier record that is less than {@code maxAge} older.
+   */
+  record Previous(RecordExpression value, long maxAge) implements RecordExpression {}
+
+  /**
+   * The last non-null {@code value} in {@code input} of age at least 0 and below {@code maxAge}.
+   */
+  record AsOf(Input input, RecordExpression value, long maxAge) implements RecordExpression {}
+}

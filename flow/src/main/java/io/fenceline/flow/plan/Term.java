@@ -1,0 +1,72 @@
+package io.fenceline.flow.plan;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.operator.Scope;
+import io.fenceline.flow.operator.Typing;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A bar-level expression that has no node id yet. Equal expressions have equal hashes, which is how
+ * {@link PlanBuilder} shares them. Immutable.
+ */
+public final class Term {
+  private final Typing typing;
+  private final List<Term> arguments;
+  private final Function<List<Integer>, Node> nodeFactory;
+  private final ContentHash hash;
+  private final long reach;
+  private final long lookbackBars;
+
+  Term(
+      Typing typing,
+      List<Term> arguments,
+      Function<List<Integer>, Node> nodeFactory,
+      Schedule schedule) {
+    this.typing = typing;
+    this.arguments = List.copyOf(arguments);
+    this.nodeFactory = nodeFactory;
+    Node prototype = nodeFactory.apply(Collections.nCopies(arguments.size(), 0));
+    hash =
+        new CanonicalHasher("node")
+            .addNode(prototype)
+            .addAll(arguments, (hasher, argument) -> hasher.addHash(argument.hash))
+            .finishHash();
+    reach =
+        switch (prototype) {
+          case Node.TimeSeries call when call.options().getScope() == Scope.TIME_OF_DAY ->
+              (long) call.operator().getReach(call.options()) * schedule.getMaxBarsPerSession();
+          case Node.TimeSeries call -> call.operator().getReach(call.options());
+          case Node.Panel call -> call.operator().getReach(call.options());
+          default -> 0;
+        };
+    lookbackBars = reach + arguments.stream().mapToLong(Term::getLookbackBars).max().orElse(0);
+  }
+
+  public Typing getTyping() {
+    return typing;
+  }
+
+  /** Returns the greatest age of a bar on which this expression depends. */
+  public long getLookbackBars() {
+    return lookbackBars;
+  }
+
+  long getReach() {
+    return reach;
+  }
+
+  List<Term> getArguments() {
+    return arguments;
+  }
+
+  ContentHash getHash() {
+    return hash;
+  }
+
+  Node createNode(List<Integer> argumentIds) {
+    return nodeFactory.apply(argumentIds);
+  }
+}

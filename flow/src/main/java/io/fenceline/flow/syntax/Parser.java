@@ -1,0 +1,117 @@
+package io.fenceline.flow.syntax;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Parses the statements of one file. Keywords are reserved only at the start of a statement. */
+public final class Parser {
+  private static final List<String> KEYWORDS =
+      List.of(
+          "flow",
+          "include",
+          "plugin",
+          "input",
+          "calendar",
+          "bar",
+          "window",
+          "delay",
+          "param",
+          "let",
+          "output",
+          "filter");
+
+  private final TokenCursor tokens;
+  private final ExpressionParser expressions;
+
+  private Parser(TokenCursor tokens) {
+    this.tokens = tokens;
+    this.expressions = new ExpressionParser(tokens);
+  }
+
+  public static List<Statement> parseFile(String fileName, String text) {
+    return new Parser(new TokenCursor(new Lexer(fileName, text).readTokens())).parseStatements();
+  }
+
+  private List<Statement> parseStatements() {
+    List<Statement> statements = new ArrayList<>();
+    while (tokens.hasNext()) {
+      if (tokens.peek().kind() != Token.Kind.END_OF_STATEMENT) {
+        statements.add(parseStatement());
+      }
+      tokens.requireKind(
+          Token.Kind.END_OF_STATEMENT,
+          switch (tokens.peek().text()) {
+            case "=" -> "To compare two values, write '=='.";
+            case "-", "." -> "Put a name that contains punctuation in double quotes.";
+            default -> "Add the missing operator, or write each statement on its own line.";
+          });
+    }
+    return statements;
+  }
+
+  private Statement parseStatement() {
+    Token keyword =
+        tokens.requireKind(
+            Token.Kind.NAME,
+            "A statement continues on the next line only while a bracket is open.");
+    return switch (keyword.text()) {
+      case "flow", "calendar", "plugin" ->
+          new Statement.Directive(
+              keyword, tokens.requireQuotableName("Write '%s NAME'.".formatted(keyword.text())));
+      case "include" ->
+          new Statement.Directive(
+              keyword, tokens.requireKind(Token.Kind.STRING, "Write include \"FILE\"."));
+      case "bar", "window", "delay" ->
+          new Statement.Timing(
+              keyword,
+              ExpressionParser.parseDuration(
+                  tokens.requireKind(
+                      Token.Kind.DURATION,
+                      "Write an integer and one of the units ms, s, m, h and d, such as 5m.")));
+      case "input" -> parseInput();
+      case "param", "let", "output" -> parseAssignment(keyword);
+      case "filter" -> new Statement.Filter(keyword, expressions.parseExpression());
+      default ->
+          throw keyword
+              .position()
+              .createError(
+                  "Unknown statement '%s'".formatted(keyword.text()),
+                  tokens.peek().isSymbol("=")
+                      ? "Write 'let' or 'output' before the name."
+                      : Suggestions.suggestOneOf(keyword.text(), KEYWORDS, "statements"));
+    };
+  }
+
+  private Statement parseInput() {
+    String usage =
+        "Write 'input DATASET', optionally followed by 'as NAME' and 'keys [\"A\", \"B\"]'.";
+    Token dataset = tokens.requireQuotableName(usage);
+    Token alias = tokens.skipIf("as") ? tokens.requireKind(Token.Kind.NAME, usage) : dataset;
+    if (!tokens.skipIf("keys")) {
+      return new Statement.InputDeclaration(dataset, alias, null);
+    }
+    tokens.requireSymbol("[", usage);
+    return new Statement.InputDeclaration(
+        dataset,
+        alias,
+        tokens.readElements("]", () -> tokens.requireKind(Token.Kind.STRING, usage).text()));
+  }
+
+  private Statement parseAssignment(Token keyword) {
+    String usage = "Write '%s NAME = EXPRESSION'.".formatted(keyword.text());
+    Token name = tokens.requireKind(Token.Kind.NAME, usage);
+    if (keyword.text().equals("let") && tokens.skipIf("(")) {
+      return parseFunction(name);
+    }
+    tokens.requireSymbol("=", usage);
+    return new Statement.Assignment(keyword, name, expressions.parseExpression());
+  }
+
+  private Statement parseFunction(Token name) {
+    String usage = "Write 'let NAME(PARAMETER, ...) = EXPRESSION'.";
+    List<Token> parameters =
+        tokens.readElements(")", () -> tokens.requireKind(Token.Kind.NAME, usage));
+    tokens.requireSymbol("=", usage);
+    return new Statement.FunctionDeclaration(name, parameters, expressions.parseExpression());
+  }
+}

@@ -1,0 +1,27 @@
+package io.fenceline.flow.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement as written. */
+public sealed interface Statement {
+  /** {@code flow}, {@code calendar}, {@code plugin} or {@code include}, and the name after it. */
+  record Directive(Token keyword, Token name) implements Statement {}
+
+  /** {@code bar}, {@code window} or {@code delay}, and the duration after it. */
+  record Timing(Token keyword, Expression.DurationLiteral duration) implements Statement {}
+
+  /** {@code input dataset as alias keys [...]}. The alias defaults to the dataset's name. */
+  record InputDeclaration(Token dataset, Token alias, @Nullable List<String> keys)
+      implements Statement {}
+
+  /** {@code param}, {@code let} or {@code output}, with a name and a value. */
+  record Assignment(Token keyword, Token name, Expression value) implements Statement {}
+
+  /** {@code let name(parameters) = body}. */
+  record FunctionDeclaration(Token name, List<Token> parameters, Expression body)
+      implements Statement {}
+
+  /** {@code filter condition}. */
+  record Filter(Token keyword, Expression condition) implements Statement {}
+}
