@@ -1,0 +1,160 @@
+package io.fenceline.store;
+
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.NodeId;
+import io.fenceline.core.TimeSource;
+import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
+import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
+import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
+import io.fenceline.rpc.blob.FencingProtocol.Verdict;
+import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
+import io.fenceline.rpc.cluster.ClusterConfig;
+import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
+import io.fenceline.rpc.cluster.MembershipProtocol.Heartbeat;
+import io.fenceline.rpc.cluster.MembershipProtocol.HeartbeatReply;
+import io.fenceline.rpc.cluster.MembershipProtocol.Leadership;
+import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.rpc.transport.NodeCredentials;
+import io.fenceline.rpc.transport.Request;
+import io.fenceline.rpc.transport.RequestRouter;
+import io.fenceline.rpc.transport.RpcServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Real stores on loopback sockets, with a scripted coordinator. */
+final class StoreFixture implements AutoCloseable {
+  static final long CURRENT_TOKEN = 5;
+
+  private record Store(NodeContext context, StoreNode node) {}
+
+  final Map<BlobId, Verdict> verdicts = new ConcurrentHashMap<>();
+  final Set<String> drainingNames = ConcurrentHashMap.newKeySet();
+  final NodeContext coordinator;
+  private final Path directory;
+  private final ClusterSecret secret = new ClusterSecret(ClusterSecret.generateText());
+  private final Map<String, Heartbeat> heartbeats = new ConcurrentHashMap<>();
+  private final Map<NodeId, StoreEpoch> epochs = new ConcurrentHashMap<>();
+  private final Map<String, Store> stores = new TreeMap<>();
+  private ClusterConfig config;
+
+  StoreFixture(Path directory) {
+    this.directory = directory;
+    coordinator = openContext("coordinator", NodeRole.COORDINATOR, "coordinator", directory);
+    RequestRouter router = coordinator.getRouter();
+    router.register(GetLeadership.class, _ -> new Leadership(config.listGroupIds(), List.of()));
+    router.register(
+        Heartbeat.class,
+        heartbeat -> {
+          heartbeats.put(heartbeat.node().nodeId().name(), heartbeat);
+          return new HeartbeatReply(isDraining(heartbeat));
+        });
+    router.register(
+        ListNodes.class,
+        _ ->
+            heartbeats.values().stream()
+                .map(heartbeat ->
+                    new NodeStatus(
+                        heartbeat.node(), true, isDraining(heartbeat), 0, heartbeat.metrics()))
+                .toList());
+    router.register(
+        RaiseStoreEpoch.class,
+        request ->
+            epochs.merge(
+                request.storeId(),
+                request.proposed(),
+                (current, proposed) -> proposed.epoch() > current.epoch() ? proposed : current));
+    router.register(
+        CheckTokens.class,
+        request ->
+            request.blobIds().stream()
+                .map(blobId -> blobId.fenceToken() == CURRENT_TOKEN)
+                .toList());
+    router.register(
+        GetVerdicts.class,
+        request ->
+            request.blobIds().stream()
+                .map(blobId -> verdicts.getOrDefault(blobId, Verdict.PENDING))
+                .toList());
+  }
+
+  /** Starts a store on an empty directory. */
+  void startStore(String name, String failureDomain) throws IOException {
+    NodeContext context =
+        openContext(
+            name, NodeRole.STORE, failureDomain, Files.createTempDirectory(directory, name));
+    stores.put(name, new Store(context, StoreNode.start(context, StoreOptions.DEFAULT)));
+    context.startHeartbeats();
+    await()
+        .until(() ->
+            coordinator.getNodeDirectory().reloadNodes(NodeRole.STORE).stream()
+                .anyMatch(status -> status.node().equals(context.getNodeInfo())));
+  }
+
+  void stopStore(String name) throws IOException {
+    Store store = stores.remove(name);
+    store.context().close();
+    store.node().close();
+  }
+
+  NodeContext getContext(String name) {
+    return stores.get(name).context();
+  }
+
+  List<String> listHolders(BlobId blobId) {
+    return stores.keySet().stream()
+        .filter(name -> callStore(name, new FindBlobs(List.of(blobId))).getFirst())
+        .toList();
+  }
+
+  <R> R callStore(String name, Request<R> request) {
+    return coordinator.getTransport().call(getContext(name).getNodeInfo().address(), request);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (String name : List.copyOf(stores.keySet())) {
+      stopStore(name);
+    }
+    coordinator.close();
+  }
+
+  private boolean isDraining(Heartbeat heartbeat) {
+    return drainingNames.contains(heartbeat.node().nodeId().name());
+  }
+
+  private NodeContext openContext(
+      String name, NodeRole role, String failureDomain, Path dataDirectory) {
+    var credentials = new NodeCredentials(new NodeId(name), secret, null);
+    RpcServer server = RpcServer.start(new Address("localhost", 0), credentials);
+    var address = new Address("localhost", server.getPort());
+    if (config == null) {
+      config =
+          new ClusterConfig(
+              ClusterConfig.FORMAT_VERSION,
+              List.of(new ClusterConfig.Coordinator(credentials.nodeId(), address)),
+              1,
+              3);
+    }
+    return new NodeContext(
+        config,
+        NodeInfo.create(credentials.nodeId(), role, address, failureDomain, dataDirectory),
+        credentials,
+        server,
+        TimeSource.SYSTEM);
+  }
+}

@@ -1,0 +1,185 @@
+package io.fenceline.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.blob.BlobClient;
+import io.fenceline.rpc.blob.FencingProtocol.Verdict;
+import io.fenceline.rpc.blob.Receipt;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
+import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.store.disk.PackDamage;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StoreNodeTest {
+  private static final byte[] CONTENT = "published window".getBytes(StandardCharsets.UTF_8);
+  private static final BlobId BLOB_ID = createId(StoreFixture.CURRENT_TOKEN, 0);
+
+  private StoreFixture fixture;
+  private BlobClient client;
+
+  @BeforeEach
+  void startStores(@TempDir Path directory) throws IOException {
+    fixture = new StoreFixture(directory);
+    client = new BlobClient(fixture.coordinator);
+    for (String name : List.of("a", "b", "c")) {
+      fixture.startStore(name, name);
+    }
+  }
+
+  @AfterEach
+  void stopStores() throws IOException {
+    fixture.close();
+  }
+
+  @Test
+  void collectsSignedReceiptsFromDistinctFailureDomains() throws IOException {
+    fixture.startStore("d", "a");
+    ClusterSecret secret = fixture.coordinator.getCredentials().secret();
+
+    for (int part = 0; part < 10; part++) {
+      StagedBlob blob = client.stage(createId(StoreFixture.CURRENT_TOKEN, part), CONTENT);
+
+      var otherBlob =
+          new StagedBlob(blob.blobId(), ContentHash.ZERO, blob.byteCount(), blob.receipts());
+      assertThat(blob.receipts())
+          .hasSizeGreaterThanOrEqualTo(2)
+          .allMatch(receipt -> receipt.isValidFor(blob, secret))
+          .noneMatch(receipt -> receipt.isValidFor(otherBlob, secret))
+          .extracting(Receipt::failureDomain)
+          .doesNotHaveDuplicates();
+      assertThat(client.read(blob.toBlobRef())).isEqualTo(CONTENT);
+    }
+  }
+
+  @Test
+  void rejectsStaleTokenBeforeItsSuccessorWrites() {
+    assertThatThrownBy(() -> client.stage(createId(StoreFixture.CURRENT_TOKEN - 1, 0), CONTENT))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.STALE_FENCE_TOKEN);
+  }
+
+  @Test
+  void deletesOnlyDeadBlobsAmongEqualContents() {
+    List<Verdict> verdicts =
+        List.of(Verdict.COMMITTED, Verdict.PENDING, Verdict.UNKNOWN, Verdict.DEAD);
+    List<BlobRef> blobRefs = new ArrayList<>();
+    for (Verdict verdict : verdicts) {
+      blobRefs.add(
+          client.stage(createId(StoreFixture.CURRENT_TOKEN, blobRefs.size()), CONTENT).toBlobRef());
+      fixture.verdicts.put(blobRefs.getLast().blobId(), verdict);
+    }
+
+    waitUntil(() -> assertThat(fixture.listHolders(blobRefs.getLast().blobId())).isEmpty());
+
+    assertThat(blobRefs.subList(0, 3)).extracting(client::read).containsOnly(CONTENT);
+    assertThatThrownBy(() -> client.read(blobRefs.getLast()))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.BLOB_NOT_FOUND);
+  }
+
+  @Test
+  void stagesTwoCopiesAndRepairsTheThirdOnAnEmptyDisk() throws IOException {
+    fixture.stopStore("c");
+
+    StagedBlob blob = commitBlob(BLOB_ID);
+    fixture.startStore("c", "c");
+
+    assertThat(blob.receipts()).hasSize(2);
+    waitUntil(() -> assertThat(fixture.listHolders(BLOB_ID)).containsExactly("a", "b", "c"));
+  }
+
+  @Test
+  void raisesItsEpochAtEachStart() throws IOException {
+    fixture.stopStore("b");
+    long firstEpoch = getEpochOfStoreC(client.stage(BLOB_ID, CONTENT));
+
+    fixture.stopStore("c");
+    fixture.startStore("c", "c");
+
+    assertThat(getEpochOfStoreC(client.stage(BLOB_ID, CONTENT))).isGreaterThan(firstEpoch);
+  }
+
+  @Test
+  void readsPastCorruptCopiesAndReplacesThem() throws IOException {
+    BlobRef blobRef = commitBlob(BLOB_ID).toBlobRef();
+    waitUntil(() -> assertThat(fixture.listHolders(BLOB_ID)).hasSize(3));
+    for (String name : List.of("a", "b")) {
+      PackDamage.flipBit(fixture.getContext(name).getDataDirectory().resolve("blobs"), CONTENT, 3);
+    }
+
+    for (int readCount = 0; readCount < 60; readCount++) {
+      assertThat(client.read(blobRef)).isEqualTo(CONTENT);
+    }
+
+    waitUntil(() ->
+        assertThat(List.of("a", "b"))
+            .extracting(
+                name -> fixture.callStore(name, new ReadBlob(BLOB_ID, CONTENT.length)).getBytes())
+            .containsOnly(CONTENT));
+  }
+
+  @Test
+  void keepsThreeCopiesWhileStoresJoinAndDrain() throws IOException {
+    List<BlobRef> blobRefs =
+        IntStream.range(0, 20)
+            .mapToObj(part -> commitBlob(createId(StoreFixture.CURRENT_TOKEN, part)).toBlobRef())
+            .toList();
+
+    fixture.startStore("d", "d");
+    fixture.startStore("e", "e");
+    fixture.drainingNames.add("a");
+    waitUntil(() ->
+        assertThat(fixture.getContext("a").getMetrics().readValues())
+            .containsEntry("is_drained", 1L));
+    fixture.stopStore("a");
+
+    waitUntil(() ->
+        assertThat(blobRefs)
+            .extracting(blobRef -> fixture.listHolders(blobRef.blobId()).size())
+            .containsOnly(3));
+    assertThat(blobRefs).extracting(client::read).containsOnly(CONTENT);
+  }
+
+  private StagedBlob commitBlob(BlobId blobId) {
+    StagedBlob blob = client.stage(blobId, CONTENT);
+    fixture.verdicts.put(blobId, Verdict.COMMITTED);
+    return blob;
+  }
+
+  private static long getEpochOfStoreC(StagedBlob blob) {
+    return blob.receipts().stream()
+        .filter(receipt -> receipt.storeId().name().equals("c"))
+        .findFirst()
+        .orElseThrow()
+        .storeEpoch();
+  }
+
+  private static BlobId createId(long fenceToken, int part) {
+    return new BlobId(GroupId.CATALOG, "import", fenceToken, part);
+  }
+
+  private static void waitUntil(ThrowingRunnable assertion) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(FencelineException.class)
+        .untilAsserted(assertion);
+  }
+}

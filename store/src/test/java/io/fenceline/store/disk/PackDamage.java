@@ -1,0 +1,27 @@
+package io.fenceline.store.disk;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** Corrupts pack files as a failing disk would. */
+public final class PackDamage {
+  private PackDamage() {}
+
+  /** Flips one bit at {@code offset} from the start of each copy of {@code content}. */
+  public static void flipBit(Path directory, byte[] content, int offset) throws IOException {
+    for (PackFile pack : PackFile.listPacks(directory)) {
+      for (PackRecord record : pack.scanRecords()) {
+        if (Arrays.equals(record.readContent(), content)) {
+          try (var file = new RandomAccessFile(pack.path().toFile(), "rw")) {
+            file.seek(record.contentOffset() + offset);
+            int value = file.read();
+            file.seek(record.contentOffset() + offset);
+            file.write(value ^ 1);
+          }
+        }
+      }
+    }
+  }
+}
