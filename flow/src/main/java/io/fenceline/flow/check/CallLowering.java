@@ -57,8 +57,15 @@ final class CallLowering {
   private Value lowerElementwise(BoundCall call) {
     List<Argument> variables =
         call.getOperands().stream().filter(operand -> operand.findConstant() == null).toList();
-    if (!variables.isEmpty()
-        && variables.stream().allMatch(operand -> operand.value() instanceof Value.Records)) {
+    long recordCount =
+        variables.stream().filter(operand -> operand.value() instanceof Value.Records).count();
+    if (recordCount > 0 && recordCount < variables.size()) {
+      throw call.getPosition()
+          .createError(
+              "'%s' combines a value per record with a value per bar".formatted(call.getOperator()),
+              "Aggregate the column first, with last(...) or sum(...), or read other records with asof(...) or previous(...).");
+    }
+    if (recordCount > 0) {
       return RecordLowering.lowerElementwise(call);
     }
     OperatorDefinition operator = call.getOperator();

@@ -1,0 +1,76 @@
+package io.fenceline.testing.reference;
+
+import java.util.Arrays;
+
+/** The element-wise operators on single values. */
+final class ReferenceElementwise {
+  private ReferenceElementwise() {}
+
+  static boolean isTrue(double condition) {
+    return !Double.isNaN(condition) && condition != 0;
+  }
+
+  static double toFiniteOrNull(double value) {
+    return Double.isFinite(value) ? value : Double.NaN;
+  }
+
+  static boolean isComplete(double[] values) {
+    for (double value : values) {
+      if (Double.isNaN(value)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static double evaluateCall(String name, double[] arguments) {
+    return switch (name) {
+      case "is_null" -> Double.isNaN(arguments[0]) ? 1 : 0;
+      case "coalesce" ->
+          Arrays.stream(arguments).filter(Double::isFinite).findFirst().orElse(Double.NaN);
+      case "if" ->
+          Double.isNaN(arguments[0]) ? Double.NaN : arguments[isTrue(arguments[0]) ? 1 : 2];
+      default ->
+          isComplete(arguments) ? toFiniteOrNull(evaluateComplete(name, arguments)) : Double.NaN;
+    };
+  }
+
+  private static double evaluateComplete(String name, double[] arguments) {
+    double x = arguments[0];
+    double y = arguments[arguments.length - 1];
+    return switch (name) {
+      case "+" -> x + y;
+      case "-" -> x - y;
+      case "*" -> x * y;
+      case "/" -> x / y;
+      case "negate" -> -x;
+      case "abs" -> Math.abs(x);
+      case "sign" -> Math.signum(x);
+      case "floor" -> Math.floor(x);
+      case "sqrt" -> Math.sqrt(x);
+      case "log" -> StrictMath.log(x);
+      case "exp" -> StrictMath.exp(x);
+      case "tanh" -> StrictMath.tanh(x);
+      case "pow" -> StrictMath.pow(x, y);
+      case "least" -> Math.min(x, y);
+      case "greatest" -> Math.max(x, y);
+      case "clip" -> Math.min(Math.max(x, arguments[1]), y);
+      default -> evaluateCondition(name, x, y) ? 1 : 0;
+    };
+  }
+
+  private static boolean evaluateCondition(String name, double x, double y) {
+    return switch (name) {
+      case "<" -> x < y;
+      case "<=" -> x <= y;
+      case ">" -> x > y;
+      case ">=" -> x >= y;
+      case "==" -> x == y;
+      case "!=" -> x != y;
+      case "and" -> x != 0 && y != 0;
+      case "or" -> x != 0 || y != 0;
+      case "not" -> x == 0;
+      default -> throw new UnsupportedOperationException(name + " has no reference");
+    };
+  }
+}

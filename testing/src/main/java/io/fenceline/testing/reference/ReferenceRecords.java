@@ -1,0 +1,159 @@
+package io.fenceline.testing.reference;
+
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.RecordExpression;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Evaluates views, record expressions and aggregates by linear search. Not thread-safe. */
+final class ReferenceRecords {
+  private static final Comparator<RecordVersion> RECORD_ORDER =
+      Comparator.comparingLong(RecordVersion::eventTime).thenComparingLong(RecordVersion::recordId);
+
+  private record Series(String datasetName, String key) {}
+
+  private record Observation(long eventTime, double value) {}
+
+  private final Schedule schedule;
+  private final Map<Series, List<RecordVersion>> versions = new HashMap<>();
+  private final Map<String, Integer> stringCodes = new HashMap<>();
+
+  ReferenceRecords(List<TestDataset> datasets, Schedule schedule) {
+    this.schedule = schedule;
+    for (TestDataset dataset : datasets) {
+      for (RecordVersion version : dataset.versions()) {
+        versions
+            .computeIfAbsent(new Series(dataset.name(), version.key()), _ -> new ArrayList<>())
+            .add(version);
+      }
+    }
+  }
+
+  /** Returns a number that is equal exactly for equal strings. */
+  double encodeString(String text) {
+    return stringCodes.computeIfAbsent(text, _ -> stringCodes.size());
+  }
+
+  /** The records of view(T). */
+  final class View {
+    private final long asOfTime;
+    private final Map<Series, List<RecordVersion>> visibleRecords = new HashMap<>();
+
+    View(long asOfTime) {
+      this.asOfTime = asOfTime;
+    }
+
+    double evaluateAggregate(Node.Aggregate aggregate, String key, long bar) {
+      String name = aggregate.operator().getName();
+      long end = schedule.getBarEnd(bar);
+      long start = name.startsWith("latest") ? end - aggregate.maxAge() : schedule.getBarStart(bar);
+      List<Observation> observations = listObservations(aggregate, key, start, end);
+      if (observations.isEmpty()) {
+        return Double.NaN;
+      }
+      return switch (name) {
+        case "first" -> observations.getFirst().value();
+        case "last", "latest" -> observations.getLast().value();
+        case "latest_age" -> (end - observations.getLast().eventTime()) / 1e9;
+        default ->
+            ReferenceStatistics.reduceValues(
+                name, observations.stream().mapToDouble(Observation::value).toArray());
+      };
+    }
+
+    double multiplyValues(Node.Aggregate aggregate, String key, long start, long end) {
+      return listObservations(aggregate, key, start, end).stream()
+          .mapToDouble(Observation::value)
+          .reduce(1, (left, right) -> left * right);
+    }
+
+    private List<Observation> listObservations(
+        Node.Aggregate aggregate, String key, long start, long end) {
+      Input input = aggregate.input();
+      RecordExpression where = aggregate.where();
+      return streamRecords(input, key, start, end)
+          .filter(record ->
+              where == null
+                  || ReferenceElementwise.isTrue(evaluateExpression(where, input, record)))
+          .map(record ->
+              new Observation(
+                  record.eventTime(), evaluateExpression(aggregate.value(), input, record)))
+          .filter(observation -> Double.isFinite(observation.value()))
+          .toList();
+    }
+
+    private double evaluateExpression(
+        RecordExpression expression, Input input, RecordVersion record) {
+      return switch (expression) {
+        case RecordExpression.Constant constant -> constant.value();
+        case RecordExpression.Text text -> encodeString(text.value());
+        case RecordExpression.Column column ->
+            switch (record.values().getOrDefault(column.name(), Double.NaN)) {
+              case String text -> encodeString(text);
+              case Object number -> ReferenceElementwise.toFiniteOrNull((Double) number);
+            };
+        case RecordExpression.InSession _ -> schedule.isInSession(record.eventTime()) ? 1 : 0;
+        case RecordExpression.Elementwise call ->
+            ReferenceElementwise.evaluateCall(
+                call.operator().getName(),
+                call.arguments().stream()
+                    .mapToDouble(argument -> evaluateExpression(argument, input, record))
+                    .toArray());
+        case RecordExpression.Previous(var value, long maxAge) ->
+            findLastValue(
+                value, input, record, maxAge, other -> RECORD_ORDER.compare(other, record) < 0);
+        case RecordExpression.AsOf(var joined, var value, long maxAge) ->
+            findLastValue(value, joined, record, maxAge, _ -> true);
+      };
+    }
+
+    private double findLastValue(
+        RecordExpression value,
+        Input input,
+        RecordVersion record,
+        long maxAge,
+        Predicate<RecordVersion> isCandidate) {
+      return streamRecords(input, record.key(), record.eventTime() - maxAge, record.eventTime())
+          .filter(isCandidate)
+          .toList()
+          .reversed()
+          .stream()
+          .mapToDouble(other -> evaluateExpression(value, input, other))
+          .filter(Double::isFinite)
+          .findFirst()
+          .orElse(Double.NaN);
+    }
+
+    /** Streams the records with event times in (start, end], in record order. */
+    private Stream<RecordVersion> streamRecords(Input input, String key, long start, long end) {
+      if (input.keys() != null && !input.keys().contains(key)) {
+        return Stream.empty();
+      }
+      return visibleRecords
+          .computeIfAbsent(new Series(input.name(), key), this::resolveVersions)
+          .stream()
+          .filter(record -> record.eventTime() > start && record.eventTime() <= end);
+    }
+
+    private List<RecordVersion> resolveVersions(Series series) {
+      Map<RecordVersion, RecordVersion> newest = new TreeMap<>(RECORD_ORDER);
+      for (RecordVersion version : versions.getOrDefault(series, List.of())) {
+        if (version.knownTime() <= asOfTime) {
+          newest.merge(
+              version,
+              version,
+              (earlier, later) -> later.knownTime() >= earlier.knownTime() ? later : earlier);
+        }
+      }
+      return newest.values().stream().filter(version -> !version.deleted()).toList();
+    }
+  }
+}
