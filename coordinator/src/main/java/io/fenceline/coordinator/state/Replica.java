@@ -1,0 +1,108 @@
+package io.fenceline.coordinator.state;
+
+import io.fenceline.core.TimeSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The part of a group's replica that is independent of the consensus protocol: its state machine,
+ * logged clocks and listeners. Raft and the simulation drive it alike.
+ *
+ * <p>Invariant: elapsed time continues from the last entry applied as a follower, by the local
+ * monotonic clock, so an election neither resets nor extends a lease. Only {@link #getCurrentTime}
+ * and {@link #isLeader} are thread-safe.
+ */
+public final class Replica<C, M extends StateMachine<C>> {
+  private static final Key TIME_KEY = Key.of(0).add("time");
+
+  private final Function<KeyValueStore, M> machineFactory;
+  private final TimeSource timeSource;
+  private final List<GroupListener<M>> listeners = new ArrayList<>();
+  private RecordStore records;
+  private M machine;
+  private volatile LogTime appliedTime;
+  private volatile long elapsedOffsetNanos;
+  private volatile boolean isLeader;
+
+  public Replica(
+      KeyValueStore store, Function<KeyValueStore, M> machineFactory, TimeSource timeSource) {
+    this.machineFactory = machineFactory;
+    this.timeSource = timeSource;
+    loadState(store);
+  }
+
+  /** Replaces the state machine with one over {@code store}, which holds a snapshot. */
+  public void loadState(KeyValueStore store) {
+    records = new RecordStore(store);
+    machine = machineFactory.apply(store);
+    appliedTime = records.find(TIME_KEY, LogTime.class).orElse(LogTime.ZERO);
+    alignElapsedClock();
+  }
+
+  /** Returns the time with which to stamp an entry that is proposed now. */
+  public LogTime getCurrentTime() {
+    return appliedTime.advanceTo(
+        new LogTime(
+            timeSource.getMonotonicNanos() + elapsedOffsetNanos, timeSource.getWallNanos()));
+  }
+
+  /** Applies a committed entry, and returns its reply or throws its rejection. */
+  public Object applyEntry(LoggedCommand<C> entry) {
+    LogTime time = appliedTime.advanceTo(entry.time());
+    appliedTime = time;
+    if (!isLeader) {
+      alignElapsedClock();
+    }
+    C command = entry.command();
+    if (command == null) {
+      machine.startTokenEpoch(time);
+      return time;
+    }
+    return machine.applyCommand(command, time);
+  }
+
+  /** Ends a batch of entries. The store then holds the complete state. */
+  public void finishBatch() {
+    machine.flushState();
+    records.put(TIME_KEY, appliedTime);
+    if (isLeader) {
+      LogTime now = getCurrentTime();
+      listeners.forEach(listener -> listener.onEntriesApplied(machine, now));
+    }
+  }
+
+  public <R> R executeQuery(ReplicatedGroup.Query<M, R> query) {
+    return query.execute(machine, getCurrentTime());
+  }
+
+  public boolean isLeader() {
+    return isLeader;
+  }
+
+  /** Reports a change of leadership to the listeners. */
+  public void setLeader(boolean isLeader) {
+    if (this.isLeader == isLeader) {
+      return;
+    }
+    this.isLeader = isLeader;
+    for (GroupListener<M> listener : listeners) {
+      if (isLeader) {
+        listener.onLeadershipAcquired(machine, getCurrentTime());
+      } else {
+        listener.onLeadershipLost();
+      }
+    }
+  }
+
+  public void addListener(GroupListener<M> listener) {
+    listeners.add(listener);
+    if (isLeader) {
+      listener.onLeadershipAcquired(machine, getCurrentTime());
+    }
+  }
+
+  private void alignElapsedClock() {
+    elapsedOffsetNanos = appliedTime.elapsedNanos() - timeSource.getMonotonicNanos();
+  }
+}
