@@ -2,6 +2,11 @@ package io.fenceline.cli;
 
 import static java.util.Map.entry;
 
+import io.fenceline.node.command.ClusterCertificatesCommand;
+import io.fenceline.node.command.ClusterDownCommand;
+import io.fenceline.node.command.ClusterInitCommand;
+import io.fenceline.node.command.ClusterUpCommand;
+import io.fenceline.node.command.NodeCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +41,11 @@ final class CommandTable {
 
   static {
     // Nodes and the local cluster
+    COMMANDS.put("node", NodeCommand.class);
+    COMMANDS.put("cluster up", ClusterUpCommand.class);
+    COMMANDS.put("cluster down", ClusterDownCommand.class);
+    COMMANDS.put("cluster init", ClusterInitCommand.class);
+    COMMANDS.put("cluster certificates", ClusterCertificatesCommand.class);
 
     // Administration
 

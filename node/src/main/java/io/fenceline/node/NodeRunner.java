@@ -1,0 +1,99 @@
+package io.fenceline.node;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.TimeSource;
+import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.node.config.NodeSpec;
+import io.fenceline.rpc.cluster.ClusterConfig;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.NodeCredentials;
+import io.fenceline.rpc.transport.RpcServer;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The lifetime of a node in the current process: its directory lock, context and shutdown. */
+public record NodeRunner(
+    ClusterDirectory directory, NodeSpec spec, Path dataDirectory, Address listenAddress) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRunner.class);
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(4);
+
+  /** Runs the role until the process is signalled, or the process {@code ownerPid} ends. */
+  public void runNode(Function<NodeContext, AutoCloseable> roleStarter, @Nullable Long ownerPid)
+      throws IOException {
+    if (ownerPid != null) {
+      exitWithProcess(ownerPid);
+    }
+    Files.createDirectories(dataDirectory);
+    try (FileChannel lockChannel =
+        FileChannel.open(
+            dataDirectory.resolve("node.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      lockDataDirectory(lockChannel);
+      NodeContext context = openContext();
+      AutoCloseable role = roleStarter.apply(context);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(role, context), "shutdown"));
+      context.startHeartbeats();
+      LOGGER.info("Node {} listens on {}", spec.nodeId(), listenAddress);
+      Futures.await(new CompletableFuture<>());
+    }
+  }
+
+  /** Fault tests supply a clock that jumps as a {@link TimeSource} service. */
+  private NodeContext openContext() {
+    ClusterConfig config = directory.readConfig();
+    NodeCredentials credentials = directory.loadCredentials(spec.nodeId());
+    return new NodeContext(
+        config,
+        NodeInfo.create(
+            spec.nodeId(), spec.role(), spec.address(), spec.failureDomain(), dataDirectory),
+        credentials,
+        RpcServer.start(listenAddress, credentials),
+        ServiceLoader.load(TimeSource.class).findFirst().orElse(TimeSource.SYSTEM));
+  }
+
+  /** Waits briefly, because a killed predecessor holds the lock until the kernel has freed it. */
+  private void lockDataDirectory(FileChannel lockChannel) throws IOException {
+    long startNanos = System.nanoTime();
+    while (lockChannel.tryLock() == null) {
+      if (System.nanoTime() - startNanos > LOCK_TIMEOUT.toNanos()) {
+        throw new FencelineException(
+            ErrorCode.INVALID_STATE, "Another node uses the data directory " + dataDirectory);
+      }
+      Futures.sleep(Duration.ofMillis(50));
+    }
+  }
+
+  private static void exitWithProcess(long pid) {
+    Runnable halt = () -> Runtime.getRuntime().halt(1);
+    ProcessHandle.of(pid).ifPresentOrElse(owner -> owner.onExit().thenRun(halt), halt);
+  }
+
+  /** Every role survives a crash, so a shutdown that hangs is cut short. */
+  private static void stopNode(AutoCloseable role, NodeContext context) {
+    Thread.startVirtualThread(() -> {
+      Futures.sleep(SHUTDOWN_TIMEOUT);
+      Runtime.getRuntime().halt(1);
+    });
+    try (context) {
+      role.close();
+    } catch (Exception e) {
+      LOGGER.warn("The node did not stop cleanly", e);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.fenceline.node.command;
+
+import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.node.config.Topology;
+import io.fenceline.rpc.cluster.CertificateGenerator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code fenceline cluster certificates}. */
+@Command(
+    name = "certificates",
+    description = {
+      "Create a new certificate authority and a TLS certificate for the topology's hosts.",
+      "Then copy ca.crt and node.p12 to every host, restart all nodes, and give clients the new ca.crt."
+    })
+public final class ClusterCertificatesCommand implements Callable<Integer> {
+  @Mixin private DirectoryOption directoryOption;
+
+  @Parameters(paramLabel = "HOST", description = "More names by which clients reach a gateway.")
+  List<String> extraHosts = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory directory = directoryOption.getDirectory();
+    try (var _ = directoryOption.lockDirectory()) {
+      Topology topology = directory.readTopology();
+      List<String> hosts = new ArrayList<>(topology.listHosts());
+      hosts.addAll(extraHosts);
+      CertificateGenerator.generateFiles(directory.getTlsFiles(), hosts);
+      directory.writeTopology(topology);
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,148 @@
+package io.fenceline.node.command;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.NodeId;
+import io.fenceline.gateway.GatewayNode;
+import io.fenceline.gateway.GatewayOptions;
+import io.fenceline.node.NodeRunner;
+import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.node.config.Limits;
+import io.fenceline.node.config.NodeSpec;
+import io.fenceline.node.config.Topology;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.store.StoreNode;
+import io.fenceline.store.StoreOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code fenceline node}. */
+@Command(
+    name = "node",
+    description = {
+      "Run one node in the foreground.",
+      "Its addresses and failure domain default to its entry in the directory's topology.json."
+    })
+public final class NodeCommand implements Callable<Integer> {
+  @Mixin private DirectoryOption directoryOption;
+
+  @Parameters(paramLabel = "ROLE", description = "One of ${COMPLETION-CANDIDATES}.")
+  private NodeRole role;
+
+  @Option(names = "--id", required = true, description = "The node's name, such as store-2.")
+  private String name;
+
+  @Option(names = "--data-dir", paramLabel = "PATH", description = "Default: DIR/nodes/NAME.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description = "Where other nodes reach it.")
+  private @Nullable String address;
+
+  @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Default: its address.")
+  private @Nullable String listenAddress;
+
+  @Option(names = "--http-address", paramLabel = "HOST:PORT", description = "A gateway's API.")
+  private @Nullable String httpAddress;
+
+  @Option(
+      names = "--failure-domain",
+      paramLabel = "NAME",
+      description = "Its host or rack. A blob's copies go to distinct failure domains.")
+  private @Nullable String failureDomain;
+
+  @Option(names = "--slots", paramLabel = "N", description = "A worker's concurrent tasks.")
+  int slotCount = Topology.DEFAULT_SLOT_COUNT;
+
+  @Option(
+      names = "--capacity-bytes",
+      paramLabel = "N",
+      description = "The disk limit of a store's blobs, or of a worker's segment cache.")
+  private @Nullable Long capacityByteCount;
+
+  @Option(names = "--owner-pid", paramLabel = "PID", description = "Exit when this process ends.")
+  private @Nullable Long ownerPid;
+
+  @Override
+  public Integer call() throws IOException {
+    Limits.checkRange("slots", slotCount, 1, 1_024);
+    Limits.checkRange(
+        "capacity-bytes", requireNonNullElse(capacityByteCount, 1L), 1, Long.MAX_VALUE);
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid --id '%s': expected at most 64 letters, digits, '.', '_' and '-'"
+              .formatted(name));
+    }
+    ClusterDirectory directory = directoryOption.getDirectory();
+    NodeSpec spec = resolveSpec(directory, new NodeId(name));
+    var runner =
+        new NodeRunner(
+            directory,
+            spec,
+            requireNonNullElse(dataDirectory, directory.getDataDirectory(spec.nodeId())),
+            listenAddress == null ? spec.address() : Address.parse(listenAddress));
+    runner.runNode(context -> startRole(context, spec), ownerPid);
+    return 0;
+  }
+
+  private NodeSpec resolveSpec(ClusterDirectory directory, NodeId nodeId) {
+    Optional<NodeSpec> entry =
+        directory.readTopology().listNodes(role).stream()
+            .filter(node -> node.nodeId().equals(nodeId))
+            .findFirst();
+    Address nodeAddress = resolveAddress("--address", address, entry.map(NodeSpec::address));
+    return new NodeSpec(
+        nodeId,
+        role,
+        nodeAddress,
+        role == NodeRole.GATEWAY
+            ? resolveAddress("--http-address", httpAddress, entry.map(NodeSpec::httpAddress))
+            : null,
+        requireNonNullElse(
+            failureDomain, entry.map(NodeSpec::failureDomain).orElse(nodeAddress.host())));
+  }
+
+  private Address resolveAddress(String option, @Nullable String text, Optional<Address> fallback) {
+    if (text != null) {
+      return Address.parse(text);
+    }
+    return fallback.orElseThrow(() ->
+        new FencelineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%s is required, because topology.json has no %s named %s"
+                .formatted(option, role, name)));
+  }
+
+  private AutoCloseable startRole(NodeContext context, NodeSpec spec) {
+    return switch (role) {
+      case COORDINATOR, WORKER -> throw new UnsupportedOperationException(role.toString());
+      case STORE ->
+          StoreNode.start(
+              context,
+              capacityByteCount == null
+                  ? StoreOptions.DEFAULT
+                  : new StoreOptions(capacityByteCount));
+      case GATEWAY ->
+          GatewayNode.start(
+              context,
+              new GatewayOptions(
+                  requireNonNull(spec.httpAddress()),
+                  directoryOption.getDirectory().getAdminTokenFile()));
+    };
+  }
+}

@@ -1,0 +1,107 @@
+package io.fenceline.node.config;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.transport.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The content of {@code topology.json}: the nodes that the launcher starts, on all hosts. */
+public record Topology(
+    int formatVersion, int slotCount, int workerHeapMegabytes, List<NodeSpec> nodes) {
+  public static final int DEFAULT_SLOT_COUNT = 4;
+  public static final int DEFAULT_WORKER_HEAP_MEGABYTES = 950;
+  private static final int FORMAT_VERSION = 1;
+
+  public Topology {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "The topology has format_version=%d; this release reads %d"
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+    Limits.checkRange("slots", slotCount, 1, 1_024);
+    Limits.checkRange("worker_heap_megabytes", workerHeapMegabytes, 64, 1 << 20);
+    nodes = List.copyOf(nodes);
+  }
+
+  public static Topology createEmpty() {
+    return new Topology(
+        FORMAT_VERSION, DEFAULT_SLOT_COUNT, DEFAULT_WORKER_HEAP_MEGABYTES, List.of());
+  }
+
+  /** Replaces the workers' settings. A null argument keeps the current value. */
+  public Topology withWorkerSettings(@Nullable Integer slots, @Nullable Integer heapMegabytes) {
+    return new Topology(
+        formatVersion,
+        Objects.requireNonNullElse(slots, slotCount),
+        Objects.requireNonNullElse(heapMegabytes, workerHeapMegabytes),
+        nodes);
+  }
+
+  /**
+   * Adds {@code count} nodes, each named by its role and the next number.
+   *
+   * @param failureDomain null makes each node a failure domain of its own
+   */
+  public Topology withNodes(
+      NodeRole role, int count, String host, IntSupplier ports, @Nullable String failureDomain) {
+    List<NodeSpec> allNodes = new ArrayList<>(nodes);
+    int firstNumber = findNextNumber(role);
+    for (int index = 0; index < count; index++) {
+      var nodeId = new NodeId(role + "-" + (firstNumber + index));
+      allNodes.add(
+          new NodeSpec(
+              nodeId,
+              role,
+              new Address(host, ports.getAsInt()),
+              role == NodeRole.GATEWAY ? new Address(host, ports.getAsInt()) : null,
+              Objects.requireNonNullElse(failureDomain, nodeId.name())));
+    }
+    return new Topology(formatVersion, slotCount, workerHeapMegabytes, allNodes);
+  }
+
+  public List<NodeSpec> listNodes(NodeRole role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  public List<String> listHosts() {
+    return nodes.stream().map(node -> node.address().host()).distinct().toList();
+  }
+
+  /** Returns {@code host} if the topology has it, or its only host if {@code host} is null. */
+  public String selectHost(@Nullable String host) {
+    List<String> hosts = listHosts();
+    if (host == null ? hosts.size() != 1 : !hosts.contains(host)) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--host must name this machine: one of %s".formatted(String.join(", ", hosts)));
+    }
+    return Objects.requireNonNullElse(host, hosts.getFirst());
+  }
+
+  /** Refuses a topology that cannot serve a request. Workers can be added later. */
+  public void checkRoles() {
+    for (NodeRole role : NodeRole.values()) {
+      if (role != NodeRole.WORKER && listNodes(role).isEmpty()) {
+        throw new FencelineException(
+            ErrorCode.INVALID_ARGUMENT, "A cluster needs at least 1 " + role);
+      }
+    }
+  }
+
+  private int findNextNumber(NodeRole role) {
+    return 1
+        + nodes.stream()
+            .map(node -> node.nodeId().name())
+            .filter(name -> name.matches(role + "-\\d{1,9}"))
+            .mapToInt(name -> Integer.parseInt(name.substring(name.indexOf('-') + 1)))
+            .max()
+            .orElse(0);
+  }
+}

@@ -1,0 +1,70 @@
+package io.fenceline.node.launcher;
+
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.rpc.cluster.ClusterConfig;
+import io.fenceline.rpc.cluster.GroupClient;
+import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
+import io.fenceline.rpc.cluster.MembershipProtocol.Leadership;
+import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.SocketTransport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Asks the coordinators whether every group has a leader and given processes have registered. */
+final class ReadinessProbe implements AutoCloseable {
+  private final ClusterConfig config;
+  private final SocketTransport transport;
+  private final GroupClient groupClient;
+
+  ReadinessProbe(ClusterDirectory directory) {
+    config = directory.readConfig();
+    transport = new SocketTransport(directory.loadCredentials(new NodeId("launcher")));
+    groupClient = new GroupClient(transport, config);
+  }
+
+  /** Returns why the cluster is not ready, or empty if it is. */
+  Optional<String> findProblem(Map<NodeId, Long> expectedPids) {
+    Map<NodeId, Long> missingNodes = new TreeMap<>(expectedPids);
+    try {
+      for (NodeStatus status : groupClient.call(new ListNodes(null), Duration.ZERO)) {
+        if (status.isUp()) {
+          missingNodes.remove(status.node().nodeId(), status.node().pid());
+        }
+      }
+    } catch (FencelineException e) {
+      return Optional.of(e.getMessage());
+    }
+    if (!missingNodes.isEmpty()) {
+      return Optional.of("nodes %s have not registered".formatted(missingNodes.keySet()));
+    }
+    List<GroupId> leaderlessGroups = new ArrayList<>(config.listGroupIds());
+    for (Address address : groupClient.listCoordinatorAddresses()) {
+      leaderlessGroups.removeAll(listLedGroups(address));
+    }
+    return leaderlessGroups.isEmpty()
+        ? Optional.empty()
+        : Optional.of("groups %s have no leader".formatted(leaderlessGroups));
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private List<GroupId> listLedGroups(Address address) {
+    return transport
+        .send(address, new GetLeadership())
+        .thenApply(Leadership::ledGroupIds)
+        .exceptionally(_ -> List.of())
+        .join();
+  }
+}

@@ -1,0 +1,147 @@
+package io.fenceline.worker.input;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.Futures;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.SegmentRef;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps verified copies of segments: small ones on the heap, and large ones in mapped files.
+ *
+ * <p>A file is unlinked as soon as it is created, so no restart can find a torn or stale one. The
+ * garbage collector unmaps it once neither the cache nor a task refers to it. Concurrent requests
+ * for a segment share one download. Thread-safe.
+ */
+public final class SegmentCache implements SegmentLoader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCache.class);
+  static final int MIN_MAPPED_BYTE_COUNT = 512 << 10;
+  private static final int WRITE_BYTE_COUNT = 1 << 20;
+
+  /** Linux allows a process 65,530 mappings by default. */
+  private static final int MAX_MAPPING_COUNT = 30_000;
+
+  private static final int MAX_DOWNLOAD_COUNT = 32;
+  private static final int MAX_DOWNLOAD_BYTE_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 12, 1, 256 << 20);
+
+  private final Function<BlobRef, byte[]> blobReader;
+  private final Path directory;
+  private final long diskByteLimit;
+  private final SingleFlightCache<BlobRef, MemorySegment> heapSegments;
+  private final SingleFlightCache<BlobRef, MemorySegment> mappedSegments;
+  private final Semaphore downloadBudget = new Semaphore(MAX_DOWNLOAD_BYTE_COUNT, true);
+  private final Semaphore smallDownloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
+  private final AtomicLong evictedByteCount = new AtomicLong();
+
+  public SegmentCache(
+      Function<BlobRef, byte[]> blobReader,
+      Path directory,
+      long diskByteLimit,
+      long heapByteLimit) {
+    this.blobReader = blobReader;
+    this.directory = directory;
+    this.diskByteLimit = diskByteLimit;
+    heapSegments =
+        new SingleFlightCache<>(
+            Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(heapByteLimit)
+                .weigher((BlobRef blob, MemorySegment _) -> blob.byteCount() + 512)
+                .build(),
+            this::downloadToHeap);
+    int minWeight = (int) Math.min(diskByteLimit / MAX_MAPPING_COUNT, Integer.MAX_VALUE);
+    mappedSegments =
+        new SingleFlightCache<>(
+            Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(diskByteLimit)
+                .weigher((BlobRef blob, MemorySegment _) -> Math.max(minWeight, blob.byteCount()))
+                .expireAfter(Expiry.accessing(SegmentCache::getIdleTimeout))
+                .removalListener((blob, _, _) -> recordEviction(requireNonNull(blob)))
+                .build(),
+            this::downloadToFile);
+  }
+
+  @Override
+  public Segment load(SegmentRef segment) {
+    return Futures.await(loadAsync(segment));
+  }
+
+  /** Starts a download if one is needed. Never blocks. */
+  public CompletableFuture<Segment> loadAsync(SegmentRef segment) {
+    var cache = segment.blob().byteCount() < MIN_MAPPED_BYTE_COUNT ? heapSegments : mappedSegments;
+    return cache
+        .getValue(segment.blob())
+        .thenApply(memory -> Segment.open(memory, segment.statistics()));
+  }
+
+  /** A copy that is on the heap because the disk failed must not stay cached. */
+  private static Duration getIdleTimeout(BlobRef blob, MemorySegment memory) {
+    return memory.isMapped() ? Duration.ofHours(6) : Duration.ZERO;
+  }
+
+  private MemorySegment downloadToHeap(BlobRef blob) {
+    smallDownloadSlots.acquireUninterruptibly();
+    try {
+      return MemorySegment.ofArray(blobReader.apply(blob));
+    } finally {
+      smallDownloadSlots.release();
+    }
+  }
+
+  private MemorySegment downloadToFile(BlobRef blob) {
+    int permitCount = Math.min(blob.byteCount(), MAX_DOWNLOAD_BYTE_COUNT);
+    downloadBudget.acquireUninterruptibly(permitCount);
+    try {
+      return mapContent(blobReader.apply(blob));
+    } finally {
+      downloadBudget.release(permitCount);
+    }
+  }
+
+  private MemorySegment mapContent(byte[] content) {
+    Path file = directory.resolve("segment-" + UUID.randomUUID());
+    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
+      // The JDK copies each write to a direct buffer of its size, and keeps that buffer.
+      for (int offset = 0; offset < content.length; ) {
+        int length = Math.min(WRITE_BYTE_COUNT, content.length - offset);
+        offset += channel.write(ByteBuffer.wrap(content, offset, length));
+      }
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, content.length, Arena.ofAuto());
+    } catch (IOException e) {
+      LOGGER.warn("Cannot cache a segment in {}: {}", directory, e.toString());
+      return MemorySegment.ofArray(content);
+    }
+  }
+
+  /** Only a garbage collection frees an evicted file, and the heap may not need one for long. */
+  private void recordEviction(BlobRef blob) {
+    if (evictedByteCount.addAndGet(blob.byteCount()) > Math.max(diskByteLimit / 4, 256 << 20)) {
+      evictedByteCount.set(0);
+      System.gc();
+    }
+  }
+}
