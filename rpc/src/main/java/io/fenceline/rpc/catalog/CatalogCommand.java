@@ -1,0 +1,129 @@
+package io.fenceline.rpc.catalog;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.NodeId;
+import io.fenceline.core.Polymorphic;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.transport.Ack;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that change the catalog. Each is logged as it is, and is safe to repeat. */
+@Polymorphic
+public sealed interface CatalogCommand {
+  /** Grants a lease with a new token, or fails with {@code LEASE_HELD} if another node holds it. */
+  record AcquireCatalogLease(String resource, NodeId holder)
+      implements CatalogCommand, CatalogRequest<Lease> {}
+
+  /** Ends a lease if it is still current, which makes its uncommitted blobs garbage. */
+  record ReleaseCatalogLease(Lease lease) implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /**
+   * Appends segments atomically, creating the dataset at first use, and ends the lease.
+   *
+   * <p>Fails with {@code BEHIND_FRONTIER}, {@code SCHEMA_MISMATCH}, or {@code SEQUENCE_CONFLICT} if
+   * {@code expectedRowCount} is wrong or only some of the files were imported before. The lease
+   * survives a failure.
+   *
+   * @param schema may add columns; an int64 column widens to float64
+   * @param segments with ordinals from 0 across the whole import
+   * @param fileHashes if the dataset has all of them already, nothing changes
+   * @param isBackfill starts a new generation if a version is at or before the frontier
+   */
+  record CommitImport(
+      Lease lease,
+      String datasetName,
+      Schema schema,
+      List<StagedSegment> segments,
+      List<ContentHash> fileHashes,
+      boolean isBackfill,
+      @Nullable Long knownDelayNanos,
+      @Nullable Long expectedRowCount)
+      implements CatalogCommand, CatalogRequest<ImportResult> {}
+
+  /** The dataset after an import. {@code isRepeat} means that it already had all the files. */
+  record ImportResult(DatasetInfo dataset, boolean isRepeat) {}
+
+  /**
+   * Replaces segments of the current generation with others that hold the same versions with the
+   * same ordinals, and ends the lease.
+   */
+  record CommitCompaction(
+      Lease lease,
+      ContentHash datasetId,
+      List<SegmentRef> replacedSegments,
+      List<StagedSegment> segments)
+      implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /**
+   * Seals the named datasets, or all if the list is empty. A frontier never moves back.
+   *
+   * @param frontier null for each dataset's greatest known time
+   */
+  record SealSnapshot(List<String> datasetNames, @Nullable Long frontier)
+      implements CatalogCommand, CatalogRequest<Snapshot> {}
+
+  /** Makes an existing dataset live. */
+  record OpenDataset(String datasetName) implements CatalogCommand, CatalogRequest<DatasetInfo> {}
+
+  /**
+   * Gives a producer's lease to a session, creating and opening the dataset at first use. A new
+   * session fences the previous one. The current session gets its lease renewed, or a new lease if
+   * it has expired, so an idle producer can use this request as its heartbeat.
+   *
+   * @param isResume fail with {@code STALE_FENCE_TOKEN} instead of fencing another session
+   */
+  record OpenProducer(
+      String datasetName, Schema schema, String producerId, String sessionId, boolean isResume)
+      implements CatalogCommand, CatalogRequest<ProducerInfo> {}
+
+  /**
+   * Commits the producer's next batch (from sequence 0), stamps its known time and renews the
+   * lease.
+   *
+   * <p>A repeat of one of the last 256 sequences gets its first result under any token, or {@code
+   * SEQUENCE_CONFLICT} if its content hash differs. A gap fails with {@code OUT_OF_ORDER}.
+   *
+   * @param checkpoint replaces the producer's checkpoint unless it is null
+   */
+  record AppendBatch(
+      String datasetName,
+      String producerId,
+      long fenceToken,
+      long sequence,
+      Schema schema,
+      StagedSegment segment,
+      @Nullable String checkpoint)
+      implements CatalogCommand, CatalogRequest<AppendResult> {}
+
+  /** A committed batch. */
+  record AppendResult(long knownTime, int rowCount, ContentHash contentHash) {}
+
+  /** Ends the session that holds {@code fenceToken}. A closed producer is not reported silent. */
+  record CloseProducer(String datasetName, String producerId, long fenceToken)
+      implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /**
+   * Writes a registry entry, or fails with {@code SEQUENCE_CONFLICT} if its version is not {@code
+   * expectedVersion}.
+   *
+   * @param requestId a random number by which a repeat is recognized
+   */
+  record PutEntry(
+      String namespace,
+      String key,
+      byte[] value,
+      long expectedVersion,
+      long requestId,
+      @Nullable Attachment attachment)
+      implements CatalogCommand, CatalogRequest<RegistryEntry> {}
+
+  /** A registry entry's blob and the lease under which it was staged. */
+  record Attachment(Lease lease, StagedBlob blob) {}
+
+  /** Deletes a registry entry if it exists. */
+  record DeleteEntry(String namespace, String key) implements CatalogCommand, CatalogRequest<Ack> {}
+}

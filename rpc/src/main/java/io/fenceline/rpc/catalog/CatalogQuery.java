@@ -1,0 +1,44 @@
+package io.fenceline.rpc.catalog;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.rpc.catalog.CatalogCommand.AppendResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's linearizable reads. A {@code Get} of something absent fails with NOT_FOUND. */
+public sealed interface CatalogQuery {
+  /** Reads a dataset's current generation. */
+  record GetDataset(String name) implements CatalogQuery, CatalogRequest<DatasetInfo> {}
+
+  /** Lists each dataset's current generation, by name. */
+  record ListDatasets() implements CatalogQuery, CatalogRequest<List<DatasetInfo>> {}
+
+  /** Reads a snapshot, or the newest if {@code snapshotId} is null. */
+  record GetSnapshot(@Nullable ContentHash snapshotId)
+      implements CatalogQuery, CatalogRequest<Snapshot> {}
+
+  /** Lists the newest snapshots, newest first. */
+  record ListSnapshots(int maxCount) implements CatalogQuery, CatalogRequest<List<Snapshot>> {}
+
+  /** Returns those of {@code fileHashes} that the dataset has imported. */
+  record FindImportedFiles(String datasetName, List<ContentHash> fileHashes)
+      implements CatalogQuery, CatalogRequest<List<ContentHash>> {}
+
+  /** Reads a producer's position. */
+  record GetProducer(String datasetName, String producerId)
+      implements CatalogQuery, CatalogRequest<ProducerInfo> {}
+
+  /** Reads the result of one of a producer's last 256 batches. */
+  record GetAppendResult(String datasetName, String producerId, long sequence)
+      implements CatalogQuery, CatalogRequest<AppendResult> {}
+
+  /** Reads a registry entry. */
+  record GetEntry(String namespace, String key)
+      implements CatalogQuery, CatalogRequest<RegistryEntry> {}
+
+  /** Lists one page of the entries whose keys start with {@code keyPrefix}, in key order. */
+  record ListEntries(String namespace, String keyPrefix, @Nullable String afterKey)
+      implements CatalogQuery, CatalogRequest<List<RegistryEntry>> {
+    public static final int PAGE_SIZE = 1_000;
+  }
+}

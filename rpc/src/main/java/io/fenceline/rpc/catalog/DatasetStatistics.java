@@ -1,0 +1,23 @@
+package io.fenceline.rpc.catalog;
+
+import io.fenceline.core.segment.SegmentStatistics;
+
+/**
+ * Totals over all versions in a dataset. Bounds are inclusive, and inverted while it has no rows.
+ *
+ * @param rowCount the number of versions, which is also the next ordinal
+ */
+public record DatasetStatistics(
+    long rowCount, long minEventTime, long maxEventTime, long minKnownTime, long maxKnownTime) {
+  public static final DatasetStatistics EMPTY =
+      new DatasetStatistics(0, Long.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, Long.MIN_VALUE);
+
+  public DatasetStatistics addSegment(SegmentStatistics segment) {
+    return new DatasetStatistics(
+        rowCount + segment.rowCount(),
+        Math.min(minEventTime, segment.minEventTime()),
+        Math.max(maxEventTime, segment.maxEventTime()),
+        Math.min(minKnownTime, segment.minKnownTime()),
+        Math.max(maxKnownTime, segment.maxKnownTime()));
+  }
+}

@@ -1,0 +1,25 @@
+package io.fenceline.rpc.catalog;
+
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.Codec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A small named value in the catalog: a user, flow name, calendar, operator jar or source.
+ *
+ * @param version 1 at creation, and one more after each change
+ * @param blob bulk content, which stays readable even after the entry is replaced or deleted
+ */
+public record RegistryEntry(String key, long version, byte[] value, @Nullable BlobRef blob) {
+  /** The expected version that requires the key to be absent. */
+  public static final long ABSENT = 0;
+
+  /** The expected version that makes a write unconditional. */
+  public static final long ANY_VERSION = -1;
+
+  public static final int MAX_VALUE_BYTE_COUNT = 4 << 20;
+
+  public <V> V decodeValue(Class<V> type) {
+    return Codec.decode(value, type);
+  }
+}
