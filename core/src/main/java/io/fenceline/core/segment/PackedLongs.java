@@ -20,7 +20,7 @@ public final class PackedLongs {
   private final long mask;
   private final int exceptionCount;
 
-  PackedLongs(MemorySegment memory) {
+  public PackedLongs(MemorySegment memory) {
     base = memory.getAtIndex(JAVA_LONG_UNALIGNED, 0);
     multiplier = memory.getAtIndex(JAVA_LONG_UNALIGNED, 1);
     bitWidth = (int) memory.getAtIndex(JAVA_LONG_UNALIGNED, 2);

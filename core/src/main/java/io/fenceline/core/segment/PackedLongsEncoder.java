@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 
 /** Chooses the parameters of {@link PackedLongs} and writes its section. */
-final class PackedLongsEncoder {
+public final class PackedLongsEncoder {
   /** A wider code could span 9 bytes, which one 8-byte load cannot read. */
   private static final int MAX_UNALIGNED_BIT_WIDTH = 57;
 
@@ -16,7 +16,7 @@ final class PackedLongsEncoder {
   private PackedLongsEncoder() {}
 
   /** Encodes {@code values}, and overwrites them with their codes. */
-  static MemorySegment encode(long[] values) {
+  public static MemorySegment encode(long[] values) {
     long base = Long.MAX_VALUE;
     for (long value : values) {
       base = Math.min(base, value);
