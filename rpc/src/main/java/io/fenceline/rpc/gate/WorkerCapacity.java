@@ -8,4 +8,7 @@ import java.util.Set;
  * @param slotCount the number of range and roll-up tasks that it runs at once
  * @param memoryBytes the limit of the sum of its tasks' and streams' memory estimates
  */
-public record WorkerCapacity(int slotCount, long memoryBytes, Set<Integer> kernelVersions) {}
+public record WorkerCapacity(int slotCount, long memoryBytes, Set<Integer> kernelVersions) {
+  /** The further slots of each worker that only retries can use, so that they need not wait. */
+  public static final int RESERVED_SLOT_COUNT = 1;
+}

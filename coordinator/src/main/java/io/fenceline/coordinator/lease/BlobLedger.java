@@ -1,0 +1,117 @@
+package io.fenceline.coordinator.lease;
+
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.KeyValueStore;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
+import io.fenceline.rpc.blob.FencingProtocol.Verdict;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.lease.Lease;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The blobs that one group's state references, in table tag 4, and the verdicts that follow.
+ *
+ * <p>Invariant: a blob whose verdict was {@code DEAD} can never be committed. A blob dies when its
+ * lease ends, when a later part of its lease is committed without it, or when it is retired.
+ * Confined to its state machine.
+ */
+public final class BlobLedger {
+  private static final Key BLOBS = Key.of(4);
+
+  private final KeyValueStore store;
+  private final RecordStore records;
+  private final LeaseTable leases;
+  private final StoreEpochs storeEpochs;
+
+  public BlobLedger(KeyValueStore store, LeaseTable leases, ReceiptPolicy policy) {
+    this.store = store;
+    this.leases = leases;
+    records = new RecordStore(store);
+    storeEpochs = new StoreEpochs(store, policy);
+  }
+
+  public StoreEpoch raiseStoreEpoch(RaiseStoreEpoch request) {
+    return storeEpochs.raiseEpoch(request.storeId(), request.proposed());
+  }
+
+  /**
+   * The fenced write: checks that {@code lease} is current, and that each blob was staged under it,
+   * is a part after all committed ones, and has valid receipts for its content hash. Then records
+   * the blobs as referenced. A rejection changes nothing, so call this after all other checks.
+   */
+  public void commitBlobs(Lease lease, List<StagedBlob> blobs, LogTime time) {
+    leases.requireCurrent(lease, time);
+    long nextPart = leases.getNextPart(lease.fenceToken());
+    List<StagedBlob> sortedBlobs = new ArrayList<>(blobs);
+    sortedBlobs.sort(Comparator.comparingLong(blob -> blob.blobId().part()));
+    for (StagedBlob blob : sortedBlobs) {
+      verifyBlobId(lease, blob.blobId(), nextPart);
+      storeEpochs.verifyReceipts(blob);
+      nextPart = blob.blobId().part() + 1;
+    }
+    leases.setNextPart(lease.fenceToken(), nextPart);
+    blobs.forEach(blob -> records.put(createKey(blob.blobId()), blob.toBlobRef()));
+  }
+
+  /** Returns whether {@code lease} has committed exactly this blob, and it is still referenced. */
+  public boolean isCommitted(Lease lease, StagedBlob blob) {
+    return blob.blobId().equals(lease.getBlobId(blob.blobId().part()))
+        && records
+            .find(createKey(blob.blobId()), BlobRef.class)
+            .filter(blob.toBlobRef()::equals)
+            .isPresent();
+  }
+
+  /** Records that the state no longer references a committed blob, so that stores delete it. */
+  public void retireBlob(BlobId blobId) {
+    records.delete(createKey(blobId));
+  }
+
+  /** Answers a store's collector. The read must be linearizable. */
+  public List<Verdict> getVerdicts(List<BlobId> blobIds) {
+    return blobIds.stream().map(this::getVerdict).toList();
+  }
+
+  /** Returns up to {@code maxCount} referenced blobs after {@code previous}, by token and part. */
+  public List<BlobRef> listCommittedBlobs(@Nullable BlobId previous, int maxCount) {
+    Key fromKey = previous == null ? BLOBS : createKey(previous).getPrefixEnd();
+    return records.listRange(fromKey, BLOBS.getPrefixEnd(), maxCount, BlobRef.class);
+  }
+
+  private Verdict getVerdict(BlobId blobId) {
+    long fenceToken = blobId.fenceToken();
+    if (leases.isHeld(fenceToken) && blobId.part() >= leases.getNextPart(fenceToken)) {
+      return Verdict.PENDING;
+    }
+    if (store.get(createKey(blobId).getBytes()) != null) {
+      return Verdict.COMMITTED;
+    }
+    return leases.wasIssued(fenceToken) ? Verdict.DEAD : Verdict.UNKNOWN;
+  }
+
+  private static void verifyBlobId(Lease lease, BlobId blobId, long nextPart) {
+    if (!blobId.equals(lease.getBlobId(blobId.part()))) {
+      throw new FencelineException(
+          ErrorCode.INVALID_RECEIPT, "Blob %s was not staged under %s".formatted(blobId, lease));
+    }
+    if (blobId.part() < nextPart) {
+      throw new FencelineException(
+          ErrorCode.OUT_OF_ORDER,
+          "Blob %s cannot be committed: the lease's next part is %d".formatted(blobId, nextPart));
+    }
+  }
+
+  private static Key createKey(BlobId blobId) {
+    return BLOBS.add(blobId.fenceToken()).add(blobId.part());
+  }
+}

@@ -1,0 +1,81 @@
+package io.fenceline.coordinator.lease;
+
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.KeyValueStore;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
+import io.fenceline.rpc.blob.Receipt;
+import io.fenceline.rpc.blob.StagedBlob;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The current epoch of each store in one group, in table tag 3, and the check of receipts against
+ * them. A restarted store can have lost blobs, so its earlier receipts are void. Confined to its
+ * state machine.
+ */
+final class StoreEpochs {
+  private static final Key EPOCHS = Key.of(3);
+  private static final StoreEpoch INITIAL_EPOCH = new StoreEpoch(0, 0);
+
+  private record Entry(NodeId storeId, StoreEpoch epoch) {}
+
+  private final RecordStore records;
+  private final ReceiptPolicy policy;
+  private final Map<NodeId, StoreEpoch> epochs = new HashMap<>();
+
+  StoreEpochs(KeyValueStore store, ReceiptPolicy policy) {
+    records = new RecordStore(store);
+    this.policy = policy;
+    records
+        .listPrefix(EPOCHS, Entry.class)
+        .forEach(entry -> epochs.put(entry.storeId(), entry.epoch()));
+  }
+
+  StoreEpoch raiseEpoch(NodeId storeId, StoreEpoch proposed) {
+    if (proposed.epoch() > getEpoch(storeId).epoch()) {
+      epochs.put(storeId, proposed);
+      records.put(EPOCHS.add(storeId.name()), new Entry(storeId, proposed));
+    }
+    return getEpoch(storeId);
+  }
+
+  void verifyReceipts(StagedBlob blob) {
+    Set<String> failureDomains = new HashSet<>();
+    for (Receipt receipt : blob.receipts()) {
+      verifyReceipt(blob, receipt);
+      failureDomains.add(receipt.failureDomain());
+    }
+    if (failureDomains.size() < policy.minCopyCount()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_RECEIPT,
+          "Blob %s has receipts from %d failure domains; the minimum is %d"
+              .formatted(blob.blobId(), failureDomains.size(), policy.minCopyCount()));
+    }
+  }
+
+  private void verifyReceipt(StagedBlob blob, Receipt receipt) {
+    if (!receipt.isValidFor(blob, policy.secret())) {
+      throw new FencelineException(
+          ErrorCode.INVALID_RECEIPT,
+          "The receipt of %s does not match blob %s with contentHash=%s and byteCount=%d"
+              .formatted(receipt.storeId(), blob.blobId(), blob.contentHash(), blob.byteCount()));
+    }
+    long currentEpoch = getEpoch(receipt.storeId()).epoch();
+    if (receipt.storeEpoch() != currentEpoch) {
+      throw new FencelineException(
+          ErrorCode.STALE_STORE_EPOCH,
+          "The receipt of %s for blob %s has storeEpoch=%d; the current epoch is %d"
+              .formatted(receipt.storeId(), blob.blobId(), receipt.storeEpoch(), currentEpoch));
+    }
+  }
+
+  private StoreEpoch getEpoch(NodeId storeId) {
+    return epochs.getOrDefault(storeId, INITIAL_EPOCH);
+  }
+}
