@@ -72,6 +72,11 @@ public final class BlobLedger {
             .isPresent();
   }
 
+  /** Returns whether {@code blobs} are those of a successful commit, which has at least one. */
+  public boolean areCommitted(Lease lease, List<StagedBlob> blobs) {
+    return !blobs.isEmpty() && blobs.stream().allMatch(blob -> isCommitted(lease, blob));
+  }
+
   /** Records that the state no longer references a committed blob, so that stores delete it. */
   public void retireBlob(BlobId blobId) {
     records.delete(createKey(blobId));

@@ -3,8 +3,9 @@ package io.fenceline.rpc.gate;
 import io.fenceline.core.NodeId;
 
 /**
- * The commit that published {@code windows}.
+ * The commit of one result blob.
  *
+ * @param windows all windows in the blob, including any that already had a version
  * @param commitTime the wall time of its log entry
  */
 public record Provenance(

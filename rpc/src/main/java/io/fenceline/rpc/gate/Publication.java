@@ -20,6 +20,11 @@ public record Publication(
     return provenanceBlob != null;
   }
 
+  /** Returns whether this is all of one committed blob, so that a roll-up can retire that blob. */
+  public boolean isMergeable() {
+    return provenance != null && provenance.windows().equals(windows);
+  }
+
   /** Returns the part of this publication inside {@code range}. */
   public Publication clipTo(WindowRange range) {
     return new Publication(windows.intersect(range), blob, provenance, provenanceBlob);

@@ -7,6 +7,7 @@ import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
 import io.fenceline.rpc.gate.GateCommand.RollUp;
+import io.fenceline.rpc.gate.GateQuery;
 import io.fenceline.rpc.gate.Provenance;
 import io.fenceline.rpc.gate.ProvenanceBlob;
 import io.fenceline.rpc.gate.Publication;
@@ -55,13 +56,13 @@ final class RollUpAttempt implements Runnable {
     long groupByteCount = 0;
     for (Publication publication :
         services.gateClient().streamPublications(flowId, assignment.windows()).toList()) {
-      Provenance provenance = publication.provenance();
-      if (provenance == null || !provenance.windows().equals(publication.windows())) {
+      if (!publication.isMergeable()) {
         continue;
       }
       groupByteCount += publication.blob().byteCount();
       if (groups.isEmpty()
           || groups.getLast().getLast().windows().end() != publication.windows().start()
+          || groups.getLast().size() == GateQuery.MAX_PAGE_SIZE
           || groupByteCount > MAX_GROUP_BYTE_COUNT) {
         groups.add(new ArrayList<>());
         groupByteCount = publication.blob().byteCount();

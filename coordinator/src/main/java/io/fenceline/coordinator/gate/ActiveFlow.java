@@ -1,0 +1,55 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.coordinator.gate.WorkEvent.PendingChanged;
+import io.fenceline.core.ContentHash;
+import io.fenceline.rpc.gate.TaskKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** A flow that has running runs. Only such flows are on the heap. */
+record ActiveFlow(ContentHash flowId, WindowSet publishedWindows, NavigableSet<Run> runs) {
+  private static final Comparator<Run> SHORTEST_FIRST =
+      Comparator.<Run>comparingLong(run -> run.spec.windows().getWindowCount())
+          .thenComparingLong(run -> run.submitTime);
+
+  ActiveFlow(ContentHash flowId, WindowSet publishedWindows) {
+    this(flowId, publishedWindows, new TreeSet<>(SHORTEST_FIRST));
+  }
+
+  /** Returns the windows that {@code run} has finished, or that a task is computing for it. */
+  WindowSet findClaimedWindows(Run run, TaskTable tasks) {
+    WindowSet claimedWindows = WindowSet.of(run.finishedWindows.listRanges());
+    for (Run claimant : run.spec.reusesPublications() ? runs : List.of(run)) {
+      for (Task task : tasks.listTasks(claimant.spec.runId())) {
+        if (task.kind() == TaskKind.RANGE) {
+          claimedWindows.add(task.windows());
+        }
+      }
+    }
+    return claimedWindows;
+  }
+
+  /** Returns the windows that need a new task. One that several runs need is the shortest run's. */
+  List<PendingChanged> listPendingWindows(TaskTable tasks) {
+    List<PendingChanged> pending = new ArrayList<>();
+    WindowSet sharedClaims = null;
+    for (Run run : runs) {
+      if (run.spec.isStream()) {
+        continue;
+      }
+      WindowSet claims =
+          run.spec.reusesPublications() && sharedClaims != null
+              ? sharedClaims
+              : findClaimedWindows(run, tasks);
+      pending.add(new PendingChanged(run.spec.runId(), claims.listGaps(run.windows)));
+      if (run.spec.reusesPublications()) {
+        claims.add(run.windows);
+        sharedClaims = claims;
+      }
+    }
+    return pending;
+  }
+}

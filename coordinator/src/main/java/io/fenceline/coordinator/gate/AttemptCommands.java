@@ -1,0 +1,174 @@
+package io.fenceline.coordinator.gate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.coordinator.gate.WorkProtocol.Grant;
+import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.GateCommand.FailAttempt;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.transport.Ack;
+import java.util.Optional;
+
+/**
+ * Starts attempts and recovers from those that end without completing.
+ *
+ * <p>Invariant: the first entry logged after a task's recovery deadline fails its run, unless the
+ * task has made progress.
+ */
+final class AttemptCommands {
+  /** Leaves 5 of the promised 60 seconds for an election and for logging the failure. */
+  static final long RECOVERY_TIMEOUT_NANOS = 55 * Times.SECOND;
+
+  static final int MAX_ERROR_COUNT = 3;
+
+  /** Stops a task that crashes its workers from crashing all of them. */
+  static final int MAX_LOST_LEASE_COUNT = 10;
+
+  private final GateState state;
+  private final TaskTransitions transitions;
+  private final RunCommands runCommands;
+
+  AttemptCommands(GateState state, TaskTransitions transitions, RunCommands runCommands) {
+    this.state = state;
+    this.transitions = transitions;
+    this.runCommands = runCommands;
+  }
+
+  /** Ignores a grant that is no longer valid, which makes it idempotent. */
+  void grantTask(Grant grant, LogTime time) {
+    Run run = state.runs.findRunningRun(grant.runId()).orElse(null);
+    if (run == null) {
+      return;
+    }
+    ActiveFlow flow = state.runs.getFlow(run);
+    state.observer.onFlowChanged(flow.flowId());
+    if (grant.taskId() != Grant.NEW_TASK) {
+      state
+          .tasks
+          .findTask(grant.runId(), grant.taskId())
+          .filter(task -> task.attempt() == null)
+          .ifPresent(task -> startAttempt(run, task, grant, time));
+    } else if (!run.spec.isStream()
+        && !grant.windows().isEmpty()
+        && run.windows.contains(grant.windows())
+        && flow.findClaimedWindows(run, state.tasks).countWindows(grant.windows()) == 0) {
+      startAttempt(
+          run, state.tasks.createTask(grant.runId(), TaskKind.RANGE, grant.windows()), grant, time);
+    }
+  }
+
+  void revokeLease(Revocation revocation, LogTime time) {
+    var cause = new RunFailure(ErrorCode.RUN_FAILED, revocation.reason());
+    state
+        .tasks
+        .findLeasedTask(revocation.fenceToken())
+        .ifPresent(
+            task -> retryTask(task, AttemptEvent.Type.REVOKED, cause, time.elapsedNanos(), time));
+  }
+
+  Ack failAttempt(FailAttempt command, LogTime time) {
+    Task task = transitions.requireLeasedTask(command.lease(), time);
+    retryTask(task, AttemptEvent.Type.FAILED, command.failure(), time.elapsedNanos(), time);
+    return Ack.INSTANCE;
+  }
+
+  Ack confirmCaughtUp(Lease lease, LogTime time) {
+    Task task = transitions.requireLeasedTask(lease, time);
+    if (task.kind() == TaskKind.STREAM) {
+      transitions.advanceTask(task, task.windows().start(), time);
+    }
+    return Ack.INSTANCE;
+  }
+
+  boolean hasOverdueTask(LogTime time) {
+    return state.leases.hasExpiredLease(time) || findTaskPastDeadline(time).isPresent();
+  }
+
+  /** Expires leases and enforces deadlines. Runs before the command of every entry. */
+  void settleOverdueTasks(LogTime time) {
+    state.leases.expireLeases(
+        time,
+        (lease, expiryNanos) -> {
+          var cause = new RunFailure(ErrorCode.RUN_FAILED, "the lease expired");
+          retryTask(
+              state.tasks.findLeasedTask(lease.fenceToken()).orElseThrow(),
+              AttemptEvent.Type.EXPIRED,
+              cause,
+              expiryNanos,
+              time);
+        });
+    for (var task = findTaskPastDeadline(time);
+        task.isPresent();
+        task = findTaskPastDeadline(time)) {
+      String problem =
+          "were not published within %d s of an interruption"
+              .formatted(RECOVERY_TIMEOUT_NANOS / Times.SECOND);
+      failTask(
+          task.get(), describeFailure(ErrorCode.TASK_DEADLINE_EXCEEDED, task.get(), problem), time);
+    }
+  }
+
+  /** Skips the windows that other runs have published since the task was created. */
+  private void startAttempt(Run run, Task task, Grant grant, LogTime time) {
+    ActiveFlow flow = state.runs.getFlow(run);
+    long start = task.windows().start();
+    start = task.kind() == TaskKind.ROLL_UP ? start : run.finishedWindows.findFirstAbsent(start);
+    if (start >= task.windows().end()) {
+      transitions.advanceTask(task, start, time);
+      runCommands.completeFinishedRuns(flow, time);
+    } else {
+      Task remainder = task.withStart(start);
+      transitions.startAttempt(
+          remainder, grant, flow.publishedWindows().contains(remainder.windows()), time);
+    }
+  }
+
+  private void retryTask(
+      Task leasedTask, AttemptEvent.Type type, RunFailure cause, long endNanos, LogTime time) {
+    Task.Recovery recovery = transitions.interruptAttempt(leasedTask, type, cause, endNanos, time);
+    Task task = leasedTask.withAttempt(null, recovery);
+    if (cause.isPermanent()) {
+      failTask(task, cause, time);
+    } else if (recovery.errorCount() >= MAX_ERROR_COUNT
+        || recovery.lostLeaseCount() >= MAX_LOST_LEASE_COUNT) {
+      String problem = "failed in %d consecutive attempts".formatted(recovery.attemptCount());
+      failTask(task, describeFailure(cause.errorCode(), task, problem), time);
+    }
+  }
+
+  /** A failed roll-up leaves its publications as they are, so its stream continues. */
+  private void failTask(Task task, RunFailure failure, LogTime time) {
+    if (task.kind() == TaskKind.ROLL_UP) {
+      transitions.dropTask(task, failure.message(), time);
+    } else {
+      runCommands.failRun(state.runs.requireRun(task.runId()), failure, time);
+    }
+  }
+
+  private Optional<Task> findTaskPastDeadline(LogTime time) {
+    return state
+        .tasks
+        .findOldestRecoveringTask()
+        .filter(task ->
+            time.elapsedNanos() - requireNonNull(task.recovery()).startNanos()
+                >= RECOVERY_TIMEOUT_NANOS);
+  }
+
+  private static RunFailure describeFailure(ErrorCode errorCode, Task task, String problem) {
+    Task.Recovery recovery = requireNonNull(task.recovery());
+    return new RunFailure(
+        errorCode,
+        "Windows %s %s. Last cause, on %s: %s"
+            .formatted(
+                task.windows(),
+                problem,
+                recovery.lastAttempt().lease().holder(),
+                recovery.lastMessage()));
+  }
+}

@@ -1,0 +1,135 @@
+package io.fenceline.coordinator.gate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.lease.Lease;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The most recent attempt events of a shard, in a ring buffer in its store. */
+final class AttemptHistory {
+  static final int CAPACITY = 32_768;
+  private static final int FENCED_ATTEMPT_CAPACITY = 4_096;
+
+  private final RecordStore records;
+  private final GateCounters counters;
+
+  /** The hash code of each event's run id, so that listing one run reads only its events. */
+  private final int[] runHashes = new int[CAPACITY];
+
+  /** The events that expired or revoked attempts, oldest first. Their later writes are recorded. */
+  private final SequencedMap<Long, AttemptEvent> fencingEventsByToken = new LinkedHashMap<>();
+
+  private long lastSequence;
+
+  AttemptHistory(RecordStore records, GateCounters counters) {
+    this.records = records;
+    this.counters = counters;
+    records.listPrefix(GateKeys.EVENTS, AttemptEvent.class).forEach(this::indexEvent);
+    records
+        .listPrefix(GateKeys.FENCED_ATTEMPTS, AttemptEvent.class)
+        .forEach(event -> fencingEventsByToken.put(event.fenceToken(), event));
+  }
+
+  void recordEvent(
+      AttemptEvent.Type type,
+      Task task,
+      Task.Attempt attempt,
+      long durationNanos,
+      String detail,
+      LogTime time) {
+    Lease lease = attempt.lease();
+    var event =
+        new AttemptEvent(
+            lastSequence + 1,
+            time.wallNanos(),
+            type,
+            task.runId(),
+            task.taskId(),
+            task.kind(),
+            attempt.windows(),
+            lease.holder(),
+            lease.fenceToken(),
+            durationNanos,
+            detail);
+    appendEvent(event);
+    if (type == AttemptEvent.Type.EXPIRED || type == AttemptEvent.Type.REVOKED) {
+      rememberFencedAttempt(event);
+    }
+  }
+
+  /**
+   * Returns false for a token whose attempt ended by itself, so that its stray messages are not
+   * counted.
+   */
+  boolean isFenced(long fenceToken) {
+    return fencingEventsByToken.containsKey(fenceToken);
+  }
+
+  /** Records a rejected write if its attempt {@link #isFenced}. */
+  void recordRejection(AttemptEvent.Type type, long fenceToken, LogTime time) {
+    AttemptEvent fencing = fencingEventsByToken.get(fenceToken);
+    if (fencing != null) {
+      appendEvent(
+          new AttemptEvent(
+              lastSequence + 1,
+              time.wallNanos(),
+              type,
+              fencing.runId(),
+              fencing.taskId(),
+              fencing.taskKind(),
+              fencing.windows(),
+              fencing.workerId(),
+              fenceToken,
+              0,
+              "fenceToken=%d is stale: %s".formatted(fenceToken, fencing.detail())));
+    }
+  }
+
+  List<AttemptEvent> listEvents(@Nullable RunId runId, long afterSequence, int maxCount) {
+    List<AttemptEvent> events = new ArrayList<>();
+    long sequence = Math.clamp(afterSequence, Math.max(0, lastSequence - CAPACITY), lastSequence);
+    while (++sequence <= lastSequence && events.size() < maxCount) {
+      int slotIndex = getSlotIndex(sequence);
+      if (runId == null || runHashes[slotIndex] == runId.hashCode()) {
+        records
+            .find(GateKeys.EVENTS.add(slotIndex), AttemptEvent.class)
+            .filter(event -> runId == null || event.runId().equals(runId))
+            .ifPresent(events::add);
+      }
+    }
+    return events;
+  }
+
+  private void appendEvent(AttemptEvent event) {
+    records.put(GateKeys.EVENTS.add(getSlotIndex(event.sequence())), event);
+    indexEvent(event);
+    counters.countEvent(event);
+  }
+
+  private void indexEvent(AttemptEvent event) {
+    runHashes[getSlotIndex(event.sequence())] = event.runId().hashCode();
+    lastSequence = Math.max(lastSequence, event.sequence());
+  }
+
+  private void rememberFencedAttempt(AttemptEvent event) {
+    fencingEventsByToken.put(event.fenceToken(), event);
+    records.put(GateKeys.FENCED_ATTEMPTS.add(event.sequence()), event);
+    if (fencingEventsByToken.size() > FENCED_ATTEMPT_CAPACITY) {
+      records.delete(
+          GateKeys.FENCED_ATTEMPTS.add(
+              requireNonNull(fencingEventsByToken.pollFirstEntry()).getValue().sequence()));
+    }
+  }
+
+  private static int getSlotIndex(long sequence) {
+    return (int) (sequence % CAPACITY);
+  }
+}

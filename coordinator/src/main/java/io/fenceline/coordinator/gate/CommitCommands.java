@@ -1,0 +1,238 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.GateCommand.CommitOutput;
+import io.fenceline.rpc.gate.GateCommand.CommitResult;
+import io.fenceline.rpc.gate.GateCommand.ConfirmWindows;
+import io.fenceline.rpc.gate.OutputPart;
+import io.fenceline.rpc.gate.Provenance;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.transport.Ack;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The commit: checks owner, token, window order and receipts, and only then publishes, advances the
+ * task and completes runs. A rejected commit changes nothing but the history.
+ */
+final class CommitCommands {
+  /** Overlaps with more publications than this are left to the worker without comparing blobs. */
+  private static final int MAX_COMPARED_PUBLICATION_COUNT = 4;
+
+  /**
+   * An attempt's latest write that overlapped published windows, kept to answer its repeat. The
+   * repeat of any other commit is recognized by its blobs, which saves a record for each commit.
+   */
+  private record OverlapWrite(
+      Lease lease, WindowRange windows, List<BlobRef> blobs, CommitResult result) {}
+
+  private static final CommitResult NO_OVERLAP = new CommitResult(List.of());
+
+  private final GateState state;
+  private final TaskTransitions transitions;
+  private final RunCommands runCommands;
+  private final RollUpCommands rollUpCommands;
+
+  CommitCommands(
+      GateState state,
+      TaskTransitions transitions,
+      RunCommands runCommands,
+      RollUpCommands rollUpCommands) {
+    this.state = state;
+    this.transitions = transitions;
+    this.runCommands = runCommands;
+    this.rollUpCommands = rollUpCommands;
+  }
+
+  CommitResult commitOutput(CommitOutput commit, LogTime time) {
+    WindowRange windows = joinWindows(commit.parts());
+    List<StagedBlob> blobs = commit.parts().stream().map(OutputPart::blob).toList();
+    Task task;
+    try {
+      task = requireNextWindows(commit.lease(), windows, time);
+      state.blobs.commitBlobs(commit.lease(), blobs, time);
+    } catch (FencelineException rejection) {
+      return answerRepeat(commit.lease(), windows, blobs, rejection, time);
+    }
+
+    Run run = state.runs.requireRun(task.runId());
+    boolean hasOverlap = state.runs.getFlow(run).publishedWindows().countWindows(windows) > 0;
+    var unverifiedWindows = new WindowSet();
+    rollUpCommands.scheduleRollUp(run, windows.start());
+    for (OutputPart part : commit.parts()) {
+      publishPart(run, commit.lease(), part, time).forEach(unverifiedWindows::add);
+    }
+    var result = new CommitResult(unverifiedWindows.listRanges());
+    state.counters.commitCount++;
+    if (hasOverlap) {
+      saveOverlapWrite(commit.lease(), windows, blobs, result);
+    }
+    if (unverifiedWindows.isEmpty()) {
+      finishWindows(run, task, windows, time);
+    } else {
+      state.runs.saveRun(run);
+      runCommands.completeFinishedRuns(state.runs.getFlow(run), time);
+    }
+    return result;
+  }
+
+  Ack confirmWindows(ConfirmWindows confirmation, LogTime time) {
+    Lease lease = confirmation.lease();
+    WindowRange windows = confirmation.windows();
+    Task task;
+    try {
+      task = requireNextWindows(lease, windows, time);
+    } catch (FencelineException rejection) {
+      answerRepeat(lease, windows, List.of(), rejection, time);
+      return Ack.INSTANCE;
+    }
+
+    Run run = state.runs.requireRun(task.runId());
+    if (!state.runs.getFlow(run).publishedWindows().contains(windows)) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "Windows %s of run %s cannot be confirmed: not all are published"
+              .formatted(windows, task.runId()));
+    }
+    List<WindowRange> verifiedWindows =
+        findOverlapWrite(lease, windows)
+            .map(write -> write.result().overlaps())
+            .orElse(List.of(windows));
+    state.counters.verifiedWindowCount += WindowSet.of(verifiedWindows).countWindows(windows);
+    saveOverlapWrite(lease, windows, List.of(), NO_OVERLAP);
+    finishWindows(run, task, windows, time);
+    return Ack.INSTANCE;
+  }
+
+  /** Checks the token, and that {@code windows} start at the task's cursor and stay inside it. */
+  private Task requireNextWindows(Lease lease, WindowRange windows, LogTime time) {
+    Task task = transitions.requireLeasedTask(lease, time);
+    boolean isNext = windows.start() == task.windows().start();
+    if (!isNext
+        || windows.isEmpty()
+        || !task.windows().contains(windows)
+        || task.kind() == TaskKind.ROLL_UP) {
+      throw new FencelineException(
+          ErrorCode.OUT_OF_ORDER,
+          "Windows %s are not a prefix of the unfinished windows %s of %s task %d"
+              .formatted(windows, task.windows(), task.kind(), task.taskId()));
+    }
+    return task;
+  }
+
+  /**
+   * Publishes the part's windows that have no version, and returns those that the worker must
+   * compare.
+   */
+  private List<WindowRange> publishPart(Run run, Lease lease, OutputPart part, LogTime time) {
+    ActiveFlow flow = state.runs.getFlow(run);
+    var provenance =
+        new Provenance(
+            part.windows(),
+            run.spec.runId(),
+            part.inputs(),
+            lease.holder(),
+            lease.fenceToken(),
+            time.wallNanos());
+    List<WindowRange> gaps = flow.publishedWindows().listGaps(part.windows());
+    for (WindowRange gap : gaps) {
+      state.publications.insertPublication(
+          flow, new Publication(gap, part.blob().toBlobRef(), provenance, null));
+      state.counters.publishedWindowCount += gap.getWindowCount();
+    }
+    if (gaps.isEmpty()) {
+      state.blobs.retireBlob(part.blob().blobId());
+    } else {
+      rollUpCommands.addToBacklog(run, part);
+    }
+    List<WindowRange> overlaps = WindowSet.of(gaps).listGaps(part.windows());
+    if (overlaps.isEmpty() || !isPublishedFromEqualBlob(flow, part)) {
+      return overlaps;
+    }
+    state.counters.verifiedWindowCount += WindowSet.of(overlaps).countWindows(part.windows());
+    return List.of();
+  }
+
+  private boolean isPublishedFromEqualBlob(ActiveFlow flow, OutputPart part) {
+    List<Publication> publications =
+        state.publications.listPublications(
+            flow.flowId(), part.windows(), MAX_COMPARED_PUBLICATION_COUNT + 1);
+    return publications.size() <= MAX_COMPARED_PUBLICATION_COUNT
+        && publications.stream()
+            .allMatch(
+                publication -> publication.blob().contentHash().equals(part.blob().contentHash()));
+  }
+
+  private void finishWindows(Run run, Task task, WindowRange windows, LogTime time) {
+    run.computedWindowCount += windows.getWindowCount();
+    if (!run.spec.reusesPublications()) {
+      run.finishedWindows.add(windows);
+    }
+    state.runs.saveRun(run);
+    transitions.advanceTask(task, windows.end(), time);
+    runCommands.completeFinishedRuns(state.runs.getFlow(run), time);
+  }
+
+  /**
+   * Returns the first answer if the write has already succeeded; otherwise throws {@code
+   * rejection}.
+   */
+  private CommitResult answerRepeat(
+      Lease lease,
+      WindowRange windows,
+      List<StagedBlob> blobs,
+      FencelineException rejection,
+      LogTime time) {
+    Optional<OverlapWrite> write =
+        findOverlapWrite(lease, windows).filter(first -> first.blobs().equals(toBlobRefs(blobs)));
+    if (write.isPresent()) {
+      return write.get().result();
+    }
+    if (state.blobs.areCommitted(lease, blobs)) {
+      return NO_OVERLAP;
+    }
+    state.history.recordRejection(AttemptEvent.Type.COMMIT_REJECTED, lease.fenceToken(), time);
+    throw rejection;
+  }
+
+  private Optional<OverlapWrite> findOverlapWrite(Lease lease, WindowRange windows) {
+    return state
+        .records
+        .find(GateKeys.OVERLAP_WRITES.add(lease.fenceToken()), OverlapWrite.class)
+        .filter(write -> write.lease().equals(lease) && write.windows().equals(windows));
+  }
+
+  private void saveOverlapWrite(
+      Lease lease, WindowRange windows, List<StagedBlob> blobs, CommitResult result) {
+    state.records.put(
+        GateKeys.OVERLAP_WRITES.add(lease.fenceToken()),
+        new OverlapWrite(lease, windows, toBlobRefs(blobs), result));
+  }
+
+  private static List<BlobRef> toBlobRefs(List<StagedBlob> blobs) {
+    return blobs.stream().map(StagedBlob::toBlobRef).toList();
+  }
+
+  private static WindowRange joinWindows(List<OutputPart> parts) {
+    long start = parts.isEmpty() ? 0 : parts.getFirst().windows().start();
+    long end = start;
+    for (OutputPart part : parts) {
+      if (part.windows().start() != end || part.windows().isEmpty()) {
+        throw new FencelineException(
+            ErrorCode.OUT_OF_ORDER,
+            "A part has windows %s; expected at least one window, from %d"
+                .formatted(part.windows(), end));
+      }
+      end = part.windows().end();
+    }
+    return new WindowRange(start, end);
+  }
+}

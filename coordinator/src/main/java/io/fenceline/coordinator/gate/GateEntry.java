@@ -1,0 +1,31 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.coordinator.gate.WorkProtocol.Grant;
+import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
+import io.fenceline.core.Polymorphic;
+import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.gate.GateCommand;
+import io.fenceline.rpc.lease.RenewLeases;
+import java.util.List;
+
+/** The command in one log entry of a gate shard. */
+@Polymorphic
+public sealed interface GateEntry {
+  /** A command from a gateway or a worker. */
+  record Command(GateCommand command) implements GateEntry {}
+
+  /** A worker's renewal of its leases. */
+  record Renewal(RenewLeases request) implements GateEntry {}
+
+  /** A store's start. */
+  record StoreStart(RaiseStoreEpoch request) implements GateEntry {}
+
+  /** The scheduler's decisions. */
+  record Dispatch(List<Grant> grants, List<Revocation> revocations) implements GateEntry {}
+
+  /** Adds to the history the tokens that failed a store's check, which is only a read. */
+  record StageRejections(List<Long> fenceTokens) implements GateEntry {}
+
+  /** Only advances time, which expires leases and enforces recovery deadlines. */
+  record Tick() implements GateEntry {}
+}

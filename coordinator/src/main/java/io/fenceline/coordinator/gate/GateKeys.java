@@ -1,0 +1,23 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.coordinator.state.Key;
+
+/**
+ * The tables of a shard's store. Tags below 16 are the lease package's. See docs/formats/gate.md.
+ */
+final class GateKeys {
+  static final Key COUNTERS = Key.of(16);
+  static final Key RUN_SPECS = Key.of(17);
+  static final Key RUNNING_RUNS = Key.of(18);
+  static final Key ENDED_RUNS = Key.of(19);
+  static final Key ENDED_RUN_INDEX = Key.of(20);
+  static final Key TASKS = Key.of(21);
+  static final Key NEXT_TASK_ID = Key.of(22);
+  static final Key PUBLISHED_WINDOWS = Key.of(23);
+  static final Key PUBLICATIONS = Key.of(24);
+  static final Key OVERLAP_WRITES = Key.of(25);
+  static final Key EVENTS = Key.of(26);
+  static final Key FENCED_ATTEMPTS = Key.of(27);
+
+  private GateKeys() {}
+}

@@ -1,0 +1,124 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
+import io.fenceline.coordinator.lease.BlobLedger;
+import io.fenceline.coordinator.lease.ReceiptPolicy;
+import io.fenceline.coordinator.state.KeyValueStore;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.StateMachine;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.GateCommand;
+import io.fenceline.rpc.gate.GateCommand.CancelRun;
+import io.fenceline.rpc.gate.GateCommand.CommitOutput;
+import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
+import io.fenceline.rpc.gate.GateCommand.ConfirmCaughtUp;
+import io.fenceline.rpc.gate.GateCommand.ConfirmWindows;
+import io.fenceline.rpc.gate.GateCommand.FailAttempt;
+import io.fenceline.rpc.gate.GateCommand.RetryRun;
+import io.fenceline.rpc.gate.GateCommand.StopStream;
+import io.fenceline.rpc.gate.GateCommand.SubmitRun;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.lease.RenewLeases;
+import io.fenceline.rpc.transport.Ack;
+import java.util.List;
+
+/**
+ * The replicated state machine of one gate shard: the runs, tasks, leases and publications of its
+ * flows.
+ *
+ * <p>Invariants: each (flow, window) has at most one published version; only the holder of a task's
+ * current token can publish; a cursor moves only over contiguous windows. State is a function of
+ * the log alone. Not thread-safe: its group serializes all calls.
+ */
+public final class GateMachine implements StateMachine<GateEntry> {
+  private final GateState state;
+  private final RunCommands runCommands;
+  private final AttemptCommands attemptCommands;
+  private final RollUpCommands rollUpCommands;
+  private final CommitCommands commitCommands;
+
+  public GateMachine(GroupId groupId, KeyValueStore store, ReceiptPolicy receiptPolicy) {
+    state = new GateState(groupId, store, receiptPolicy);
+    var transitions = new TaskTransitions(state);
+    runCommands = new RunCommands(state, transitions);
+    attemptCommands = new AttemptCommands(state, transitions, runCommands);
+    rollUpCommands = new RollUpCommands(state, transitions);
+    commitCommands = new CommitCommands(state, transitions, runCommands, rollUpCommands);
+  }
+
+  @Override
+  public Object applyCommand(GateEntry entry, LogTime time) {
+    attemptCommands.settleOverdueTasks(time);
+    return switch (entry) {
+      case GateEntry.Command(GateCommand command) -> applyRequest(command, time);
+      case GateEntry.Renewal(RenewLeases request) -> renewLeases(request, time);
+      case GateEntry.StoreStart(RaiseStoreEpoch request) -> state.blobs.raiseStoreEpoch(request);
+      case GateEntry.Dispatch dispatch -> applyDispatch(dispatch, time);
+      case GateEntry.StageRejections(var tokens) ->
+          recordRejections(AttemptEvent.Type.STAGE_REJECTED, tokens, time);
+      case GateEntry.Tick() -> Ack.INSTANCE;
+    };
+  }
+
+  @Override
+  public void flushState() {
+    state.counters.saveCounters();
+  }
+
+  @Override
+  public void startTokenEpoch(LogTime time) {
+    for (Lease lease : state.leases.listLeases()) {
+      attemptCommands.revokeLease(
+          new Revocation(lease.fenceToken(), "a new token epoch started"), time);
+    }
+    state.leases.startTokenEpoch(time);
+  }
+
+  /** Returns the ledger, for reads only. */
+  public BlobLedger getBlobLedger() {
+    return state.blobs;
+  }
+
+  boolean hasOverdueTask(LogTime time) {
+    return attemptCommands.hasOverdueTask(time);
+  }
+
+  GateState getState() {
+    return state;
+  }
+
+  private Object applyRequest(GateCommand command, LogTime time) {
+    return switch (command) {
+      case SubmitRun(RunSpec spec) -> runCommands.submitRun(spec, time);
+      case CancelRun(RunId runId) -> runCommands.cancelRun(runId, time);
+      case StopStream(RunId runId) -> runCommands.stopStream(runId, time);
+      case RetryRun(RunId runId) -> runCommands.retryRun(runId, time);
+      case CommitOutput commit -> commitCommands.commitOutput(commit, time);
+      case ConfirmWindows confirmation -> commitCommands.confirmWindows(confirmation, time);
+      case ConfirmCaughtUp(Lease lease) -> attemptCommands.confirmCaughtUp(lease, time);
+      case FailAttempt failure -> attemptCommands.failAttempt(failure, time);
+      case CommitRollUps commit -> rollUpCommands.commitRollUps(commit, time);
+    };
+  }
+
+  private Ack applyDispatch(GateEntry.Dispatch dispatch, LogTime time) {
+    dispatch.revocations().forEach(revocation -> attemptCommands.revokeLease(revocation, time));
+    dispatch.grants().forEach(grant -> attemptCommands.grantTask(grant, time));
+    return Ack.INSTANCE;
+  }
+
+  private RenewLeases.Reply renewLeases(RenewLeases request, LogTime time) {
+    RenewLeases.Reply reply = state.leases.renewLeases(request, time);
+    recordRejections(AttemptEvent.Type.RENEWAL_REJECTED, reply.lostTokens(), time);
+    return reply;
+  }
+
+  private Ack recordRejections(AttemptEvent.Type type, List<Long> fenceTokens, LogTime time) {
+    fenceTokens.forEach(fenceToken -> state.history.recordRejection(type, fenceToken, time));
+    return Ack.INSTANCE;
+  }
+}

@@ -1,0 +1,102 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.GateQuery;
+import io.fenceline.rpc.gate.GateQuery.GetGateStatistics;
+import io.fenceline.rpc.gate.GateQuery.GetRun;
+import io.fenceline.rpc.gate.GateQuery.GetRunSpec;
+import io.fenceline.rpc.gate.GateQuery.ListEvents;
+import io.fenceline.rpc.gate.GateQuery.ListPublications;
+import io.fenceline.rpc.gate.GateQuery.ListRuns;
+import io.fenceline.rpc.gate.GateQuery.ReadRun;
+import io.fenceline.rpc.gate.GateQuery.RunPage;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.lease.Lease;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Evaluates a {@link GateQuery} on a shard's state. Staged output is not part of that state. */
+final class GateReader {
+  private GateReader() {}
+
+  static Object evaluateQuery(GateState state, GateQuery query) {
+    return switch (query) {
+      case GetRun get -> state.runs.requireRun(get.runId()).toStatus();
+      case GetRunSpec get -> state.runs.requireRun(get.runId()).spec;
+      case ListRuns list ->
+          state.runs.listRuns(
+              list.owner(), list.state(), list.beforeTime(), clampLimit(list.limit()));
+      case ListPublications list ->
+          listPublications(state, list.flowId(), list.windows(), list.limit());
+      case ReadRun read -> readRun(state, read);
+      case ListEvents list ->
+          state.history.listEvents(list.runId(), list.afterSequence(), clampLimit(list.limit()));
+      case GetGateStatistics _ ->
+          state.counters.toStatistics(
+              countBy(state.leases.listLeases(), Lease::holder),
+              countBy(state.runs.listRunningRuns(), run -> run.spec.owner()));
+    };
+  }
+
+  /** Returns the run for whose change {@code query} should wait, if its answer is not ready. */
+  static Optional<Run> findAwaitedRun(GateState state, GateQuery query) {
+    return switch (query) {
+      case GetRun get -> state.runs.findRunningRun(get.runId());
+      case ReadRun read ->
+          state
+              .runs
+              .findRunningRun(read.runId())
+              .filter(run ->
+                  !run.windows.intersect(read.windows()).isEmpty()
+                      && findReadableWindows(run, read).isEmpty());
+      default -> Optional.empty();
+    };
+  }
+
+  static long getWaitNanos(GateQuery query) {
+    long waitMillis =
+        switch (query) {
+          case GetRun get -> get.waitMillis();
+          case ReadRun read -> read.waitMillis();
+          default -> 0;
+        };
+    return Math.clamp(waitMillis, 0, GateQuery.MAX_WAIT.toMillis()) * Times.MILLISECOND;
+  }
+
+  private static RunPage readRun(GateState state, ReadRun read) {
+    Run run = state.runs.requireRun(read.runId());
+    WindowRange windows = findReadableWindows(run, read);
+    List<Publication> publications =
+        listPublications(state, run.getFlowId(), windows, read.limit());
+    long nextWindow =
+        publications.isEmpty() ? windows.start() : publications.getLast().windows().end();
+    return new RunPage(publications, nextWindow, run.getCursor(), run.state, run.failure);
+  }
+
+  private static WindowRange findReadableWindows(Run run, ReadRun read) {
+    return new WindowRange(run.windows.start(), run.getCursor()).intersect(read.windows());
+  }
+
+  private static List<Publication> listPublications(
+      GateState state, ContentHash flowId, WindowRange windows, int limit) {
+    return state
+        .publications
+        .listPublications(flowId, windows.intersect(WindowRange.ALL), clampLimit(limit))
+        .stream()
+        .map(publication -> publication.clipTo(windows))
+        .toList();
+  }
+
+  private static int clampLimit(int limit) {
+    return Math.clamp(limit, 1, GateQuery.MAX_PAGE_SIZE);
+  }
+
+  private static <T, K> Map<K, Long> countBy(List<T> values, Function<T, K> getKey) {
+    return values.stream().collect(Collectors.groupingBy(getKey, Collectors.counting()));
+  }
+}

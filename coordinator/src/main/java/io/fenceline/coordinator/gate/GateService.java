@@ -1,0 +1,68 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
+import io.fenceline.coordinator.gate.WorkProtocol.WatchWork;
+import io.fenceline.coordinator.lease.FencedGroup;
+import io.fenceline.coordinator.state.ReplicatedGroup;
+import io.fenceline.rpc.cluster.GroupRequest;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.rpc.gate.GateCommand;
+import io.fenceline.rpc.gate.GateQuery;
+import io.fenceline.rpc.transport.RequestRouter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * Routes a coordinator's gate requests to its replicas of the shards, and drives their timeouts.
+ */
+public final class GateService implements AutoCloseable {
+  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  private final List<GateShard> shards;
+  private final PeriodicTask timeoutChecks;
+
+  private GateService(List<GateShard> shards) {
+    this.shards = shards;
+    timeoutChecks =
+        PeriodicTask.start(
+            "gate-timeouts",
+            TIMEOUT_CHECK_INTERVAL,
+            () -> shards.forEach(GateShard::checkTimeouts));
+  }
+
+  /** Starts serving {@code groups}, which are in shard order. */
+  public static GateService start(
+      NodeContext context, List<? extends ReplicatedGroup<GateEntry, GateMachine>> groups) {
+    var service = new GateService(groups.stream().map(GateShard::new).toList());
+    RequestRouter router = context.getRouter();
+    service.registerRoute(router, GateCommand.class, GateShard::applyCommand);
+    service.registerRoute(router, GateQuery.class, GateShard::answerQuery);
+    service.registerRoute(router, WatchWork.class, GateShard::watchWork);
+    service.registerRoute(router, DispatchWork.class, GateShard::dispatchWork);
+    return service;
+  }
+
+  /** Returns the shards in order, for {@link FencedGroup#registerRoutes}. */
+  public List<FencedGroup> getFencedGroups() {
+    return List.copyOf(shards);
+  }
+
+  @Override
+  public void close() {
+    timeoutChecks.close();
+  }
+
+  private <Q> void registerRoute(
+      RequestRouter router,
+      Class<Q> requestType,
+      BiFunction<GateShard, Q, CompletableFuture<Object>> handler) {
+    router.registerFamily(
+        requestType,
+        (request, _) ->
+            handler.apply(
+                shards.get(((GroupRequest<?>) request).groupId().getShardIndex()), request));
+  }
+}

@@ -1,0 +1,159 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
+import io.fenceline.coordinator.gate.WorkProtocol.WatchWork;
+import io.fenceline.coordinator.lease.FencedGroup;
+import io.fenceline.coordinator.state.GroupListener;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.ReplicatedGroup;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
+import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
+import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.gate.GateCommand;
+import io.fenceline.rpc.gate.GateCommand.FailAttempt;
+import io.fenceline.rpc.gate.GateQuery;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.lease.RenewLeases;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers the requests to one replica of a gate shard. Has no threads, never blocks, and is
+ * thread-safe.
+ */
+public final class GateShard implements FencedGroup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GateShard.class);
+
+  private final ReplicatedGroup<GateEntry, GateMachine> group;
+  private final AtomicBoolean isTickInFlight = new AtomicBoolean();
+
+  /** Non-null while this replica leads. Guarded by the group's lock. */
+  private @Nullable LongPolls longPolls;
+
+  public GateShard(ReplicatedGroup<GateEntry, GateMachine> group) {
+    this.group = group;
+    group.addListener(new LeadershipListener());
+  }
+
+  public CompletableFuture<Object> applyCommand(GateCommand command) {
+    if (command instanceof FailAttempt(Lease lease, RunFailure failure)
+        && failure.errorCode() == ErrorCode.HASH_MISMATCH) {
+      LOGGER.error(
+          "The attempt with {} computed a result that differs from the published one: {}",
+          lease,
+          failure.message());
+    }
+    return group.propose(new GateEntry.Command(command));
+  }
+
+  public CompletableFuture<Object> answerQuery(GateQuery query) {
+    if (GateReader.getWaitNanos(query) == 0) {
+      return group.read((machine, _) -> GateReader.evaluateQuery(machine.getState(), query));
+    }
+    return group
+        .read((_, now) -> requireLongPolls().answerQuery(query, now))
+        .thenCompose(reply -> reply);
+  }
+
+  /** Reads without a quorum, because the scheduler's view is only advisory. */
+  public CompletableFuture<Object> watchWork(WatchWork request) {
+    return group.readLocal((_, now) -> requireLongPolls().watchWork(request.cursor(), now));
+  }
+
+  public CompletableFuture<Object> dispatchWork(DispatchWork request) {
+    return group
+        .propose(new GateEntry.Dispatch(request.grants(), request.revocations()))
+        .thenApply(
+            _ -> group.readLocal((_, now) -> requireLongPolls().readUnacknowledgedEvents(now)));
+  }
+
+  @Override
+  public CompletableFuture<?> renewLeases(RenewLeases request) {
+    return group.propose(new GateEntry.Renewal(request));
+  }
+
+  @Override
+  public CompletableFuture<?> raiseStoreEpoch(RaiseStoreEpoch request) {
+    return group.propose(new GateEntry.StoreStart(request));
+  }
+
+  @Override
+  public CompletableFuture<?> checkTokens(CheckTokens request) {
+    return group.read((machine, now) -> {
+      GateState state = machine.getState();
+      List<Long> fencedTokens =
+          request.blobIds().stream()
+              .map(BlobId::fenceToken)
+              .filter(state.history::isFenced)
+              .toList();
+      if (!fencedTokens.isEmpty()) {
+        group.propose(new GateEntry.StageRejections(fencedTokens));
+      }
+      return state.leases.checkTokens(request.blobIds(), now);
+    });
+  }
+
+  @Override
+  public CompletableFuture<?> getVerdicts(GetVerdicts request) {
+    return group.read((machine, _) -> machine.getBlobLedger().getVerdicts(request.blobIds()));
+  }
+
+  /**
+   * Ends expired long polls, and logs an entry if a lease or deadline is due. Call it periodically.
+   */
+  public void checkTimeouts() {
+    boolean isTickDue =
+        group.isLeader()
+            && group.readLocal((machine, now) -> {
+              if (longPolls != null) {
+                longPolls.answerExpiredRequests(now);
+              }
+              return machine.hasOverdueTask(now);
+            });
+    if (isTickDue && isTickInFlight.compareAndSet(false, true)) {
+      group.propose(new GateEntry.Tick()).whenComplete((_, _) -> isTickInFlight.set(false));
+    }
+  }
+
+  private LongPolls requireLongPolls() {
+    if (longPolls == null) {
+      throw createNotLeaderException();
+    }
+    return longPolls;
+  }
+
+  private FencelineException createNotLeaderException() {
+    return new FencelineException(
+        ErrorCode.NOT_LEADER, "This coordinator does not lead " + group.getGroupId());
+  }
+
+  private final class LeadershipListener implements GroupListener<GateMachine> {
+    @Override
+    public void onLeadershipAcquired(GateMachine machine, LogTime now) {
+      longPolls = new LongPolls(machine.getState(), now.wallNanos() + now.elapsedNanos());
+      machine.getState().observer = longPolls;
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      LongPolls closing = longPolls;
+      longPolls = null;
+      if (closing != null) {
+        closing.close(createNotLeaderException());
+      }
+    }
+
+    @Override
+    public void onEntriesApplied(GateMachine machine, LogTime now) {
+      requireLongPolls().answerReadyRequests(now);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
+import io.fenceline.rpc.gate.GateCommand.RollUp;
+import io.fenceline.rpc.gate.GateQuery;
+import io.fenceline.rpc.gate.OutputPart;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.transport.Ack;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Creates the tasks that merge a stream's small publications, and commits their results. */
+final class RollUpCommands {
+  static final int MAX_BACKLOG_PART_COUNT = 128;
+  private static final long MAX_BACKLOG_BYTE_COUNT = 16 << 20;
+
+  /** Fewer parts than this are large enough already, and are not rewritten. */
+  private static final int MIN_PART_COUNT = 8;
+
+  /** Bounds the tasks of a stream whose roll-ups find no worker; later backlogs are skipped. */
+  private static final int MAX_TASK_COUNT = 16;
+
+  private final GateState state;
+  private final TaskTransitions transitions;
+
+  RollUpCommands(GateState state, TaskTransitions transitions) {
+    this.state = state;
+    this.transitions = transitions;
+  }
+
+  void addToBacklog(Run run, OutputPart part) {
+    if (run.spec.isStream()) {
+      Run.RollUpBacklog backlog =
+          Objects.requireNonNullElse(
+              run.rollUpBacklog, new Run.RollUpBacklog(part.windows().start(), 0, 0));
+      run.rollUpBacklog =
+          new Run.RollUpBacklog(
+              backlog.start(),
+              backlog.partCount() + 1,
+              backlog.byteCount() + part.blob().byteCount());
+    }
+  }
+
+  /**
+   * Creates a task for a full backlog, which ends before {@code commitStart}. A stream's latest
+   * commit is never rolled up, because its blobs identify its repeat.
+   */
+  void scheduleRollUp(Run run, long commitStart) {
+    Run.RollUpBacklog backlog = run.rollUpBacklog;
+    if (backlog == null
+        || backlog.start() >= commitStart
+        || (backlog.partCount() < MAX_BACKLOG_PART_COUNT
+            && backlog.byteCount() < MAX_BACKLOG_BYTE_COUNT)) {
+      return;
+    }
+    run.rollUpBacklog = null;
+    if (backlog.partCount() >= MIN_PART_COUNT
+        && state.tasks.listTasks(run.spec.runId()).size() < MAX_TASK_COUNT) {
+      transitions.addWaitingTask(
+          run, TaskKind.ROLL_UP, new WindowRange(backlog.start(), commitStart));
+    }
+  }
+
+  Ack commitRollUps(CommitRollUps commit, LogTime time) {
+    List<StagedBlob> blobs =
+        commit.rollUps().stream()
+            .flatMap(rollUp -> Stream.of(rollUp.blob(), rollUp.provenanceBlob()))
+            .toList();
+    if (state.blobs.areCommitted(commit.lease(), blobs)) {
+      return Ack.INSTANCE;
+    }
+    if (!state.leases.isCurrent(commit.lease(), time)) {
+      state.history.recordRejection(
+          AttemptEvent.Type.COMMIT_REJECTED, commit.lease().fenceToken(), time);
+    }
+    Task task = transitions.requireLeasedTask(commit.lease(), time);
+    requireDisjointWindows(task, commit.rollUps());
+    ContentHash flowId = state.runs.requireRun(task.runId()).getFlowId();
+    List<List<Publication>> originals =
+        commit.rollUps().stream().map(rollUp -> listOriginals(flowId, rollUp.windows())).toList();
+    state.blobs.commitBlobs(commit.lease(), blobs, time);
+
+    for (int index = 0; index < originals.size(); index++) {
+      RollUp rollUp = commit.rollUps().get(index);
+      var merged =
+          new Publication(
+              rollUp.windows(),
+              rollUp.blob().toBlobRef(),
+              null,
+              rollUp.provenanceBlob().toBlobRef());
+      state.publications.replacePublications(flowId, originals.get(index), merged);
+      originals.get(index).forEach(original -> state.blobs.retireBlob(original.blob().blobId()));
+    }
+    transitions.advanceTask(task, task.windows().end(), time);
+    return Ack.INSTANCE;
+  }
+
+  private static void requireDisjointWindows(Task task, List<RollUp> rollUps) {
+    List<WindowRange> ranges = rollUps.stream().map(RollUp::windows).toList();
+    long windowCount = ranges.stream().mapToLong(WindowRange::getWindowCount).sum();
+    if (task.kind() != TaskKind.ROLL_UP
+        || WindowSet.of(ranges).countWindows(task.windows()) != windowCount) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "%s task %d over %s cannot roll up %s"
+              .formatted(task.kind(), task.taskId(), task.windows(), ranges));
+    }
+  }
+
+  /**
+   * Returns the publications that exactly cover {@code windows}, each the only user of its blob.
+   */
+  private List<Publication> listOriginals(ContentHash flowId, WindowRange windows) {
+    List<Publication> originals =
+        state.publications.listPublications(flowId, windows, GateQuery.MAX_PAGE_SIZE);
+    long coveredWindowCount =
+        originals.stream()
+            .filter(original -> original.isMergeable() && windows.contains(original.windows()))
+            .mapToLong(original -> original.windows().getWindowCount())
+            .sum();
+    if (originals.isEmpty() || coveredWindowCount != windows.getWindowCount()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "Windows %s of flow %s are not covered exactly by whole commits"
+              .formatted(windows, flowId));
+    }
+    return originals;
+  }
+}

@@ -1,0 +1,113 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.RunState;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A run and its progress. {@link RunTable} stores it. */
+final class Run {
+  /** The stored form of the mutable fields. */
+  record Stored(
+      RunId runId,
+      long submitTime,
+      RunState state,
+      WindowRange windows,
+      List<WindowRange> finishedWindows,
+      long computedWindowCount,
+      @Nullable Long finishTime,
+      @Nullable RunFailure failure,
+      @Nullable RollUpBacklog rollUpBacklog) {}
+
+  /**
+   * The parts that a stream has committed from window {@code start} on, and no task rolls up yet.
+   */
+  record RollUpBacklog(long start, int partCount, long byteCount) {}
+
+  final RunSpec spec;
+  final long submitTime;
+  RunState state;
+  WindowRange windows;
+  long computedWindowCount;
+  @Nullable Long finishTime;
+  @Nullable RunFailure failure;
+  @Nullable RollUpBacklog rollUpBacklog;
+
+  /**
+   * While a run that reuses publications is running, this is its flow's set of published windows.
+   */
+  WindowSet finishedWindows;
+
+  Run(RunSpec spec, long submitTime) {
+    this(
+        spec,
+        new Stored(
+            spec.runId(),
+            submitTime,
+            RunState.RUNNING,
+            spec.windows(),
+            List.of(),
+            0,
+            null,
+            null,
+            null));
+  }
+
+  Run(RunSpec spec, Stored stored) {
+    this.spec = spec;
+    submitTime = stored.submitTime();
+    state = stored.state();
+    windows = stored.windows();
+    finishedWindows = WindowSet.of(stored.finishedWindows());
+    computedWindowCount = stored.computedWindowCount();
+    finishTime = stored.finishTime();
+    failure = stored.failure();
+    rollUpBacklog = stored.rollUpBacklog();
+  }
+
+  ContentHash getFlowId() {
+    return spec.flow().flowId();
+  }
+
+  /** Returns the first unfinished window, so the cursor moves only over contiguous windows. */
+  long getCursor() {
+    return Math.min(finishedWindows.findFirstAbsent(windows.start()), windows.end());
+  }
+
+  Stored toStored() {
+    boolean isShared = state == RunState.RUNNING && spec.reusesPublications();
+    return new Stored(
+        spec.runId(),
+        submitTime,
+        state,
+        windows,
+        isShared ? List.of() : finishedWindows.listRanges(),
+        computedWindowCount,
+        finishTime,
+        failure,
+        rollUpBacklog);
+  }
+
+  RunStatus toStatus() {
+    return new RunStatus(
+        spec.runId(),
+        spec.owner(),
+        getFlowId(),
+        spec.snapshotId(),
+        spec.mode(),
+        windows,
+        state,
+        getCursor(),
+        spec.isStream() ? getCursor() - windows.start() : finishedWindows.countWindows(windows),
+        computedWindowCount,
+        submitTime,
+        finishTime,
+        failure,
+        spec.metadata());
+  }
+}

@@ -1,0 +1,147 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.coordinator.gate.WorkEvent.RunEnded;
+import io.fenceline.coordinator.gate.WorkEvent.RunStarted;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.RunState;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and ends runs. Invariant: only a running run has tasks. */
+final class RunCommands {
+  static final int MAX_RUNNING_RUN_COUNT = 10_000;
+  private static final long MAX_OPAQUE_BYTE_COUNT = 32 << 20;
+
+  private final GateState state;
+  private final TaskTransitions transitions;
+
+  RunCommands(GateState state, TaskTransitions transitions) {
+    this.state = state;
+    this.transitions = transitions;
+  }
+
+  RunStatus submitRun(RunSpec spec, LogTime time) {
+    Optional<Run> existing = state.runs.findRun(spec.runId());
+    if (existing.isPresent()) {
+      requireSameSubmission(existing.get().spec, spec);
+      return existing.get().toStatus();
+    }
+    if (!WindowRange.ALL.contains(spec.windows())) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Windows %s are outside %s".formatted(spec.windows(), WindowRange.ALL));
+    }
+    requireCapacity(spec);
+    return startRun(state.runs.insertRun(spec, time), time);
+  }
+
+  RunStatus retryRun(RunId runId, LogTime time) {
+    Run run = state.runs.requireRun(runId);
+    if (run.state != RunState.FAILED && run.state != RunState.CANCELLED) {
+      return run.toStatus();
+    }
+    requireCapacity(run.spec);
+    state.runs.markRunning(run);
+    return startRun(run, time);
+  }
+
+  RunStatus cancelRun(RunId runId, LogTime time) {
+    Run run = state.runs.requireRun(runId);
+    if (run.state == RunState.RUNNING) {
+      endRun(run, RunState.CANCELLED, null, time);
+    }
+    return run.toStatus();
+  }
+
+  RunStatus stopStream(RunId runId, LogTime time) {
+    Run run = state.runs.requireRun(runId);
+    if (!run.spec.isStream()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE, "Run %s is not a stream; cancel it instead".formatted(runId));
+    }
+    if (run.state == RunState.RUNNING) {
+      run.windows = new WindowRange(run.windows.start(), run.getCursor());
+      endRun(run, RunState.SUCCEEDED, null, time);
+    }
+    return run.toStatus();
+  }
+
+  void failRun(Run run, RunFailure failure, LogTime time) {
+    state.counters.hashMismatchCount += failure.errorCode() == ErrorCode.HASH_MISMATCH ? 1 : 0;
+    endRun(run, RunState.FAILED, failure, time);
+  }
+
+  /** Ends each run of {@code flow} that has finished its windows and is not still verifying any. */
+  void completeFinishedRuns(ActiveFlow flow, LogTime time) {
+    state.observer.onFlowChanged(flow.flowId());
+    for (Run run : List.copyOf(flow.runs())) {
+      if (run.getCursor() == run.windows.end() && !isComputing(run)) {
+        endRun(run, RunState.SUCCEEDED, null, time);
+      }
+    }
+  }
+
+  private boolean isComputing(Run run) {
+    return state.tasks.listTasks(run.spec.runId()).stream()
+        .anyMatch(task -> task.kind() == TaskKind.RANGE && task.attempt() != null);
+  }
+
+  private RunStatus startRun(Run run, LogTime time) {
+    state.observer.onWorkEvent(new RunStarted(run.spec));
+    if (run.spec.isStream() && run.getCursor() < run.windows.end()) {
+      transitions.addWaitingTask(
+          run, TaskKind.STREAM, new WindowRange(run.getCursor(), run.windows.end()));
+    }
+    completeFinishedRuns(state.runs.getFlow(run), time);
+    return run.toStatus();
+  }
+
+  private void endRun(Run run, RunState finalState, @Nullable RunFailure failure, LogTime time) {
+    for (Task task : state.tasks.listTasks(run.spec.runId())) {
+      transitions.dropTask(
+          task, "the run's state became " + finalState.name().toLowerCase(Locale.ROOT), time);
+    }
+    state.runs.markEnded(run, finalState, failure, time);
+    state.observer.onWorkEvent(new RunEnded(run.spec.runId()));
+    state.observer.onFlowChanged(run.getFlowId());
+  }
+
+  private void requireCapacity(RunSpec spec) {
+    long byteCount = state.runs.getOpaqueByteCount() + RunTable.countOpaqueBytes(spec);
+    if (state.runs.getRunningCount() >= MAX_RUNNING_RUN_COUNT
+        || byteCount > MAX_OPAQUE_BYTE_COUNT) {
+      throw new FencelineException(
+          ErrorCode.QUOTA_EXCEEDED,
+          "Shard %s would have %d running runs with %d bytes of definitions; the limits are %d and %d"
+              .formatted(
+                  spec.runId().getGroupId(),
+                  state.runs.getRunningCount() + 1,
+                  byteCount,
+                  MAX_RUNNING_RUN_COUNT,
+                  MAX_OPAQUE_BYTE_COUNT));
+    }
+  }
+
+  /** The default start of a live run is the current time, which differs between repeats. */
+  private static void requireSameSubmission(RunSpec first, RunSpec repeat) {
+    if (first.mode() != repeat.mode()
+        || first.recompute() != repeat.recompute()
+        || (first.mode() != RunMode.LIVE && !first.windows().equals(repeat.windows()))) {
+      throw new FencelineException(
+          ErrorCode.ALREADY_EXISTS,
+          "The idempotency key was already used for run %s, with mode=%s, recompute=%s and windows=%s"
+              .formatted(first.runId(), first.mode(), first.recompute(), first.windows()));
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.fenceline.coordinator.gate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.core.ContentHash;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.RunState;
+import io.fenceline.rpc.gate.RunStatus;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All runs of a shard. Running runs are also on the heap; ended ones are only in the store. */
+final class RunTable {
+  private final RecordStore records;
+  private final PublicationIndex publications;
+  private final Map<RunId, Run> runningRuns = new HashMap<>();
+  private final Map<ContentHash, ActiveFlow> activeFlows = new HashMap<>();
+  private long opaqueByteCount;
+
+  RunTable(RecordStore records, PublicationIndex publications) {
+    this.records = records;
+    this.publications = publications;
+    records
+        .listPrefix(GateKeys.RUNNING_RUNS, Run.Stored.class)
+        .forEach(stored -> indexRun(loadRun(stored)));
+  }
+
+  static long countOpaqueBytes(RunSpec spec) {
+    return (long) spec.flow().definition().length + spec.metadata().length;
+  }
+
+  /** Returns the size of the definitions and metadata of the running runs. */
+  long getOpaqueByteCount() {
+    return opaqueByteCount;
+  }
+
+  int getRunningCount() {
+    return runningRuns.size();
+  }
+
+  Optional<Run> findRunningRun(RunId runId) {
+    return Optional.ofNullable(runningRuns.get(runId));
+  }
+
+  Optional<Run> findRun(RunId runId) {
+    return findRunningRun(runId)
+        .or(() ->
+            records
+                .find(GateKeys.ENDED_RUNS.add(runId.text()), Run.Stored.class)
+                .map(this::loadRun));
+  }
+
+  Run requireRun(RunId runId) {
+    return findRun(runId).orElseThrow(runId::createNotFoundException);
+  }
+
+  Optional<ActiveFlow> findFlow(ContentHash flowId) {
+    return Optional.ofNullable(activeFlows.get(flowId));
+  }
+
+  ActiveFlow getFlow(Run runningRun) {
+    return requireNonNull(activeFlows.get(runningRun.getFlowId()));
+  }
+
+  /** Returns the running runs, oldest first. */
+  List<Run> listRunningRuns() {
+    return runningRuns.values().stream()
+        .sorted(Comparator.comparingLong(run -> run.submitTime))
+        .toList();
+  }
+
+  /**
+   * Returns the newest runs submitted before {@code beforeTime} that match the non-null filters.
+   */
+  List<RunStatus> listRuns(
+      @Nullable String owner, @Nullable RunState state, long beforeTime, int maxCount) {
+    Stream<Run> running =
+        runningRuns.values().stream()
+            .filter(run -> (state == null || state == run.state) && run.submitTime < beforeTime)
+            .filter(run -> owner == null || owner.equals(run.spec.owner()));
+    Key prefix = createIndexPrefix(owner, state);
+    Stream<Run> ended =
+        records
+            .listRange(
+                prefix.add(~beforeTime).getPrefixEnd(),
+                prefix.getPrefixEnd(),
+                maxCount,
+                RunId.class)
+            .stream()
+            .map(this::requireRun);
+    return Stream.concat(running, ended)
+        .map(Run::toStatus)
+        .sorted(Comparator.comparingLong(RunStatus::submitTime).reversed())
+        .limit(maxCount)
+        .toList();
+  }
+
+  Run insertRun(RunSpec spec, LogTime time) {
+    records.put(GateKeys.RUN_SPECS.add(spec.runId().text()), spec);
+    var run = new Run(spec, time.wallNanos());
+    indexRun(run);
+    saveRun(run);
+    return run;
+  }
+
+  /** Stores the changed fields of a running run. */
+  void saveRun(Run run) {
+    records.put(GateKeys.RUNNING_RUNS.add(run.spec.runId().text()), run.toStored());
+  }
+
+  void markEnded(Run run, RunState state, @Nullable RunFailure failure, LogTime time) {
+    RunId runId = run.spec.runId();
+    ActiveFlow flow = getFlow(run);
+    flow.runs().remove(run);
+    if (flow.runs().isEmpty()) {
+      activeFlows.remove(flow.flowId());
+    }
+    runningRuns.remove(runId);
+    opaqueByteCount -= countOpaqueBytes(run.spec);
+    run.state = state;
+    run.failure = failure;
+    run.finishTime = time.wallNanos();
+    records.delete(GateKeys.RUNNING_RUNS.add(runId.text()));
+    records.put(GateKeys.ENDED_RUNS.add(runId.text()), run.toStored());
+    listIndexKeys(run).forEach(key -> records.put(key, runId));
+  }
+
+  void markRunning(Run run) {
+    listIndexKeys(run).forEach(records::delete);
+    records.delete(GateKeys.ENDED_RUNS.add(run.spec.runId().text()));
+    run.state = RunState.RUNNING;
+    run.failure = null;
+    run.finishTime = null;
+    indexRun(run);
+    saveRun(run);
+  }
+
+  private Run loadRun(Run.Stored stored) {
+    return new Run(
+        records.find(GateKeys.RUN_SPECS.add(stored.runId().text()), RunSpec.class).orElseThrow(),
+        stored);
+  }
+
+  private void indexRun(Run run) {
+    ActiveFlow flow =
+        activeFlows.computeIfAbsent(
+            run.getFlowId(),
+            flowId -> new ActiveFlow(flowId, publications.loadPublishedWindows(flowId)));
+    flow.runs().add(run);
+    runningRuns.put(run.spec.runId(), run);
+    opaqueByteCount += countOpaqueBytes(run.spec);
+    if (run.spec.reusesPublications()) {
+      run.finishedWindows = flow.publishedWindows();
+    }
+  }
+
+  /** An ended run is indexed under each combination of filters, so that no listing scans. */
+  private static List<Key> listIndexKeys(Run run) {
+    return Stream.of(
+            createIndexPrefix(null, null), createIndexPrefix(run.spec.owner(), null),
+            createIndexPrefix(null, run.state), createIndexPrefix(run.spec.owner(), run.state))
+        .map(prefix -> prefix.add(~run.submitTime))
+        .toList();
+  }
+
+  private static Key createIndexPrefix(@Nullable String owner, @Nullable RunState state) {
+    return GateKeys.ENDED_RUN_INDEX
+        .add(owner == null ? ContentHash.ZERO : ContentHash.of(owner))
+        .add(state == null ? "" : state.name());
+  }
+}

@@ -1,0 +1,59 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.lease.Lease;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Windows of a run that one worker at a time may finish, in order.
+ *
+ * @param windows the windows that are not finished yet
+ * @param attempt null while the task waits for a worker
+ * @param recovery null unless an attempt has ended since the task's last progress
+ */
+public record Task(
+    long taskId,
+    RunId runId,
+    TaskKind kind,
+    WindowRange windows,
+    @Nullable Attempt attempt,
+    @Nullable Recovery recovery) {
+  /**
+   * A lease on a task.
+   *
+   * @param incarnation the only process of the holder that may receive the assignment
+   * @param windows the task's unfinished windows at the grant
+   * @param isPublished whether all of them were published at the grant
+   */
+  public record Attempt(
+      Lease lease, long incarnation, WindowRange windows, boolean isPublished, long grantNanos) {}
+
+  /**
+   * The consecutive attempts that ended without progress.
+   *
+   * @param startNanos the end of the first, from which the recovery deadline counts
+   * @param errorCount those that reported an error other than a transient one
+   * @param lostLeaseCount those that expired or were revoked
+   */
+  public record Recovery(
+      long startNanos,
+      int attemptCount,
+      int errorCount,
+      int lostLeaseCount,
+      Attempt lastAttempt,
+      String lastMessage) {}
+
+  public int getAttemptIndex() {
+    return recovery == null ? 0 : recovery.attemptCount();
+  }
+
+  Task withAttempt(@Nullable Attempt newAttempt, @Nullable Recovery newRecovery) {
+    return new Task(taskId, runId, kind, windows, newAttempt, newRecovery);
+  }
+
+  Task withStart(long start) {
+    return new Task(taskId, runId, kind, new WindowRange(start, windows.end()), attempt, recovery);
+  }
+}

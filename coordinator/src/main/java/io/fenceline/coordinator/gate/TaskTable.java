@@ -1,0 +1,95 @@
+package io.fenceline.coordinator.gate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The unfinished tasks of a shard, all of which are also on the heap. */
+final class TaskTable {
+  private final RecordStore records;
+  private final Map<RunId, NavigableMap<Long, Task>> tasksByRun = new HashMap<>();
+  private final Map<Long, Task> tasksByToken = new HashMap<>();
+  private final NavigableSet<Task> recoveringTasks =
+      new TreeSet<>(
+          Comparator.<Task>comparingLong(task -> requireNonNull(task.recovery()).startNanos())
+              .thenComparingLong(Task::taskId));
+  private long nextTaskId;
+
+  TaskTable(RecordStore records) {
+    this.records = records;
+    nextTaskId = records.find(GateKeys.NEXT_TASK_ID, Long.class).orElse(1L);
+    records.listPrefix(GateKeys.TASKS, Task.class).forEach(this::indexTask);
+  }
+
+  /** Returns a task with a new id, which {@link #putTask} must store. */
+  Task createTask(RunId runId, TaskKind kind, WindowRange windows) {
+    records.put(GateKeys.NEXT_TASK_ID, nextTaskId + 1);
+    return new Task(nextTaskId++, runId, kind, windows, null, null);
+  }
+
+  Optional<Task> findTask(RunId runId, long taskId) {
+    return Optional.ofNullable(tasksByRun.get(runId)).map(tasks -> tasks.get(taskId));
+  }
+
+  Optional<Task> findLeasedTask(long fenceToken) {
+    return Optional.ofNullable(tasksByToken.get(fenceToken));
+  }
+
+  /** Returns the task whose recovery started first. */
+  Optional<Task> findOldestRecoveringTask() {
+    return recoveringTasks.isEmpty() ? Optional.empty() : Optional.of(recoveringTasks.first());
+  }
+
+  /** Returns a copy of a run's tasks, in order of creation. */
+  List<Task> listTasks(RunId runId) {
+    NavigableMap<Long, Task> tasks = tasksByRun.get(runId);
+    return tasks == null ? List.of() : List.copyOf(tasks.values());
+  }
+
+  void putTask(Task task) {
+    indexTask(task);
+    records.put(GateKeys.TASKS.add(task.taskId()), task);
+  }
+
+  void deleteTask(Task task) {
+    NavigableMap<Long, Task> tasks = requireNonNull(tasksByRun.get(task.runId()));
+    unindexTask(tasks.remove(task.taskId()));
+    if (tasks.isEmpty()) {
+      tasksByRun.remove(task.runId());
+    }
+    records.delete(GateKeys.TASKS.add(task.taskId()));
+  }
+
+  private void indexTask(Task task) {
+    unindexTask(
+        tasksByRun.computeIfAbsent(task.runId(), _ -> new TreeMap<>()).put(task.taskId(), task));
+    if (task.attempt() != null) {
+      tasksByToken.put(task.attempt().lease().fenceToken(), task);
+    }
+    if (task.recovery() != null) {
+      recoveringTasks.add(task);
+    }
+  }
+
+  private void unindexTask(@Nullable Task task) {
+    if (task != null && task.attempt() != null) {
+      tasksByToken.remove(task.attempt().lease().fenceToken());
+    }
+    if (task != null && task.recovery() != null) {
+      recoveringTasks.remove(task);
+    }
+  }
+}

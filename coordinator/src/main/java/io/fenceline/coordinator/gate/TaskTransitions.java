@@ -1,0 +1,119 @@
+package io.fenceline.coordinator.gate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.coordinator.gate.WorkEvent.TaskChanged;
+import io.fenceline.coordinator.gate.WorkEvent.TaskRemoved;
+import io.fenceline.coordinator.gate.WorkProtocol.Grant;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.lease.Lease;
+import java.util.Objects;
+
+/**
+ * The state changes of a task, each with its effects on leases, history and the scheduler's view.
+ *
+ * <p>Invariant: a task has an attempt exactly while the lease table holds that attempt's lease.
+ */
+final class TaskTransitions {
+  private final GateState state;
+
+  TaskTransitions(GateState state) {
+    this.state = state;
+  }
+
+  void addWaitingTask(Run run, TaskKind kind, WindowRange windows) {
+    putChangedTask(state.tasks.createTask(run.spec.runId(), kind, windows));
+  }
+
+  void startAttempt(Task task, Grant grant, boolean isPublished, LogTime time) {
+    Lease lease = state.leases.grantLease("task-" + task.taskId(), grant.workerId(), time);
+    var attempt =
+        new Task.Attempt(
+            lease, grant.incarnation(), task.windows(), isPublished, time.elapsedNanos());
+    state.history.recordEvent(AttemptEvent.Type.GRANTED, task, attempt, 0, "", time);
+    putChangedTask(task.withAttempt(attempt, task.recovery()));
+  }
+
+  /**
+   * Ends the task's attempt, which stopped at {@code endNanos}, and returns the task's recovery.
+   */
+  Task.Recovery interruptAttempt(
+      Task task, AttemptEvent.Type type, RunFailure cause, long endNanos, LogTime time) {
+    endAttempt(task, type, cause.message(), time);
+    Task.Attempt attempt = requireNonNull(task.attempt());
+    Task.Recovery previous =
+        Objects.requireNonNullElse(
+            task.recovery(), new Task.Recovery(endNanos, 0, 0, 0, attempt, ""));
+    boolean isReported = type == AttemptEvent.Type.FAILED;
+    var recovery =
+        new Task.Recovery(
+            previous.startNanos(),
+            previous.attemptCount() + 1,
+            previous.errorCount() + (isReported && !cause.errorCode().isRetryable() ? 1 : 0),
+            previous.lostLeaseCount() + (isReported ? 0 : 1),
+            attempt,
+            cause.message());
+    putChangedTask(task.withAttempt(null, recovery));
+    return recovery;
+  }
+
+  /**
+   * Records progress up to window {@code start}, which ends a recovery and can complete the task.
+   */
+  void advanceTask(Task task, long start, LogTime time) {
+    endRecovery(task, AttemptEvent.Type.RECOVERED, "", time);
+    if (start < task.windows().end()) {
+      state.tasks.putTask(task.withStart(start).withAttempt(task.attempt(), null));
+    } else {
+      endAttempt(task, AttemptEvent.Type.COMPLETED, "", time);
+      deleteTask(task, true);
+    }
+  }
+
+  void dropTask(Task task, String reason, LogTime time) {
+    endAttempt(task, AttemptEvent.Type.CANCELLED, reason, time);
+    endRecovery(task, AttemptEvent.Type.ABANDONED, reason, time);
+    deleteTask(task, false);
+  }
+
+  /**
+   * The token check: returns the task that {@code lease} may write, or throws {@code
+   * STALE_FENCE_TOKEN}.
+   */
+  Task requireLeasedTask(Lease lease, LogTime time) {
+    state.leases.requireCurrent(lease, time);
+    return state.tasks.findLeasedTask(lease.fenceToken()).orElseThrow();
+  }
+
+  private void endAttempt(Task task, AttemptEvent.Type type, String detail, LogTime time) {
+    Task.Attempt attempt = task.attempt();
+    if (attempt != null) {
+      state.leases.endLease(attempt.lease().fenceToken());
+      state.history.recordEvent(
+          type, task, attempt, time.elapsedNanos() - attempt.grantNanos(), detail, time);
+    }
+  }
+
+  private void endRecovery(Task task, AttemptEvent.Type type, String detail, LogTime time) {
+    Task.Recovery recovery = task.recovery();
+    if (recovery != null) {
+      Task.Attempt attempt = Objects.requireNonNullElse(task.attempt(), recovery.lastAttempt());
+      state.history.recordEvent(
+          type, task, attempt, time.elapsedNanos() - recovery.startNanos(), detail, time);
+    }
+  }
+
+  private void putChangedTask(Task task) {
+    state.tasks.putTask(task);
+    state.observer.onWorkEvent(new TaskChanged(task));
+  }
+
+  private void deleteTask(Task task, boolean isCompleted) {
+    state.tasks.deleteTask(task);
+    state.observer.onWorkEvent(new TaskRemoved(task.taskId(), isCompleted));
+  }
+}

@@ -1,0 +1,26 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.core.Polymorphic;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.List;
+
+/** A change to a shard's schedulable work. */
+@Polymorphic
+public sealed interface WorkEvent {
+  /** A run is running. Precedes every other event about it. */
+  record RunStarted(RunSpec spec) implements WorkEvent {}
+
+  /** These are now the windows of a run that need a new task. */
+  record PendingChanged(RunId runId, List<WindowRange> pendingWindows) implements WorkEvent {}
+
+  /** A run has ended. Follows the removal of its tasks. */
+  record RunEnded(RunId runId) implements WorkEvent {}
+
+  /** A task was created, gained a lease or lost one. */
+  record TaskChanged(Task task) implements WorkEvent {}
+
+  /** A task was completed, or dropped. */
+  record TaskRemoved(long taskId, boolean isCompleted) implements WorkEvent {}
+}

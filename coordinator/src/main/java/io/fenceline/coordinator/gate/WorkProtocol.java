@@ -1,0 +1,49 @@
+package io.fenceline.coordinator.gate;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.cluster.GroupRequest;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.List;
+
+/**
+ * The messages between the scheduler and a gate shard. The scheduler's view is advisory: the shard
+ * ignores a grant or revocation that its own state contradicts.
+ */
+public final class WorkProtocol {
+  private WorkProtocol() {}
+
+  /** A position in the work journal of one leader. */
+  public record WorkCursor(long journalId, long sequence) {
+    /** Matches no journal, so the update after it is a snapshot. */
+    public static final WorkCursor NONE = new WorkCursor(0, -1);
+  }
+
+  /**
+   * The events that end at {@code cursor}.
+   *
+   * @param isSnapshot whether they rebuild the shard's work from nothing
+   */
+  public record WorkUpdate(boolean isSnapshot, List<WorkEvent> events, WorkCursor cursor) {}
+
+  /** A long poll for the events after {@code cursor}, which acknowledges the earlier ones. */
+  public record WatchWork(GroupId groupId, WorkCursor cursor) implements GroupRequest<WorkUpdate> {}
+
+  /** Applies decisions in one log entry, then returns the events that no watch has acknowledged. */
+  public record DispatchWork(GroupId groupId, List<Grant> grants, List<Revocation> revocations)
+      implements GroupRequest<WorkUpdate> {}
+
+  /**
+   * Leases a task to one process of a worker.
+   *
+   * @param taskId a task that waits for a worker, or {@link #NEW_TASK} for one over {@code windows}
+   */
+  public record Grant(
+      RunId runId, long taskId, WindowRange windows, NodeId workerId, long incarnation) {
+    public static final long NEW_TASK = 0;
+  }
+
+  /** Ends a lease before its expiry. */
+  public record Revocation(long fenceToken, String reason) {}
+}

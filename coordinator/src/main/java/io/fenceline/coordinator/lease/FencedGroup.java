@@ -1,0 +1,39 @@
+package io.fenceline.coordinator.lease;
+
+import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
+import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
+import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.cluster.GroupRequest;
+import io.fenceline.rpc.lease.RenewLeases;
+import io.fenceline.rpc.transport.RequestRouter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** The requests that the catalog and every gate shard answer alike. No method blocks. */
+public interface FencedGroup {
+  CompletableFuture<?> renewLeases(RenewLeases request);
+
+  CompletableFuture<?> raiseStoreEpoch(RaiseStoreEpoch request);
+
+  CompletableFuture<?> checkTokens(CheckTokens request);
+
+  CompletableFuture<?> getVerdicts(GetVerdicts request);
+
+  /** Routes each request to the element of {@code groups} at its group's index. */
+  static void registerRoutes(RequestRouter router, List<? extends FencedGroup> groups) {
+    registerRoute(router, groups, RenewLeases.class, FencedGroup::renewLeases);
+    registerRoute(router, groups, RaiseStoreEpoch.class, FencedGroup::raiseStoreEpoch);
+    registerRoute(router, groups, CheckTokens.class, FencedGroup::checkTokens);
+    registerRoute(router, groups, GetVerdicts.class, FencedGroup::getVerdicts);
+  }
+
+  private static <Q extends GroupRequest<?>> void registerRoute(
+      RequestRouter router,
+      List<? extends FencedGroup> groups,
+      Class<Q> requestType,
+      BiFunction<FencedGroup, Q, CompletableFuture<?>> handler) {
+    router.registerFamily(
+        requestType, (request, _) -> handler.apply(groups.get(request.groupId().index()), request));
+  }
+}

@@ -1,0 +1,78 @@
+package io.fenceline.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.coordinator.gate.Task;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import org.jspecify.annotations.Nullable;
+
+/** A task on a worker: a reservation while its grant is in flight, or an attempt with its lease. */
+final class Placement {
+  final RunDemand run;
+  final WorkerState worker;
+  final long taskId;
+  final TaskKind kind;
+  final WindowRange windows;
+  final int attemptIndex;
+  final Task.@Nullable Attempt attempt;
+  final long startNanos;
+
+  long lastReportNanos;
+  long lastProgressNanos;
+  long workUnitCount;
+  boolean isRevoking;
+
+  Placement(RunDemand run, WorkerState worker, Task task, long startNanos) {
+    this.run = run;
+    this.worker = worker;
+    this.startNanos = startNanos;
+    taskId = task.taskId();
+    kind = task.kind();
+    windows = task.windows();
+    attemptIndex = task.getAttemptIndex();
+    attempt = task.attempt();
+    lastReportNanos = startNanos;
+    lastProgressNanos = startNanos;
+  }
+
+  /** Starts counting against the worker's capacity and the owner's share. */
+  Placement attach() {
+    worker.addPlacement(this);
+    run.addPlacement(this);
+    return this;
+  }
+
+  void detach() {
+    worker.removePlacement(this);
+    run.removePlacement(this);
+  }
+
+  boolean usesSlot() {
+    return kind != TaskKind.STREAM;
+  }
+
+  Task.Attempt requireAttempt() {
+    return requireNonNull(attempt);
+  }
+
+  Assignment toAssignment() {
+    Task.Attempt granted = requireAttempt();
+    return new Assignment(
+        granted.lease(), kind, run.spec, granted.windows(), granted.isPublished(), attemptIndex);
+  }
+
+  void recordProgress(long newWorkUnitCount, long nowNanos) {
+    lastReportNanos = nowNanos;
+    if (newWorkUnitCount != workUnitCount) {
+      workUnitCount = newWorkUnitCount;
+      lastProgressNanos = nowNanos;
+    }
+  }
+
+  /** Returns the work units per nanosecond up to the last report. */
+  double getProgressRate() {
+    return (double) workUnitCount / Math.max(1, lastReportNanos - startNanos);
+  }
+}

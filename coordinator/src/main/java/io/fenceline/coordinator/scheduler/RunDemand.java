@@ -1,0 +1,115 @@
+package io.fenceline.coordinator.scheduler;
+
+import io.fenceline.coordinator.gate.WindowSet;
+import io.fenceline.coordinator.gate.WorkProtocol.Grant;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A running run as the scheduler sees it: the windows that need a task, and what they cost. */
+final class RunDemand {
+  private static final int MAX_RATE_SAMPLE_COUNT = 16;
+
+  /** The weight of the newest task in the moving average of measured over estimated time. */
+  private static final double CALIBRATION_WEIGHT = 0.25;
+
+  final RunSpec spec;
+  private final FairQueue.OwnerShare share;
+  private final long startNanos;
+  private final Set<Placement> placements = new LinkedHashSet<>();
+  private final Set<Placement> reservations = new LinkedHashSet<>();
+  private final Deque<Double> completedRates = new ArrayDeque<>();
+  private List<WindowRange> pendingWindows = List.of();
+  private @Nullable WindowSet unreservedWindows;
+  private long unreservedWindowCount;
+  private double costScale = 1;
+
+  RunDemand(RunSpec spec, FairQueue.OwnerShare share, long startNanos) {
+    this.spec = spec;
+    this.share = share;
+    this.startNanos = startNanos;
+  }
+
+  void setPendingWindows(List<WindowRange> windows) {
+    pendingWindows = windows;
+    unreservedWindows = null;
+  }
+
+  /** Returns the pending windows that no grant in flight covers. */
+  WindowSet getUnreservedWindows() {
+    if (unreservedWindows == null) {
+      WindowSet windows = WindowSet.of(pendingWindows);
+      reservations.forEach(reservation -> windows.remove(reservation.windows));
+      unreservedWindows = windows;
+      unreservedWindowCount = windows.countWindows(WindowRange.ALL);
+    }
+    return unreservedWindows;
+  }
+
+  long countUnreservedWindows() {
+    return getUnreservedWindows().isEmpty() ? 0 : unreservedWindowCount;
+  }
+
+  int getPlacementCount() {
+    return placements.size();
+  }
+
+  double getWindowNanos() {
+    return Math.max(1, spec.flow().cost().windowNanos()) * costScale;
+  }
+
+  double getSetupNanos() {
+    return spec.flow().cost().setupNanos() * costScale;
+  }
+
+  /**
+   * Orders runs by remaining work, shortest first; the start time keeps a long one from starving.
+   */
+  double getVirtualFinishNanos() {
+    return startNanos + countUnreservedWindows() * getWindowNanos();
+  }
+
+  void addPlacement(Placement placement) {
+    placements.add(placement);
+    share.slotCount += placement.usesSlot() ? 1 : 0;
+    if (placement.taskId == Grant.NEW_TASK) {
+      reservations.add(placement);
+      if (unreservedWindows != null) {
+        unreservedWindows.remove(placement.windows);
+        unreservedWindowCount -= placement.windows.getWindowCount();
+      }
+    }
+  }
+
+  void removePlacement(Placement placement) {
+    placements.remove(placement);
+    share.slotCount -= placement.usesSlot() ? 1 : 0;
+    if (reservations.remove(placement)) {
+      unreservedWindows = null;
+    }
+  }
+
+  /** Corrects the cost estimate with the duration of a completed range task. */
+  void recordCompletion(Placement placement, long nowNanos) {
+    double expectedNanos = getSetupNanos() + placement.windows.getWindowCount() * getWindowNanos();
+    double ratio = Math.max(1, nowNanos - placement.startNanos) / expectedNanos;
+    costScale *= Math.pow(ratio, CALIBRATION_WEIGHT);
+    if (placement.workUnitCount > 0) {
+      completedRates.addLast(placement.getProgressRate());
+      if (completedRates.size() > MAX_RATE_SAMPLE_COUNT) {
+        completedRates.removeFirst();
+      }
+    }
+  }
+
+  /** Returns the median progress rate of recently completed tasks, or 0 with fewer than three. */
+  double getMedianProgressRate() {
+    int sampleCount = completedRates.size();
+    return sampleCount < 3 ? 0 : completedRates.stream().sorted().toList().get(sampleCount / 2);
+  }
+}

@@ -1,0 +1,194 @@
+package io.fenceline.coordinator.scheduler;
+
+import io.fenceline.coordinator.gate.Task;
+import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
+import io.fenceline.coordinator.gate.WorkProtocol.Grant;
+import io.fenceline.coordinator.gate.WorkProtocol.WatchWork;
+import io.fenceline.coordinator.gate.WorkProtocol.WorkUpdate;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
+import io.fenceline.rpc.gate.SchedulerRequest.Directives;
+import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
+import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns the work of all gate shards to the slots of all workers. See docs/scheduling.md.
+ *
+ * <p>All its state is soft: a new instance rebuilds it from the shards' snapshots and the workers'
+ * polls. No promise depends on it, because the shards grant and check every lease. It does no I/O,
+ * and is deterministic given its calls and its clock. Not thread-safe.
+ */
+public final class Scheduler {
+  private static final long RETRY_BACKOFF_NANOS = 100 * Times.MILLISECOND;
+  private static final int MAX_BACKOFF_EXPONENT = 5;
+
+  private final LongSupplier clock;
+  private final FairQueue queue = new FairQueue();
+  private final WorkerPool workers = new WorkerPool();
+  private final Set<NodeId> notifiedWorkerIds = new LinkedHashSet<>();
+  private final List<ShardView> shards;
+  private final FailureDetector failureDetector;
+
+  /** Creates a scheduler whose {@code clock} returns monotonic nanoseconds. */
+  public Scheduler(int shardCount, LongSupplier clock) {
+    this.clock = clock;
+    shards =
+        IntStream.range(0, shardCount)
+            .mapToObj(GroupId::ofGateShard)
+            .map(groupId ->
+                new ShardView(
+                    groupId, queue, workers, worker -> notifiedWorkerIds.add(worker.workerId)))
+            .toList();
+    failureDetector =
+        new FailureDetector(
+            workers,
+            (attempt, reason) -> getShard(attempt.run).addRevocation(attempt, reason),
+            clock.getAsLong());
+  }
+
+  public WatchWork createWatch(GroupId groupId) {
+    return new WatchWork(groupId, getShard(groupId).getCursor());
+  }
+
+  public void applyUpdate(GroupId groupId, WorkUpdate update) {
+    getShard(groupId).applyUpdate(update, clock.getAsLong());
+  }
+
+  /** Must follow each request from {@link #dispatchWork}; {@code update} is null if it failed. */
+  public void completeDispatch(GroupId groupId, @Nullable WorkUpdate update) {
+    getShard(groupId).completeDispatch(update, clock.getAsLong());
+  }
+
+  public void recordPoll(PollDirectives poll) {
+    getWorker(poll.workerId()).recordPoll(poll, clock.getAsLong());
+    notifiedWorkerIds.add(poll.workerId());
+  }
+
+  public void recordProgress(ReportProgress report) {
+    getWorker(report.workerId()).recordProgress(report, clock.getAsLong());
+  }
+
+  /** Records that the connection of a worker's latest poll has closed. */
+  public void recordDisconnect(NodeId workerId) {
+    WorkerState worker = getWorker(workerId);
+    worker.isConnected = false;
+    worker.lastContactNanos = clock.getAsLong();
+  }
+
+  /** Queues the revocations that are due. Call it several times a second. */
+  public void detectFailures() {
+    failureDetector.checkWorkers(clock.getAsLong());
+  }
+
+  /** Places what can be placed, and returns the requests to send. */
+  public List<DispatchWork> dispatchWork() {
+    long nowNanos = clock.getAsLong();
+    List<ShardView.WaitingTask> waitingTasks =
+        shards.stream()
+            .flatMap(ShardView::streamWaitingTasks)
+            .filter(
+                waiting -> nowNanos - waiting.sinceNanos() >= computeBackoffNanos(waiting.task()))
+            .sorted(Comparator.comparing(waiting -> waiting.task().kind() != TaskKind.STREAM))
+            .toList();
+    waitingTasks.forEach(waiting -> placeTask(waiting.run(), waiting.task(), nowNanos));
+    fillFreeSlots(nowNanos);
+    return shards.stream().map(ShardView::takeDispatch).flatMap(Optional::stream).toList();
+  }
+
+  /** Passes the directives of each worker for which {@code isPolling} holds to {@code receiver}. */
+  public void deliverDirectives(
+      Predicate<NodeId> isPolling, BiConsumer<NodeId, Directives> receiver) {
+    for (NodeId workerId : notifiedWorkerIds) {
+      Directives directives =
+          isPolling.test(workerId) ? getWorker(workerId).takeDirectives() : null;
+      if (directives != null) {
+        receiver.accept(workerId, directives);
+      }
+    }
+    notifiedWorkerIds.clear();
+  }
+
+  public ClusterLoad getLoad() {
+    List<WorkerState> available = workers.listAvailableWorkers();
+    return new ClusterLoad(
+        available.size(),
+        available.stream().mapToInt(worker -> worker.getCapacity().slotCount()).sum(),
+        available.stream().mapToInt(WorkerState::getUsedSlotCount).sum(),
+        available.stream().mapToInt(WorkerState::getStreamCount).sum(),
+        available.stream().mapToLong(worker -> worker.getCapacity().memoryBytes()).max().orElse(0),
+        queue.countRunsByOwner());
+  }
+
+  private void fillFreeSlots(long nowNanos) {
+    var slots = new SlotCounts();
+    for (WorkerState worker : workers.listWorkers()) {
+      if (worker.isAvailable()) {
+        slots.totalCount += worker.getCapacity().slotCount();
+        slots.freeCount += Math.max(0, worker.getFreeSlotCount());
+      }
+    }
+    if (slots.freeCount > 0) {
+      queue.drainRuns(run -> placeNewTask(run, slots, nowNanos));
+    }
+  }
+
+  private boolean placeNewTask(RunDemand run, SlotCounts slots, long nowNanos) {
+    if (slots.freeCount == 0 || !getShard(run).isReachable()) {
+      return false;
+    }
+    WindowRange windows =
+        TaskSizer.chooseWindows(run, slots.freeCount, slots.totalCount, queue.getRangeRunCount());
+    var task = new Task(Grant.NEW_TASK, run.spec.runId(), TaskKind.RANGE, windows, null, null);
+    boolean isPlaced = placeTask(run, task, nowNanos);
+    slots.freeCount -= isPlaced ? 1 : 0;
+    return isPlaced;
+  }
+
+  private boolean placeTask(RunDemand run, Task task, long nowNanos) {
+    WorkerState worker = workers.chooseWorker(run.spec.flow(), task);
+    if (worker != null) {
+      getShard(run).addGrant(run, task, worker, nowNanos);
+    }
+    return worker != null;
+  }
+
+  /** The first retry is immediate. */
+  private static long computeBackoffNanos(Task task) {
+    int attemptIndex = task.getAttemptIndex();
+    return attemptIndex < 2
+        ? 0
+        : RETRY_BACKOFF_NANOS << Math.min(attemptIndex - 2, MAX_BACKOFF_EXPONENT);
+  }
+
+  private WorkerState getWorker(NodeId workerId) {
+    return workers.getOrCreateWorker(workerId, clock.getAsLong());
+  }
+
+  private ShardView getShard(RunDemand run) {
+    return getShard(run.spec.runId().getGroupId());
+  }
+
+  private ShardView getShard(GroupId groupId) {
+    return shards.get(groupId.getShardIndex());
+  }
+
+  /** The slots of the available workers during one dispatch. */
+  private static final class SlotCounts {
+    int totalCount;
+    int freeCount;
+  }
+}

@@ -1,0 +1,193 @@
+package io.fenceline.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.coordinator.gate.Task;
+import io.fenceline.coordinator.gate.WorkEvent;
+import io.fenceline.coordinator.gate.WorkEvent.PendingChanged;
+import io.fenceline.coordinator.gate.WorkEvent.RunEnded;
+import io.fenceline.coordinator.gate.WorkEvent.RunStarted;
+import io.fenceline.coordinator.gate.WorkEvent.TaskChanged;
+import io.fenceline.coordinator.gate.WorkEvent.TaskRemoved;
+import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
+import io.fenceline.coordinator.gate.WorkProtocol.Grant;
+import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
+import io.fenceline.coordinator.gate.WorkProtocol.WorkCursor;
+import io.fenceline.coordinator.gate.WorkProtocol.WorkUpdate;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.TaskKind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scheduler's copy of one shard's work, and its decisions that the shard has not applied yet.
+ * At most one {@link DispatchWork} is in flight; later decisions are batched behind it.
+ */
+final class ShardView {
+  /** A task without a lease, and the time at which the scheduler learned of it. */
+  record WaitingTask(RunDemand run, Task task, long sinceNanos) {}
+
+  /** Decisions, and the placements that stand for them until the shard has answered. */
+  private static final class Batch {
+    final List<Grant> grants = new ArrayList<>();
+    final List<Revocation> revocations = new ArrayList<>();
+    final List<Placement> reservations = new ArrayList<>();
+    final List<Placement> revokedAttempts = new ArrayList<>();
+  }
+
+  private final GroupId groupId;
+  private final FairQueue queue;
+  private final WorkerPool workers;
+  private final Consumer<WorkerState> onDirective;
+  private final Map<RunId, RunDemand> runs = new LinkedHashMap<>();
+  private final Map<Long, Placement> attemptsByTaskId = new LinkedHashMap<>();
+  private final Map<Long, WaitingTask> waitingTasks = new LinkedHashMap<>();
+  private final Set<Long> reservedTaskIds = new HashSet<>();
+  private WorkCursor cursor = WorkCursor.NONE;
+  private Batch nextBatch = new Batch();
+  private @Nullable Batch batchInFlight;
+  private boolean isReachable;
+
+  ShardView(
+      GroupId groupId, FairQueue queue, WorkerPool workers, Consumer<WorkerState> onDirective) {
+    this.groupId = groupId;
+    this.queue = queue;
+    this.workers = workers;
+    this.onDirective = onDirective;
+  }
+
+  WorkCursor getCursor() {
+    return cursor;
+  }
+
+  /**
+   * Returns false from a failed dispatch until the next update, so that no slot is reserved in
+   * vain.
+   */
+  boolean isReachable() {
+    return isReachable;
+  }
+
+  Stream<WaitingTask> streamWaitingTasks() {
+    return waitingTasks.values().stream()
+        .filter(waiting -> isReachable && !reservedTaskIds.contains(waiting.task().taskId()));
+  }
+
+  /**
+   * Applies the events of {@code update} that are new. Updates can overlap or arrive out of order.
+   */
+  void applyUpdate(WorkUpdate update, long nowNanos) {
+    isReachable = true;
+    List<WorkEvent> events = update.events();
+    boolean isSameJournal = update.cursor().journalId() == cursor.journalId();
+    long newEventCount = update.cursor().sequence() - cursor.sequence();
+    if (isSameJournal && newEventCount <= 0) {
+      return;
+    }
+    if (update.isSnapshot()) {
+      List.copyOf(attemptsByTaskId.keySet()).forEach(taskId -> removeTask(taskId, false, nowNanos));
+      waitingTasks.clear();
+      runs.values().forEach(queue::removeRun);
+      runs.clear();
+    } else if (isSameJournal && newEventCount <= events.size()) {
+      events = events.subList(events.size() - (int) newEventCount, events.size());
+    } else {
+      return;
+    }
+    events.forEach(event -> applyEvent(event, nowNanos));
+    cursor = update.cursor();
+  }
+
+  void addGrant(RunDemand run, Task task, WorkerState worker, long nowNanos) {
+    nextBatch.grants.add(
+        new Grant(
+            task.runId(), task.taskId(), task.windows(), worker.workerId, worker.incarnation));
+    nextBatch.reservations.add(new Placement(run, worker, task, nowNanos).attach());
+    reservedTaskIds.add(task.taskId());
+  }
+
+  void addRevocation(Placement placement, String reason) {
+    nextBatch.revocations.add(
+        new Revocation(placement.requireAttempt().lease().fenceToken(), reason));
+    nextBatch.revokedAttempts.add(placement);
+    placement.isRevoking = true;
+  }
+
+  Optional<DispatchWork> takeDispatch() {
+    if (batchInFlight != null || (nextBatch.grants.isEmpty() && nextBatch.revocations.isEmpty())) {
+      return Optional.empty();
+    }
+    batchInFlight = nextBatch;
+    nextBatch = new Batch();
+    return Optional.of(new DispatchWork(groupId, batchInFlight.grants, batchInFlight.revocations));
+  }
+
+  /** Ends the dispatch in flight. If it failed, its effects arrive later as events, if at all. */
+  void completeDispatch(@Nullable WorkUpdate update, long nowNanos) {
+    Batch batch = requireNonNull(batchInFlight);
+    batchInFlight = null;
+    for (Placement reservation : batch.reservations) {
+      reservation.detach();
+      reservedTaskIds.remove(reservation.taskId);
+    }
+    batch.revokedAttempts.forEach(placement -> placement.isRevoking = false);
+    if (update == null) {
+      isReachable = false;
+    } else {
+      applyUpdate(update, nowNanos);
+    }
+  }
+
+  private void applyEvent(WorkEvent event, long nowNanos) {
+    switch (event) {
+      case RunStarted(RunSpec spec) -> runs.put(spec.runId(), queue.addRun(spec, nowNanos));
+      case PendingChanged(RunId runId, var windows) ->
+          requireNonNull(runs.get(runId)).setPendingWindows(windows);
+      case RunEnded(RunId runId) -> queue.removeRun(requireNonNull(runs.remove(runId)));
+      case TaskChanged(Task task) -> putTask(task, nowNanos);
+      case TaskRemoved(long taskId, boolean isCompleted) ->
+          removeTask(taskId, isCompleted, nowNanos);
+    }
+  }
+
+  private void putTask(Task task, long nowNanos) {
+    removeTask(task.taskId(), false, nowNanos);
+    RunDemand run = requireNonNull(runs.get(task.runId()));
+    Task.Attempt attempt = task.attempt();
+    if (attempt == null) {
+      waitingTasks.put(task.taskId(), new WaitingTask(run, task, nowNanos));
+    } else {
+      WorkerState worker = workers.getOrCreateWorker(attempt.lease().holder(), nowNanos);
+      attemptsByTaskId.put(task.taskId(), new Placement(run, worker, task, nowNanos).attach());
+      onDirective.accept(worker);
+    }
+  }
+
+  private void removeTask(long taskId, boolean isCompleted, long nowNanos) {
+    waitingTasks.remove(taskId);
+    Placement placement = attemptsByTaskId.remove(taskId);
+    if (placement == null) {
+      return;
+    }
+    placement.detach();
+    if (!isCompleted) {
+      placement.worker.addEndedLease(placement.requireAttempt().lease());
+      onDirective.accept(placement.worker);
+      return;
+    }
+    placement.worker.recordContact(nowNanos);
+    if (placement.kind == TaskKind.RANGE) {
+      placement.run.recordCompletion(placement, nowNanos);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.fenceline.coordinator.scheduler;
+
+import io.fenceline.rpc.gate.WindowRange;
+
+/** Chooses the windows of a run's next task. See docs/scheduling.md. */
+final class TaskSizer {
+  /** Below this, the grant, the staging and the commit cost more than the computation. */
+  private static final double MIN_TASK_NANOS = 10e6;
+
+  /** Bounds the wait for a slot and the work that a fault loses, unless the setup is longer. */
+  private static final double MAX_TASK_NANOS = 500e6;
+
+  /**
+   * The least ratio of window time to setup time, when most slots are free and when they are not.
+   */
+  private static final double IDLE_SETUP_RATIO = 0.5;
+
+  private static final double BUSY_SETUP_RATIO = 4;
+
+  private TaskSizer() {}
+
+  static WindowRange chooseWindows(RunDemand run, int freeSlotCount, int slotCount, int runCount) {
+    int unusedShare = slotCount / Math.max(1, runCount) - run.getPlacementCount();
+    double remainingNanos = run.countUnreservedWindows() * run.getWindowNanos();
+    double setupRatio =
+        runCount * 4 <= slotCount && freeSlotCount >= unusedShare
+            ? IDLE_SETUP_RATIO
+            : BUSY_SETUP_RATIO;
+    double minNanos = Math.max(MIN_TASK_NANOS, run.getSetupNanos() * setupRatio);
+    double maxNanos = Math.max(MAX_TASK_NANOS, run.getSetupNanos() * BUSY_SETUP_RATIO);
+    double taskNanos = Math.clamp(remainingNanos / Math.max(1, unusedShare), minNanos, maxNanos);
+
+    WindowRange gap = run.getUnreservedWindows().listRanges().getFirst();
+    long taskCount =
+        Math.max(1, Math.round(gap.getWindowCount() * run.getWindowNanos() / taskNanos));
+    return new WindowRange(
+        gap.start(), gap.start() + Math.ceilDiv(gap.getWindowCount(), taskCount));
+  }
+}

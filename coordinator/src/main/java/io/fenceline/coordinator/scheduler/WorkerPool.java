@@ -1,0 +1,80 @@
+package io.fenceline.coordinator.scheduler;
+
+import io.fenceline.coordinator.gate.Task;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WorkerCapacity;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The known workers, and the choice of one for a task. */
+final class WorkerPool {
+  /** In units of a worker's whole capacity, the load that cached inputs outweigh. */
+  private static final double CACHE_WEIGHT = 0.4;
+
+  /** The window time of other streams that sharing their inputs outweighs. */
+  private static final double SHARED_INPUT_NANOS = 20e6;
+
+  /** The window time of streams that counts as a fully loaded worker. */
+  private static final double FULL_STREAM_NANOS = 100e6;
+
+  private static final double PREVIOUS_HOLDER_PENALTY = 1e6;
+
+  private final Map<NodeId, WorkerState> workers = new LinkedHashMap<>();
+
+  WorkerState getOrCreateWorker(NodeId workerId, long nowNanos) {
+    return workers.computeIfAbsent(workerId, _ -> new WorkerState(workerId, nowNanos));
+  }
+
+  /** Returns a view through which workers can be removed. */
+  Collection<WorkerState> listWorkers() {
+    return workers.values();
+  }
+
+  List<WorkerState> listAvailableWorkers() {
+    return workers.values().stream().filter(WorkerState::isAvailable).toList();
+  }
+
+  /** Returns the best worker that can take {@code task} now. A retry may use a reserved slot. */
+  @Nullable WorkerState chooseWorker(FlowDescriptor flow, Task task) {
+    Task.Recovery recovery = task.recovery();
+    NodeId previousHolder = recovery == null ? null : recovery.lastAttempt().lease().holder();
+    int reservedSlotCount = recovery == null ? 0 : WorkerCapacity.RESERVED_SLOT_COUNT;
+    WorkerState bestWorker = null;
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (WorkerState worker : workers.values()) {
+      boolean hasSlot =
+          task.kind() == TaskKind.STREAM || worker.getFreeSlotCount() + reservedSlotCount > 0;
+      if (hasSlot && worker.canRun(flow)) {
+        double cost =
+            computeCost(worker, flow, task)
+                + (worker.workerId.equals(previousHolder) ? PREVIOUS_HOLDER_PENALTY : 0);
+        if (cost < bestCost) {
+          bestWorker = worker;
+          bestCost = cost;
+        }
+      }
+    }
+    return bestWorker;
+  }
+
+  private static double computeCost(WorkerState worker, FlowDescriptor flow, Task task) {
+    double slotLoad =
+        (worker.getUsedSlotCount() + 0.5) / Math.max(1, worker.getCapacity().slotCount());
+    double streamLoad = worker.getStreamNanos() / FULL_STREAM_NANOS;
+    return switch (task.kind()) {
+      case RANGE ->
+          slotLoad
+              + streamLoad
+              - CACHE_WEIGHT * worker.getCachedFraction(flow.inputKey(), task.windows());
+      case ROLL_UP -> slotLoad + streamLoad;
+      case STREAM ->
+          streamLoad
+              + (worker.hasStreamOn(flow.inputKey()) ? 0 : SHARED_INPUT_NANOS / FULL_STREAM_NANOS);
+    };
+  }
+}

@@ -1,0 +1,208 @@
+package io.fenceline.coordinator.scheduler;
+
+import io.fenceline.coordinator.gate.WindowSet;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.NodeId;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
+import io.fenceline.rpc.gate.SchedulerRequest.Directives;
+import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
+import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.gate.WorkerCapacity;
+import io.fenceline.rpc.lease.Lease;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker as the scheduler sees it: its session, its placements and its undelivered directives.
+ */
+final class WorkerState {
+  private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of());
+  private static final int MAX_CACHED_INPUT_COUNT = 16;
+  private static final int MAX_CACHED_RANGE_COUNT = 64;
+  private static final int MAX_ASSIGNMENTS_PER_REPLY = 8;
+
+  /** The least cost of a stream's window, which covers its staging and commit. */
+  private static final long MIN_STREAM_NANOS = Times.MILLISECOND;
+
+  final NodeId workerId;
+  long incarnation;
+  long lastContactNanos;
+  boolean isConnected;
+  boolean isSuspected;
+
+  private WorkerCapacity capacity = NO_CAPACITY;
+  private boolean isRegistered;
+  private boolean isDraining;
+  private final Map<Lease, Placement> attempts = new LinkedHashMap<>();
+  private final Map<Lease, Placement> undeliveredAttempts = new LinkedHashMap<>();
+  private final List<Lease> endedLeases = new ArrayList<>();
+  private final SequencedMap<ContentHash, WindowSet> cachedWindowsByInput = new LinkedHashMap<>();
+  private final Map<ContentHash, Integer> streamCountByInput = new HashMap<>();
+  private int usedSlotCount;
+  private int streamCount;
+  private long streamNanos;
+  private long usedMemoryBytes;
+
+  WorkerState(NodeId workerId, long nowNanos) {
+    this.workerId = workerId;
+    lastContactNanos = nowNanos;
+  }
+
+  void recordPoll(PollDirectives poll, long nowNanos) {
+    if (incarnation != poll.incarnation()) {
+      cachedWindowsByInput.clear();
+    }
+    incarnation = poll.incarnation();
+    capacity = poll.capacity();
+    isDraining = poll.isDraining();
+    isRegistered = true;
+    isConnected = true;
+    poll.receivedLeases().forEach(undeliveredAttempts::remove);
+    recordContact(nowNanos);
+  }
+
+  void recordProgress(ReportProgress report, long nowNanos) {
+    recordContact(nowNanos);
+    for (AttemptProgress progress : report.attempts()) {
+      Placement placement = attempts.get(progress.lease());
+      if (placement != null) {
+        placement.recordProgress(progress.workUnitCount(), nowNanos);
+      }
+    }
+  }
+
+  /** Returns whether a poll has told this scheduler the worker's incarnation. */
+  boolean isRegistered() {
+    return isRegistered;
+  }
+
+  boolean isAvailable() {
+    return isConnected && !isSuspected && !isDraining;
+  }
+
+  /** Returns whether the worker has the kernel version and the free memory that a flow needs. */
+  boolean canRun(FlowDescriptor flow) {
+    return isAvailable()
+        && flow.cost().memoryBytes() <= capacity.memoryBytes() - usedMemoryBytes
+        && capacity.kernelVersions().contains(flow.kernelVersion());
+  }
+
+  WorkerCapacity getCapacity() {
+    return capacity;
+  }
+
+  int getUsedSlotCount() {
+    return usedSlotCount;
+  }
+
+  /** Returns -1 while the reserved slot is in use. */
+  int getFreeSlotCount() {
+    return capacity.slotCount() - usedSlotCount;
+  }
+
+  int getStreamCount() {
+    return streamCount;
+  }
+
+  /** Returns the estimated CPU time of one window of every stream. */
+  long getStreamNanos() {
+    return streamNanos;
+  }
+
+  boolean hasStreamOn(ContentHash inputKey) {
+    return streamCountByInput.containsKey(inputKey);
+  }
+
+  /** Returns the fraction of {@code windows} whose inputs this worker has read for other tasks. */
+  double getCachedFraction(ContentHash inputKey, WindowRange windows) {
+    WindowSet cachedWindows = cachedWindowsByInput.get(inputKey);
+    return cachedWindows == null
+        ? 0
+        : (double) cachedWindows.countWindows(windows) / windows.getWindowCount();
+  }
+
+  Collection<Placement> listAttempts() {
+    return attempts.values();
+  }
+
+  void addPlacement(Placement placement) {
+    addUsage(placement, 1);
+    if (placement.attempt != null) {
+      attempts.put(placement.attempt.lease(), placement);
+      undeliveredAttempts.put(placement.attempt.lease(), placement);
+      if (placement.kind == TaskKind.RANGE) {
+        recordCachedWindows(placement.run.spec.flow().inputKey(), placement.windows);
+      }
+    }
+  }
+
+  void removePlacement(Placement placement) {
+    addUsage(placement, -1);
+    if (placement.attempt != null) {
+      attempts.remove(placement.attempt.lease());
+      undeliveredAttempts.remove(placement.attempt.lease());
+    }
+  }
+
+  void addEndedLease(Lease lease) {
+    endedLeases.add(lease);
+  }
+
+  /** Returns the next reply to a poll, or null if it would be empty. */
+  @Nullable Directives takeDirectives() {
+    if (undeliveredAttempts.isEmpty() && endedLeases.isEmpty()) {
+      return null;
+    }
+    List<Assignment> assignments =
+        undeliveredAttempts.values().stream()
+            .filter(placement -> placement.requireAttempt().incarnation() == incarnation)
+            .limit(MAX_ASSIGNMENTS_PER_REPLY)
+            .map(Placement::toAssignment)
+            .toList();
+    var directives = new Directives(assignments, List.copyOf(endedLeases));
+    endedLeases.clear();
+    return assignments.isEmpty() && directives.endedLeases().isEmpty() ? null : directives;
+  }
+
+  void recordContact(long nowNanos) {
+    lastContactNanos = nowNanos;
+    isSuspected = false;
+  }
+
+  private void addUsage(Placement placement, int count) {
+    FlowDescriptor flow = placement.run.spec.flow();
+    usedMemoryBytes += count * flow.cost().memoryBytes();
+    if (placement.usesSlot()) {
+      usedSlotCount += count;
+    } else {
+      streamCount += count;
+      streamNanos += count * Math.max(MIN_STREAM_NANOS, flow.cost().windowNanos());
+      streamCountByInput.merge(flow.inputKey(), count, Integer::sum);
+      streamCountByInput.remove(flow.inputKey(), 0);
+    }
+  }
+
+  private void recordCachedWindows(ContentHash inputKey, WindowRange windows) {
+    WindowSet cachedWindows = cachedWindowsByInput.remove(inputKey);
+    if (cachedWindows == null || cachedWindows.listRanges().size() >= MAX_CACHED_RANGE_COUNT) {
+      cachedWindows = new WindowSet();
+    }
+    cachedWindows.add(windows);
+    cachedWindowsByInput.put(inputKey, cachedWindows);
+    if (cachedWindowsByInput.size() > MAX_CACHED_INPUT_COUNT) {
+      cachedWindowsByInput.pollFirstEntry();
+    }
+  }
+}
