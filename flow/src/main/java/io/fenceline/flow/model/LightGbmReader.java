@@ -1,0 +1,125 @@
+package io.fenceline.flow.model;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Reads LightGBM's text model format: a header and a section for each tree, of name=value lines.
+ */
+final class LightGbmReader {
+  // A decision_type holds these two flags, and above them the kind of value that is missing.
+  private static final int CATEGORICAL_FLAG = 1;
+  private static final int DEFAULT_LEFT_FLAG = 2;
+  private static final int MISSING_TYPE_SHIFT = 2;
+  private static final int MISSING_NONE = 0;
+  private static final int MISSING_ZERO = 1;
+  private static final String BINARY_OBJECTIVE = "binary sigmoid:";
+
+  private record Section(Map<String, String> fields) {
+    static Section parse(String text) {
+      Map<String, String> fields = new HashMap<>();
+      text.lines()
+          .map(line -> line.split("=", 2))
+          .forEach(parts -> fields.put(parts[0], parts[parts.length - 1].strip()));
+      return new Section(fields);
+    }
+
+    String getText(String name) {
+      return Objects.requireNonNull(fields.get(name), () -> "the field " + name + " is missing");
+    }
+
+    double[] getNumbers(String name) {
+      return Arrays.stream(getText(name).split(" ", -1))
+          .filter(word -> !word.isEmpty())
+          .mapToDouble(word -> Double.parseDouble(word.replace("inf", "Infinity")))
+          .toArray();
+    }
+
+    int[] getIntegers(String name) {
+      return Arrays.stream(getNumbers(name)).mapToInt(number -> (int) number).toArray();
+    }
+  }
+
+  private LightGbmReader() {}
+
+  static TreeModel readModel(String text) {
+    int end = text.indexOf("\nend of trees");
+    if (end < 0) {
+      throw new IllegalArgumentException("the file ends before the line 'end of trees'");
+    }
+    List<Section> sections =
+        Arrays.stream(text.substring(0, end).split("\nTree=", -1)).map(Section::parse).toList();
+    Section header = sections.getFirst();
+    TreeModel.requireSupported(
+        header.getText("num_class").equals("1"), "a model with several outputs");
+    List<List<TreeNode>> trees = sections.stream().skip(1).map(LightGbmReader::readNodes).toList();
+    String objective = header.getText("objective");
+    boolean isBinary = objective.startsWith(BINARY_OBJECTIVE);
+    double sigmoidScale =
+        isBinary ? Double.parseDouble(objective.substring(BINARY_OBJECTIVE.length())) : 1;
+    return new TreeModel(
+        TreeModel.FORMAT_VERSION,
+        TreeModel.Library.LIGHTGBM,
+        Integer.parseInt(header.getText("max_feature_idx")) + 1,
+        0,
+        sigmoidScale / (header.fields().containsKey("average_output") ? trees.size() : 1),
+        isBinary ? TreeModel.Link.LOGISTIC : findLink(objective),
+        trees);
+  }
+
+  private static TreeModel.Link findLink(String objective) {
+    return switch (objective) {
+      case "regression",
+          "regression_l1",
+          "huber",
+          "fair",
+          "quantile",
+          "mape",
+          "lambdarank",
+          "rank_xendcg" ->
+          TreeModel.Link.IDENTITY;
+      case "cross_entropy" -> TreeModel.Link.LOGISTIC;
+      case "poisson", "gamma", "tweedie" -> TreeModel.Link.EXPONENTIAL;
+      default -> throw new IllegalArgumentException("objective=" + objective + " is not supported");
+    };
+  }
+
+  /** Lists the splits and then the leaves. The file refers to leaf i as the child ~i. */
+  private static List<TreeNode> readNodes(Section tree) {
+    TreeModel.requireSupported(!"1".equals(tree.fields().get("is_linear")), "linear_tree");
+    int[] features = tree.getIntegers("split_feature");
+    double[] thresholds = tree.getNumbers("threshold");
+    int[] decisionTypes = tree.getIntegers("decision_type");
+    int[] leftChildren = tree.getIntegers("left_child");
+    int[] rightChildren = tree.getIntegers("right_child");
+    IntUnaryOperator toIndex = child -> child < 0 ? features.length + ~child : child;
+    List<TreeNode> nodes = new ArrayList<>();
+    for (int index = 0; index < features.length; index++) {
+      TreeModel.requireSupported(
+          (decisionTypes[index] & CATEGORICAL_FLAG) == 0, "a categorical split");
+      int missingType = decisionTypes[index] >> MISSING_TYPE_SHIFT;
+      // A feature that was never missing in training treats null as 0.
+      boolean missingIsLeft =
+          missingType == MISSING_NONE
+              ? thresholds[index] >= 0
+              : (decisionTypes[index] & DEFAULT_LEFT_FLAG) != 0;
+      int left = toIndex.applyAsInt(leftChildren[index]);
+      int right = toIndex.applyAsInt(rightChildren[index]);
+      nodes.add(
+          new TreeNode(
+              features[index],
+              thresholds[index],
+              left,
+              right,
+              missingIsLeft ? left : right,
+              missingType == MISSING_ZERO));
+    }
+    Arrays.stream(tree.getNumbers("leaf_value")).mapToObj(TreeNode::createLeaf).forEach(nodes::add);
+    return nodes;
+  }
+}

@@ -1,0 +1,67 @@
+"""Train small models and record each library's own predictions, for TreeModelTest.
+
+Needs numpy, xgboost and lightgbm. The committed files come from XGBoost 2.1.4 and LightGBM 4.7.0.
+"""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import lightgbm
+import numpy as np
+import xgboost
+from numpy.typing import NDArray
+
+Matrix = NDArray[np.float64]
+DIRECTORY = Path(__file__).parent
+TREE_COUNT = 6
+XGBOOST_CASES: dict[str, dict[str, Any]] = {
+    "regression": {"objective": "reg:squarederror"},
+    "logistic": {"objective": "binary:logistic"},
+    "poisson": {"objective": "count:poisson"},
+    "pruned": {"tree_method": "exact", "gamma": 2},
+    "dart": {"booster": "dart", "rate_drop": 0.5},
+}
+LIGHTGBM_CASES: dict[str, dict[str, Any]] = {
+    "regression": {"objective": "regression"},
+    "logistic": {"objective": "binary", "sigmoid": 0.7},
+    "poisson": {"objective": "poisson"},
+    "zero_as_missing": {"zero_as_missing": True},
+    "forest": {"boosting": "rf", "bagging_freq": 1, "bagging_fraction": 0.5},
+    "single_leaf": {"min_gain_to_split": 1e9},
+}
+
+
+def generate_features(random: np.random.Generator, row_count: int) -> Matrix:
+    """Round to tenths, so that values equal thresholds and float32 rounding matters."""
+    features: Matrix = np.round(random.normal(size=(row_count, 3)), 1)
+    features[random.random(features.shape) < 0.1] = np.nan
+    return features
+
+
+def main() -> None:
+    random = np.random.default_rng(1)
+    training, features = generate_features(random, 1000), generate_features(random, 80)
+    # The last feature is missing only at prediction time.
+    training[:, 2] = np.nan_to_num(training[:, 2])
+    labels = (np.nan_to_num(training, nan=1.5).sum(axis=1) > 0.3).astype(float)
+    predictions = {}
+    for case, options in XGBOOST_CASES.items():
+        name = f"xgboost_{case}.json"
+        data = xgboost.DMatrix(training, labels)
+        booster = xgboost.train({"max_depth": 3, "nthread": 1, **options}, data, TREE_COUNT)
+        booster.save_model(DIRECTORY / name)
+        predictions[name] = booster.predict(xgboost.DMatrix(features)).tolist()
+    for case, options in LIGHTGBM_CASES.items():
+        name = f"lightgbm_{case}.txt"
+        parameters = {"num_leaves": 8, "verbose": -1, "num_threads": 1, **options}
+        model = lightgbm.train(parameters, lightgbm.Dataset(training, labels), TREE_COUNT)
+        model.save_model(DIRECTORY / name)
+        predictions[name] = np.asarray(model.predict(features)).tolist()
+    rows = [["NaN" if np.isnan(value) else value for value in row] for row in features.tolist()]
+    expected = {"features": rows, "predictions": predictions}
+    (DIRECTORY / "expected.json").write_text(json.dumps(expected) + "\n")
+
+
+if __name__ == "__main__":
+    main()
