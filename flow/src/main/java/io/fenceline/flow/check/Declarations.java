@@ -10,6 +10,7 @@ import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plugin.PluginJar;
 import io.fenceline.flow.syntax.CompileException;
 import io.fenceline.flow.syntax.Expression;
 import io.fenceline.flow.syntax.Position;
@@ -93,7 +94,18 @@ final class Declarations {
                     .createError(
                         "Unknown plug-in '%s'".formatted(name.text()),
                         "Upload it with 'fenceline plugin add'."));
-    pluginIds.add(ContentHash.of(jar));
+    PluginJar plugin = PluginJar.verifyJar(jar);
+    if (!pluginIds.add(plugin.getId())) {
+      return;
+    }
+    for (OperatorDefinition operator : plugin.createDefinitions()) {
+      if (operators.put(operator.getName(), operator) != null) {
+        throw name.position()
+            .createError(
+                "An earlier plug-in also defines '%s'".formatted(operator),
+                "Rename the operator in one of the two jars.");
+      }
+    }
   }
 
   /** An exact repeat is allowed, so that a flow and a file that it includes can both declare it. */
