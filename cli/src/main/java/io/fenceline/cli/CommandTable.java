@@ -2,6 +2,9 @@ package io.fenceline.cli;
 
 import static java.util.Map.entry;
 
+import io.fenceline.cli.ingest.FeedSendCommand;
+import io.fenceline.cli.ingest.GenerateCommand;
+import io.fenceline.cli.ingest.ImportCommand;
 import io.fenceline.node.command.ClusterCertificatesCommand;
 import io.fenceline.node.command.ClusterDownCommand;
 import io.fenceline.node.command.ClusterInitCommand;
@@ -50,6 +53,9 @@ final class CommandTable {
     // Administration
 
     // Data input
+    COMMANDS.put("feed send", FeedSendCommand.class);
+    COMMANDS.put("generate", GenerateCommand.class);
+    COMMANDS.put("import", ImportCommand.class);
 
     // Operators and models
 

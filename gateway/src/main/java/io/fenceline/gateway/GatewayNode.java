@@ -12,6 +12,7 @@ import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RequestDispatcher;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
+import io.fenceline.gateway.ingest.IngestRoutes;
 import io.fenceline.rpc.cluster.NodeContext;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -38,6 +39,7 @@ public final class GatewayNode implements AutoCloseable {
     // Flows, runs and results
 
     // Data input
+    routeGroups.add(new IngestRoutes(context));
 
     // Operators and models
 

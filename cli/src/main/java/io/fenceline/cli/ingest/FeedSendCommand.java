@@ -1,0 +1,147 @@
+package io.fenceline.cli.ingest;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.cli.ClientCommand;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.client.ingest.FeedProducer;
+import io.fenceline.client.ingest.ImportClient;
+import io.fenceline.client.ingest.InputFormat;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.feed.TextBlockReader;
+import io.fenceline.ingest.table.SourceFile;
+import io.fenceline.ingest.table.TableReader;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description =
+        "Append rows live, creating and opening the dataset at first use. The cluster assigns known_time.")
+public final class FeedSendCommand extends ClientCommand {
+  private static final String STDIN_NAME = "stdin";
+  private static final int MAGIC_BYTE_COUNT = 8;
+
+  @Parameters(index = "0", paramLabel = "DATASET", description = "The dataset's name.")
+  private String dataset;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "FILE",
+      description = "A file in a format of import, or - for stdin.")
+  private Path file;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Rows a second. Default: as fast as the cluster takes them.")
+  private @Nullable Double rate;
+
+  @Option(
+      names = "--producer",
+      paramLabel = "ID",
+      description = "Fences any other process that sends under this id. Default: a new id.")
+  private String producerId = "send-" + UUID.randomUUID();
+
+  @Mixin private ReadFlags readFlags;
+
+  @Override
+  protected void execute() throws IOException {
+    if (rate != null && !(rate > 0)) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT, "Invalid --rate " + rate + ": expected a positive number");
+    }
+    if (!isStdin()) {
+      ImportClient.requireReadableFile(file);
+    }
+    ReadOptions options = readFlags.toOptions();
+    var feed = new LazyFeed(createClient());
+    try (feed) {
+      var decoder = new FeedDecoder(feed.readDatasetSchema(), options);
+      Consumer<RecordBatch> consumer = rate == null ? feed : new RatePacer(rate, feed);
+      readInput(options, source -> decoder.decodeFile(source, consumer));
+    } finally {
+      printStatus(String.format(Locale.ROOT, "Sent %,d rows to %s", feed.getRowCount(), dataset));
+    }
+  }
+
+  private boolean isStdin() {
+    return file.toString().equals("-");
+  }
+
+  private void readInput(ReadOptions options, Consumer<SourceFile> consumer) throws IOException {
+    if (!isStdin()) {
+      consumer.accept(SourceFile.of(file.toString(), file));
+      return;
+    }
+    var input = new BufferedInputStream(getTerminal().in());
+    input.mark(MAGIC_BYTE_COUNT);
+    InputFormat format =
+        requireNonNullElse(
+            options.format(), TableReader.identifyFormat(input.readNBytes(MAGIC_BYTE_COUNT)));
+    input.reset();
+    if (format == InputFormat.CSV || format == InputFormat.JSONL) {
+      var blocks = new TextBlockReader(STDIN_NAME, input, format, options.getCharset());
+      for (SourceFile block = blocks.readBlock(); block != null; block = blocks.readBlock()) {
+        consumer.accept(block);
+      }
+      return;
+    }
+    Path copy = Files.createTempFile("fenceline-feed", null);
+    try (OutputStream output = Files.newOutputStream(copy)) {
+      input.transferTo(output);
+      consumer.accept(SourceFile.of(STDIN_NAME, copy));
+    } finally {
+      Files.delete(copy);
+    }
+  }
+
+  /** Opens the producer at the first valid rows, so that a wrong file makes no dataset live. */
+  private final class LazyFeed implements Consumer<RecordBatch>, AutoCloseable {
+    private final FencelineClient client;
+    private @Nullable FeedProducer producer;
+
+    LazyFeed(FencelineClient client) {
+      this.client = client;
+    }
+
+    Schema readDatasetSchema() {
+      return client.getConnection().call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest(dataset));
+    }
+
+    long getRowCount() {
+      return producer == null ? 0 : producer.getAcknowledgedRowCount();
+    }
+
+    @Override
+    public void accept(RecordBatch batch) {
+      if (producer == null) {
+        producer = client.openProducer(dataset, producerId);
+      }
+      producer.appendBatch(batch);
+    }
+
+    @Override
+    public void close() {
+      if (producer != null) {
+        producer.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.fenceline.client.ingest;
+
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.Permission;
+import io.fenceline.core.record.Schema;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP operations of a live producer. docs/live.md describes the protocol. */
+public final class FeedApi {
+  public static final int MAX_BATCH_BYTE_COUNT = 32 << 20;
+
+  /** The limit of a batch's rows times its columns, counting five besides the value columns. */
+  public static final int MAX_BATCH_CELL_COUNT = 2 << 20;
+
+  private static final String PATH = "/v1/datasets/{dataset}/producers/{producer_id}/";
+
+  /** Short, so that a producer leaves a stalled gateway before its lease expires. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+
+  public static final Endpoint<OpenProducerRequest, ProducerState> OPEN =
+      createEndpoint(
+          "open",
+          "Start, renew or resume a producer, creating and opening the dataset at first use",
+          OpenProducerRequest.class,
+          ProducerState.class);
+  public static final Endpoint<AppendRequest, AppendResult> APPEND =
+      createEndpoint(
+              "batches", "Append one batch exactly once", AppendRequest.class, AppendResult.class)
+          .withUpload();
+
+  public static final Endpoint<ProducerLease, Empty> CLOSE =
+      createEndpoint("close", "Release a producer's lease", ProducerLease.class, Empty.class);
+
+  public static final Endpoint<SchemaRequest, Schema> GET_SCHEMA =
+      Endpoint.get(
+          "/v1/datasets/{dataset}/schema",
+          Permission.FEED,
+          "Get the value columns that batches must agree with; none for a new dataset",
+          SchemaRequest.class,
+          Schema.class);
+
+  private FeedApi() {}
+
+  /**
+   * A new session fences the previous one. The current session gets its lease renewed or replaced.
+   *
+   * @param sessionId a random value that the producer's process keeps for its lifetime
+   * @param resume fail with {@code STALE_FENCE_TOKEN} instead of fencing another session
+   */
+  public record OpenProducerRequest(
+      String dataset, String producerId, String sessionId, boolean resume) {}
+
+  /** Every sequence below {@code nextSequence} is committed. */
+  public record ProducerState(long fenceToken, long nextSequence) {}
+
+  public record SchemaRequest(String dataset) {}
+
+  public record AppendRequest(
+      String dataset,
+      String producerId,
+      long fenceToken,
+      long sequence,
+      @Nullable ReadOptions options) {}
+
+  public record AppendResult(Instant knownTime, int rowCount) {}
+
+  public record ProducerLease(String dataset, String producerId, long fenceToken) {}
+
+  public static int getMaxBatchRowCount(Schema schema) {
+    return MAX_BATCH_CELL_COUNT / (ReadOptions.DEFAULT_NAMES.size() + schema.columns().size());
+  }
+
+  private static <Q extends Record, R> Endpoint<Q, R> createEndpoint(
+      String action, String summary, Class<Q> request, Class<R> response) {
+    return Endpoint.post(PATH + action, Permission.FEED, summary, request, response)
+        .withReadTimeout(READ_TIMEOUT);
+  }
+}

@@ -1,0 +1,194 @@
+package io.fenceline.client.ingest;
+
+import io.fenceline.client.http.GatewayConnection;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends records to a live dataset exactly once and in order, through any gateway that answers.
+ *
+ * <p>Rows that arrive while a batch is in flight form the next batch, so batches grow with the
+ * load. After a failure that retries could not overcome, every call throws it. Thread-safe.
+ */
+public final class FeedProducer implements AutoCloseable {
+  private static final int MAX_BATCH_ROW_COUNT = 1 << 16;
+  private static final int MAX_UNACKNOWLEDGED_ROW_COUNT = 1 << 20;
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
+  /** Bounds the rate of catalog entries and small blobs. */
+  private static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(10);
+
+  /** Rows of a caller's batch. Only its last slice has the caller's {@code acknowledgement}. */
+  private record Slice(
+      RecordBatch batch, int fromRow, int toRow, CompletableFuture<Long> acknowledgement) {}
+
+  private final ProducerSession session;
+
+  private final Deque<Slice> unacknowledgedSlices = new ArrayDeque<>();
+  private final CompletableFuture<?> sender;
+  private long appendedRowCount;
+  private long acknowledgedRowCount;
+  private boolean isClosed;
+  private @Nullable FencelineException failure;
+
+  /**
+   * Opens a producer, creating the dataset and making it live at first use. Any other process that
+   * uses {@code producerId} on this dataset is fenced.
+   */
+  public FeedProducer(GatewayConnection connection, String dataset, String producerId) {
+    session = new ProducerSession(connection, dataset, producerId);
+
+    sender =
+        CompletableFuture.runAsync(
+            this::runSender, Thread.ofPlatform().daemon().name("producer-" + producerId)::start);
+  }
+
+  /**
+   * Queues {@code batch}, which must not change afterwards; its known times are ignored. Blocks
+   * while too many rows are unacknowledged.
+   *
+   * @return completes once the rows are durable, with the number of rows acknowledged so far
+   */
+  public synchronized CompletableFuture<Long> appendBatch(RecordBatch batch) {
+    waitUntil(() -> appendedRowCount - acknowledgedRowCount < MAX_UNACKNOWLEDGED_ROW_COUNT);
+    if (isClosed) {
+      throw new IllegalStateException("The producer is closed");
+    }
+    var acknowledgement = CompletableFuture.completedFuture(acknowledgedRowCount);
+    int sliceRowCount = getBatchRowLimit(batch.schema());
+    for (int fromRow = 0; fromRow < batch.rowCount(); fromRow += sliceRowCount) {
+      int toRow = Math.min(batch.rowCount(), fromRow + sliceRowCount);
+      acknowledgement = new CompletableFuture<>();
+      unacknowledgedSlices.add(new Slice(batch, fromRow, toRow, acknowledgement));
+    }
+    appendedRowCount += batch.rowCount();
+    notifyAll();
+    return acknowledgement;
+  }
+
+  /** Blocks until every row appended so far is durable. */
+  public synchronized void flush() {
+    long expectedRowCount = appendedRowCount;
+    waitUntil(() -> acknowledgedRowCount >= expectedRowCount);
+  }
+
+  public synchronized long getAcknowledgedRowCount() {
+    return acknowledgedRowCount;
+  }
+
+  /** Flushes, and releases the producer's lease. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+      notifyAll();
+    }
+    Futures.await(sender);
+    flush();
+  }
+
+  private synchronized void waitUntil(BooleanSupplier condition) {
+    try {
+      while (failure == null && !condition.getAsBoolean()) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      throw Futures.toCancellation(e);
+    }
+    if (failure != null) {
+      throw new FencelineException(failure.getErrorCode(), failure.getMessage(), failure);
+    }
+  }
+
+  private void runSender() {
+    try {
+      for (List<Slice> slices = awaitSlices(); slices != null; slices = awaitSlices()) {
+        long startNanos = System.nanoTime();
+        if (slices.isEmpty()) {
+          session.renewLease();
+        } else {
+          sendSlices(slices);
+          Thread.sleep(MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - startNanos));
+        }
+      }
+      session.releaseLease();
+    } catch (InterruptedException | RuntimeException | Error e) {
+      recordFailure(FencelineException.from(e));
+    }
+  }
+
+  /** Returns the next batch's slices, none if the lease needs a renewal, or null when closed. */
+  private synchronized @Nullable List<Slice> awaitSlices() throws InterruptedException {
+    long deadline = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
+    while (unacknowledgedSlices.isEmpty() && !isClosed && deadline - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+    }
+    if (unacknowledgedSlices.isEmpty()) {
+      return isClosed ? null : List.of();
+    }
+    Schema schema = unacknowledgedSlices.getFirst().batch().schema();
+    List<Slice> slices = new ArrayList<>();
+    int rowCount = 0;
+    for (Slice slice : unacknowledgedSlices) {
+      rowCount += slice.toRow() - slice.fromRow();
+      if (rowCount > getBatchRowLimit(schema) || !slice.batch().schema().equals(schema)) {
+        break;
+      }
+      slices.add(slice);
+    }
+    return slices;
+  }
+
+  private void sendSlices(List<Slice> slices) {
+    int rowCount = slices.stream().mapToInt(slice -> slice.toRow() - slice.fromRow()).sum();
+    var builder = new RecordBatchBuilder(slices.getFirst().batch().schema(), rowCount);
+    slices.forEach(slice -> builder.addRows(slice.batch(), slice.fromRow(), slice.toRow()));
+    sendBatch(builder.build());
+    long totalRowCount = recordAcknowledgement(slices.size(), rowCount);
+    slices.forEach(slice -> slice.acknowledgement().complete(totalRowCount));
+  }
+
+  /** Halves a batch that long strings make too large. */
+  private void sendBatch(RecordBatch batch) {
+    byte[] bytes = NativeBatch.encode(batch);
+    if (bytes.length <= FeedApi.MAX_BATCH_BYTE_COUNT || batch.rowCount() == 1) {
+      session.appendBatch(bytes);
+      return;
+    }
+    int middleRow = batch.rowCount() / 2;
+    sendBatch(new RecordBatchBuilder(batch.schema()).addRows(batch, 0, middleRow).build());
+    sendBatch(
+        new RecordBatchBuilder(batch.schema()).addRows(batch, middleRow, batch.rowCount()).build());
+  }
+
+  private synchronized long recordAcknowledgement(int sliceCount, int rowCount) {
+    for (int index = 0; index < sliceCount; index++) {
+      unacknowledgedSlices.removeFirst();
+    }
+    acknowledgedRowCount += rowCount;
+    notifyAll();
+    return acknowledgedRowCount;
+  }
+
+  private synchronized void recordFailure(FencelineException cause) {
+    failure = cause;
+    unacknowledgedSlices.forEach(slice -> slice.acknowledgement().completeExceptionally(cause));
+    notifyAll();
+  }
+
+  private static int getBatchRowLimit(Schema schema) {
+    return Math.min(MAX_BATCH_ROW_COUNT, FeedApi.getMaxBatchRowCount(schema));
+  }
+}

@@ -1,0 +1,82 @@
+package io.fenceline.client.ingest;
+
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.Permission;
+import io.fenceline.core.record.Schema;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP operations that append history to a dataset and compact it. */
+public final class ImportApi {
+  public static final Endpoint<ImportRequest, ImportResult> IMPORT =
+      Endpoint.post(
+              "/v1/datasets/{dataset}/import",
+              Permission.IMPORT,
+              "Append files of history to a dataset atomically",
+              ImportRequest.class,
+              ImportResult.class)
+          .withUpload()
+          .withReadTimeout(Duration.ofHours(1));
+
+  public static final Endpoint<CompactRequest, CompactResult> COMPACT =
+      Endpoint.post(
+              "/v1/datasets/{dataset}/compact",
+              Permission.IMPORT,
+              "Merge a dataset's small segments now",
+              CompactRequest.class,
+              CompactResult.class)
+          .withReadTimeout(Duration.ofHours(1));
+
+  private ImportApi() {}
+
+  public record CompactRequest(String dataset) {}
+
+  public record CompactResult(int segmentCount) {}
+
+  /** What a repeated (key, event_time) means in files without a record id column. */
+  public enum Repeats {
+    REVISIONS,
+    RECORDS
+  }
+
+  /**
+   * The body is one file, or with {@code bundle}, several: each a {@link BundleEntry} as a line of
+   * JSON, followed by the file's bytes.
+   *
+   * @param fileName names a single file, for errors and {@code key_from_filename}
+   * @param knownDelay a duration such as {@code 15m}, for files without known times
+   */
+  public record ImportRequest(
+      String dataset,
+      @Nullable String fileName,
+      boolean bundle,
+      @Nullable ReadOptions options,
+      @Nullable String knownDelay,
+      @Nullable Repeats repeats,
+      boolean backfill) {
+
+    /** Creates the request for a bundle of files with the default column names. */
+    public static ImportRequest of(String dataset) {
+      return new ImportRequest(dataset, null, true, null, null, null, false);
+    }
+  }
+
+  public record BundleEntry(String name, long byteCount) {}
+
+  /**
+   * The outcome of an import.
+   *
+   * @param rowCount the versions that this request added
+   * @param skippedFiles the files whose content the dataset already had
+   * @param columns the value columns of the added files
+   * @param notes what the importer assumed or renamed
+   */
+  public record ImportResult(
+      String dataset,
+      long rowCount,
+      int fileCount,
+      List<String> skippedFiles,
+      List<Schema.Column> columns,
+      List<String> notes) {}
+}

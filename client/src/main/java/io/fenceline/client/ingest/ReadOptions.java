@@ -1,0 +1,127 @@
+package io.fenceline.client.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import java.nio.charset.Charset;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a file's cells become record versions. Every component is optional, and has the meaning of
+ * the command line flag of the same name, which docs/import.md describes.
+ */
+public record ReadOptions(
+    @Nullable InputFormat format,
+    List<String> key,
+    boolean keyFromFilename,
+    @Nullable String keySeparator,
+    @Nullable String eventTime,
+    @Nullable String knownTime,
+    @Nullable String recordId,
+    @Nullable String deleted,
+    List<String> columns,
+    Map<String, ColumnType> types,
+    @Nullable String timeUnit,
+    @Nullable String timeFormat,
+    @Nullable String timezone,
+    @Nullable String delimiter,
+    @Nullable String encoding,
+    boolean decimalComma,
+    @Nullable String thousandsSeparator,
+    List<String> nullValues) {
+
+  public static final String KEY = "symbol";
+  public static final String EVENT_TIME = "event_time";
+  public static final String KNOWN_TIME = "known_time";
+  public static final String RECORD_ID = "record_id";
+  public static final String DELETED = "deleted";
+  public static final List<String> DEFAULT_NAMES =
+      List.of(KEY, EVENT_TIME, KNOWN_TIME, RECORD_ID, DELETED);
+
+  public ReadOptions {
+    key = List.copyOf(requireNonNullElse(key, List.of()));
+    columns = List.copyOf(requireNonNullElse(columns, List.of()));
+    types = Map.copyOf(requireNonNullElse(types, Map.of()));
+    nullValues = List.copyOf(requireNonNullElse(nullValues, List.of()));
+    if (keySeparator != null && keySeparator.isEmpty()) {
+      throw createError("--key-separator", "", "at least one character");
+    }
+    if (thousandsSeparator != null && thousandsSeparator.equals(decimalComma ? "," : ".")) {
+      throw createError(
+          "--thousands-separator", thousandsSeparator, "one that is not the decimal separator");
+    }
+  }
+
+  /** Parses the HTTP form, such as {@code {"key": ["ticker"], "time_unit": "us"}}. */
+  public static ReadOptions fromJson(String json) {
+    return Codec.fromJson(json, ReadOptions.class);
+  }
+
+  public static ReadOptions createDefault() {
+    return fromJson("{}");
+  }
+
+  public String getEventTimeName() {
+    return requireNonNullElse(eventTime, EVENT_TIME);
+  }
+
+  public String getKeySeparator() {
+    return requireNonNullElse(keySeparator, ":");
+  }
+
+  public Charset getCharset() {
+    try {
+      return encoding == null ? UTF_8 : Charset.forName(encoding);
+    } catch (IllegalArgumentException e) {
+      throw createError("--encoding", encoding, "a name such as UTF-8 or windows-1252");
+    }
+  }
+
+  public Optional<String> findDelimiter() {
+    if ("tab".equals(delimiter) || "\\t".equals(delimiter)) {
+      return Optional.of("\t");
+    }
+    if (delimiter != null && (delimiter.length() != 1 || "\"#\r\n".contains(delimiter))) {
+      throw createError("--delimiter", delimiter, "'tab', or one character other than \" and #");
+    }
+    return Optional.ofNullable(delimiter);
+  }
+
+  public Optional<ZoneId> findZone() {
+    try {
+      return Optional.ofNullable(timezone).map(ZoneId::of);
+    } catch (DateTimeException e) {
+      throw createError("--timezone", timezone, "a zone such as UTC, America/New_York or +01:00");
+    }
+  }
+
+  /** Returns the nanoseconds in one {@code timeUnit}. */
+  public OptionalLong findUnitNanos() {
+    return switch (timeUnit) {
+      case null -> OptionalLong.empty();
+      case "s" -> OptionalLong.of(Times.SECOND);
+      case "ms" -> OptionalLong.of(Times.MILLISECOND);
+      case "us" -> OptionalLong.of(1_000);
+      case "ns" -> OptionalLong.of(1);
+      default -> throw createError("--time-unit", timeUnit, "s, ms, us or ns");
+    };
+  }
+
+  private static FencelineException createError(
+      String flag, @Nullable String value, String expected) {
+    return new FencelineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Invalid %s '%s': expected %s".formatted(flag, value, expected));
+  }
+}

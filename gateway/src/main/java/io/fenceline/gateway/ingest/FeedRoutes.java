@@ -1,0 +1,119 @@
+package io.fenceline.gateway.ingest;
+
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.client.ingest.FeedApi.AppendRequest;
+import io.fenceline.client.ingest.FeedApi.AppendResult;
+import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
+import io.fenceline.client.ingest.FeedApi.ProducerLease;
+import io.fenceline.client.ingest.FeedApi.ProducerState;
+import io.fenceline.client.ingest.InputFormat;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.feed.FeedAppender;
+import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.table.SourceFile;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.ProducerInfo;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+
+/** Serves {@link FeedApi}. */
+final class FeedRoutes implements RouteGroup {
+  private static final int MAX_CONCURRENT_APPEND_COUNT = 64;
+
+  /** A decoded batch takes many times its bytes, so those in flight are limited separately. */
+  private static final int MAX_IN_FLIGHT_BYTE_COUNT = 2 * FeedApi.MAX_BATCH_BYTE_COUNT;
+
+  private final IngestContext context;
+  private final FeedAppender appender;
+  private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
+  private final Semaphore bytePermits = new Semaphore(MAX_IN_FLIGHT_BYTE_COUNT);
+
+  FeedRoutes(IngestContext context) {
+    this.context = context;
+    appender = new FeedAppender(context);
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.add(FeedApi.GET_SCHEMA, (_, request) -> context.getSchema(request.dataset()));
+    router.add(FeedApi.OPEN, (_, request) -> openProducer(request));
+    router.add(FeedApi.APPEND, this::receiveBatch);
+    router.add(FeedApi.CLOSE, (_, request) -> closeProducer(request));
+  }
+
+  private ProducerState openProducer(OpenProducerRequest request) {
+    var command =
+        new CatalogCommand.OpenProducer(
+            request.dataset(),
+            Schema.of(),
+            request.producerId(),
+            request.sessionId(),
+            request.resume());
+    ProducerInfo producer = context.catalog().call(command);
+    return new ProducerState(producer.lease().fenceToken(), producer.nextSequence());
+  }
+
+  private Empty closeProducer(ProducerLease lease) {
+    context
+        .catalog()
+        .call(
+            new CatalogCommand.CloseProducer(
+                lease.dataset(), lease.producerId(), lease.fenceToken()));
+    return new Empty();
+  }
+
+  private AppendResult receiveBatch(HttpCall call, AppendRequest request) throws IOException {
+    if (!appendPermits.tryAcquire()) {
+      throw createOverloadError();
+    }
+    try {
+      byte[] body = call.readRequestBody(FeedApi.MAX_BATCH_BYTE_COUNT);
+      if (!bytePermits.tryAcquire(body.length)) {
+        throw createOverloadError();
+      }
+      try {
+        return appendBatch(request, body);
+      } finally {
+        bytePermits.release(body.length);
+      }
+    } finally {
+      appendPermits.release();
+    }
+  }
+
+  private AppendResult appendBatch(AppendRequest request, byte[] body) {
+    if (request.sequence() < 0) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT, "sequence=%d is negative".formatted(request.sequence()));
+    }
+    ReadOptions options =
+        Objects.requireNonNullElseGet(request.options(), ReadOptions::createDefault);
+    // A native batch declares exact types, which the commit checks: that saves a catalog read.
+    Schema datasetSchema =
+        options.format() == InputFormat.NATIVE ? Schema.of() : context.getSchema(request.dataset());
+    RecordBatch batch =
+        new FeedDecoder(datasetSchema, options)
+            .decodeBatch(SourceFile.of("batch " + request.sequence(), body));
+    var producer = new ProducerLease(request.dataset(), request.producerId(), request.fenceToken());
+    var result = appender.appendBatch(producer, request.sequence(), batch, null);
+    return new AppendResult(Times.toInstant(result.knownTime()), result.rowCount());
+  }
+
+  private static FencelineException createOverloadError() {
+    return new FencelineException(
+        ErrorCode.OVERLOADED,
+        "The gateway has %d appends or %d bytes in flight; send the same batch again"
+            .formatted(MAX_CONCURRENT_APPEND_COUNT, MAX_IN_FLIGHT_BYTE_COUNT));
+  }
+}

@@ -1,0 +1,54 @@
+package io.fenceline.ingest;
+
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.ingest.sort.Workspace;
+import io.fenceline.rpc.blob.BlobClient;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.lease.LeaseKeeper;
+import java.util.Optional;
+
+/** What a gateway's imports, feeds and compactions share. Thread-safe. */
+public record IngestContext(
+    NodeContext node,
+    CatalogClient catalog,
+    BlobClient blobs,
+    LeaseKeeper leaseKeeper,
+    Workspace workspace)
+    implements AutoCloseable {
+
+  public static IngestContext open(NodeContext node) {
+    return new IngestContext(
+        node,
+        new CatalogClient(node),
+        new BlobClient(node),
+        new LeaseKeeper(node.getGroupClient()),
+        new Workspace(node.getDataDirectory().resolve("ingest")));
+  }
+
+  public Optional<DatasetInfo> findDataset(String name) {
+    return catalog.find(new CatalogQuery.GetDataset(name));
+  }
+
+  /** Returns a dataset's value columns, or none if it does not exist. */
+  public Schema getSchema(String datasetName) {
+    return findDataset(datasetName).map(DatasetInfo::schema).orElse(Schema.of());
+  }
+
+  public Segment loadSegment(SegmentRef segment) {
+    return Segment.open(blobs.read(segment.blob()), segment.statistics());
+  }
+
+  public void addToCounter(String name, long increment) {
+    node.getMetrics().getCounter(name).add(increment);
+  }
+
+  @Override
+  public void close() {
+    leaseKeeper.close();
+  }
+}

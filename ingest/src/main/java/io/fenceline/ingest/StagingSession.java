@@ -1,0 +1,108 @@
+package io.fenceline.ingest;
+
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.CatalogRequest;
+import io.fenceline.rpc.catalog.StagedSegment;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.lease.LeaseKeeper;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stages segments under one catalog lease, which it renews until closed. Closing releases the
+ * lease, after which the stores collect whatever was not committed. Thread-safe.
+ */
+public final class StagingSession implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StagingSession.class);
+
+  private final IngestContext context;
+  private final Lease lease;
+  private final LeaseKeeper.Registration registration;
+  private final AtomicLong nextPart = new AtomicLong();
+  private final Map<Long, StagedSegment> segmentsByPart = new ConcurrentSkipListMap<>();
+
+  public StagingSession(IngestContext context, Lease lease) {
+    this.context = context;
+    this.lease = lease;
+    // A lost lease needs no action here: the next stage or commit is rejected.
+    registration = context.leaseKeeper().keepLease(lease, () -> {});
+  }
+
+  public Lease getLease() {
+    return lease;
+  }
+
+  /** Encodes {@code batch}, as several segments if one would exceed the size of a blob. */
+  public static void encodeSegments(RecordBatch batch, Consumer<EncodedSegment> consumer) {
+    EncodedSegment segment = SegmentWriter.write(batch);
+    int partCount = Math.ceilDiv(segment.bytes().length, BlobRef.MAX_BYTE_COUNT);
+    if (partCount == 1 || batch.rowCount() == 1) {
+      consumer.accept(segment);
+      return;
+    }
+    int partRowCount = Math.ceilDiv(batch.rowCount(), partCount);
+    for (int fromRow = 0; fromRow < batch.rowCount(); fromRow += partRowCount) {
+      int toRow = Math.min(batch.rowCount(), fromRow + partRowCount);
+      encodeSegments(
+          new RecordBatchBuilder(batch.schema()).addRows(batch, fromRow, toRow).build(), consumer);
+    }
+  }
+
+  public void stageSegment(EncodedSegment segment) {
+    long part = nextPart.getAndIncrement();
+    StagedBlob blob = context.blobs().stage(lease.getBlobId(part), segment.bytes());
+    segmentsByPart.put(part, new StagedSegment(blob, segment.statistics()));
+  }
+
+  /** Tells whether a staged segment's range of event times meets that of {@code other}. */
+  public boolean overlapsEventTimes(SegmentStatistics other) {
+    return segmentsByPart.values().stream()
+        .map(StagedSegment::statistics)
+        .anyMatch(own -> own.overlapsEventTimes(other.minEventTime() - 1, other.maxEventTime()));
+  }
+
+  /** Sends the commit of all staged segments, with new receipts if a store has restarted. */
+  public <R> R commitSegments(Function<List<StagedSegment>, CatalogRequest<R>> createCommit) {
+    try {
+      return context.catalog().call(createCommit.apply(List.copyOf(segmentsByPart.values())));
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.STALE_STORE_EPOCH) {
+        throw e;
+      }
+    }
+    segmentsByPart.replaceAll((_, segment) -> renewReceipts(segment));
+    return context.catalog().call(createCommit.apply(List.copyOf(segmentsByPart.values())));
+  }
+
+  @Override
+  public void close() {
+    registration.close();
+    try {
+      context.catalog().call(new CatalogCommand.ReleaseCatalogLease(lease));
+    } catch (FencelineException e) {
+      LOGGER.warn(
+          "Lease {} was not released and will expire: {}", lease.resource(), e.getMessage());
+    }
+  }
+
+  private StagedSegment renewReceipts(StagedSegment segment) {
+    byte[] bytes = context.blobs().read(segment.blob().toBlobRef());
+    return new StagedSegment(
+        context.blobs().stage(segment.blob().blobId(), bytes), segment.statistics());
+  }
+}

@@ -1,0 +1,83 @@
+package io.fenceline.ingest.compaction;
+
+import io.fenceline.core.segment.SegmentRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Chooses the segments to compact: always a contiguous range of the append order, so that replay
+ * and export never have to merge more than one compaction's output.
+ *
+ * <p>A run is the output of one append, import or compaction. Small runs merge in groups in which
+ * the oldest has at most 1/8 of the rows, so a row is rewritten about log8 times.
+ */
+final class CompactionPolicy {
+  private static final int FAN_IN = 8;
+  private static final long LARGE_RUN_ROW_COUNT = 1 << 20;
+  private static final long MAX_ROW_COUNT = 8 << 20;
+  private static final int MAX_RUN_COUNT = 2048;
+
+  private record Run(List<SegmentRef> segments) {
+    long countRows() {
+      return segments.stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
+    }
+  }
+
+  private CompactionPolicy() {}
+
+  /**
+   * Returns the oldest group that is worth merging, or none.
+   *
+   * @param endOrdinal runs that start at or after this ordinal are left alone
+   * @param isEager merges any two adjacent small runs
+   */
+  static List<SegmentRef> selectSegments(
+      List<SegmentRef> segments, long endOrdinal, boolean isEager) {
+    List<Run> smallRuns = new ArrayList<>();
+    long rowCount = 0;
+    for (Run run : groupRuns(segments, endOrdinal)) {
+      boolean isLarge = run.countRows() >= LARGE_RUN_ROW_COUNT || run.segments().size() > 1;
+      if (!isLarge) {
+        smallRuns.add(run);
+        rowCount += run.countRows();
+      }
+      // Such a group cannot grow any further.
+      if (isLarge || rowCount >= MAX_ROW_COUNT || smallRuns.size() == MAX_RUN_COUNT) {
+        if (smallRuns.size() > 1) {
+          return listSegments(smallRuns);
+        }
+        smallRuns.clear();
+        rowCount = 0;
+      }
+    }
+    while (!isEager
+        && !smallRuns.isEmpty()
+        && smallRuns.getFirst().countRows() * FAN_IN > rowCount) {
+      rowCount -= smallRuns.removeFirst().countRows();
+    }
+    return smallRuns.size() > 1 ? listSegments(smallRuns) : List.of();
+  }
+
+  private static List<Run> groupRuns(List<SegmentRef> segments, long endOrdinal) {
+    List<SegmentRef> ordered = new ArrayList<>(segments);
+    ordered.sort(Comparator.comparingLong(segment -> segment.statistics().minOrdinal()));
+    List<Run> runs = new ArrayList<>();
+    long maxOrdinal = -1;
+    for (SegmentRef segment : ordered) {
+      if (segment.statistics().minOrdinal() > maxOrdinal) {
+        if (segment.statistics().minOrdinal() >= endOrdinal) {
+          break;
+        }
+        runs.add(new Run(new ArrayList<>()));
+      }
+      runs.getLast().segments().add(segment);
+      maxOrdinal = Math.max(maxOrdinal, segment.statistics().maxOrdinal());
+    }
+    return runs;
+  }
+
+  private static List<SegmentRef> listSegments(List<Run> runs) {
+    return runs.stream().flatMap(run -> run.segments().stream()).toList();
+  }
+}

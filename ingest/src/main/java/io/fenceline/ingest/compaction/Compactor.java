@@ -1,0 +1,138 @@
+package io.fenceline.ingest.compaction;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.StagingSession;
+import io.fenceline.ingest.sort.TaskGroup;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.rpc.cluster.MembershipProtocol;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.rpc.cluster.Rendezvous;
+import io.fenceline.rpc.lease.Lease;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compacts, in the background, the datasets that rendezvous hashing assigns to this gateway. The
+ * assignment only avoids wasted work: the catalog's lease admits one compactor. Thread-safe.
+ */
+public final class Compactor implements AutoCloseable {
+  /**
+   * Set to true, this system property leaves compaction to explicit requests, so that a test can
+   * read a recording both before and after. In production a feed's blobs would grow without bound
+   * (journal/feed-path.md).
+   */
+  public static final String MANUAL_PROPERTY = "fenceline.compaction.manual";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(2);
+
+  /** A dataset's row count at the last pass, and the row count that that pass compacted up to. */
+  private record Progress(long observedRowCount, long compactedRowCount) {}
+
+  private final IngestContext context;
+  private final Map<String, Progress> progressByDataset = new ConcurrentHashMap<>();
+  private final Set<String> activeDatasets = ConcurrentHashMap.newKeySet();
+  private final @Nullable PeriodicTask passes;
+
+  public Compactor(IngestContext context) {
+    this.context = context;
+    passes =
+        Boolean.getBoolean(MANUAL_PROPERTY)
+            ? null
+            : PeriodicTask.startOnPlatformThread("compaction", INTERVAL, this::runPass);
+  }
+
+  /** Merges all of a dataset's small segments now, and returns its segment count. */
+  public int compactDataset(String name) {
+    DatasetInfo dataset = context.catalog().call(new CatalogQuery.GetDataset(name));
+    return compactRows(dataset, dataset.statistics().rowCount(), true);
+  }
+
+  @Override
+  public void close() {
+    if (passes != null) {
+      passes.close();
+    }
+  }
+
+  private void runPass() {
+    try (TaskGroup tasks = context.workspace().createTaskGroup()) {
+      for (DatasetInfo dataset : context.catalog().call(new CatalogQuery.ListDatasets())) {
+        if (isAssigned(dataset)) {
+          tasks.submitTask(() -> compactObservedRows(dataset));
+        }
+      }
+      tasks.awaitTasks();
+    }
+  }
+
+  /** Leaves the rows since the last pass alone, because live workers may still be fetching them. */
+  private void compactObservedRows(DatasetInfo dataset) {
+    Progress progress = progressByDataset.getOrDefault(dataset.name(), new Progress(0, 0));
+    try {
+      if (progress.observedRowCount() > progress.compactedRowCount()) {
+        compactRows(dataset, progress.observedRowCount(), false);
+      }
+      progressByDataset.put(
+          dataset.name(),
+          new Progress(dataset.statistics().rowCount(), progress.observedRowCount()));
+    } catch (FencelineException e) {
+      LOGGER.warn(
+          "Compaction of {} failed and will be retried: {}", dataset.name(), e.getMessage());
+    }
+  }
+
+  private int compactRows(DatasetInfo dataset, long endOrdinal, boolean isEager) {
+    if (!activeDatasets.add(dataset.name())) {
+      throw createBusyError(dataset);
+    }
+    try {
+      while (true) {
+        Manifest manifest = context.catalog().getManifest(dataset.datasetId());
+        var originals = CompactionPolicy.selectSegments(manifest.segments(), endOrdinal, isEager);
+        if (originals.isEmpty()) {
+          return manifest.segments().size();
+        }
+        Lease lease = context.catalog().acquireCompactionLease(dataset.name());
+        try (var session = new StagingSession(context, lease)) {
+          new Compaction(context, manifest.dataset(), session).replaceSegments(originals);
+        }
+        context.addToCounter("compaction_count", 1);
+      }
+    } catch (FencelineException e) {
+      throw e.getErrorCode() == ErrorCode.LEASE_HELD ? createBusyError(dataset) : e;
+    } finally {
+      activeDatasets.remove(dataset.name());
+    }
+  }
+
+  private static FencelineException createBusyError(DatasetInfo dataset) {
+    return new FencelineException(
+        ErrorCode.OVERLOADED, "Dataset '%s' is being compacted".formatted(dataset.name()));
+  }
+
+  private boolean isAssigned(DatasetInfo dataset) {
+    List<NodeInfo> gateways =
+        context.node().getNodeDirectory().getNodes(NodeRole.GATEWAY).stream()
+            .filter(MembershipProtocol.NodeStatus::isUp)
+            .map(MembershipProtocol.NodeStatus::node)
+            .toList();
+    return !gateways.isEmpty()
+        && Rendezvous.rankNodes(dataset.datasetId().toLong(), gateways)
+            .getFirst()
+            .nodeId()
+            .equals(context.node().getNodeId());
+  }
+}

@@ -1,0 +1,79 @@
+package io.fenceline.ingest.feed;
+
+import io.fenceline.client.ingest.InputFormat;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.table.SourceFile;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts an endless CSV or JSON Lines stream into small files, each ending where the stream has no
+ * more input ready, so that a slow pipe's rows are not held back. Not thread-safe.
+ */
+public final class TextBlockReader {
+  private static final int BLOCK_CHARACTER_COUNT = 1 << 20;
+
+  private final String name;
+  private final BufferedReader lines;
+  private final Charset charset;
+  private final boolean hasHeader;
+  private String header = "";
+  private long headerLineCount;
+  private long lineCount;
+
+  /** A CSV stream's first non-blank line is its header, which starts every block. */
+  public TextBlockReader(String name, InputStream input, InputFormat format, Charset charset) {
+    this.name = name;
+    this.charset = charset;
+    lines = new BufferedReader(new InputStreamReader(input, charset));
+    hasHeader = format == InputFormat.CSV;
+  }
+
+  /** Blocks until a row is complete. Returns null at the end of the stream. */
+  public @Nullable SourceFile readBlock() throws IOException {
+    var block = new StringBuilder();
+    while (hasHeader && header.isBlank() && appendRow(block)) {
+      header = block.toString();
+      headerLineCount = lineCount;
+    }
+    long firstLineIndex;
+    do {
+      firstLineIndex = lineCount;
+      block.setLength(0);
+      if (!appendRow(block)) {
+        return null;
+      }
+    } while (block.toString().isBlank());
+    boolean hasMore = true;
+    while (hasMore && block.length() < BLOCK_CHARACTER_COUNT && lines.ready()) {
+      hasMore = appendRow(block);
+    }
+    SourceFile file = SourceFile.of(name, (header + block).getBytes(charset));
+    return new SourceFile(name, firstLineIndex - headerLineCount, file.content());
+  }
+
+  /** Appends a line, and further ones while a quoted CSV field is open. */
+  private boolean appendRow(StringBuilder block) throws IOException {
+    int startLength = block.length();
+    long quoteCount = 0;
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      lineCount++;
+      block.append(line).append('\n');
+      quoteCount += hasHeader ? line.chars().filter(character -> character == '"').count() : 0;
+      if (quoteCount % 2 == 0) {
+        break;
+      }
+      if (block.length() - startLength > BLOCK_CHARACTER_COUNT) {
+        throw new FencelineException(
+            ErrorCode.INVALID_INPUT,
+            "%s: a quote before line %d is never closed".formatted(name, lineCount));
+      }
+    }
+    return block.length() > startLength;
+  }
+}

@@ -1,0 +1,82 @@
+package io.fenceline.ingest.history;
+
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.ImportResult;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.sort.TaskGroup;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Receives files and appends them to a dataset in one commit. Thread-safe. */
+public final class Importer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Importer.class);
+  private static final int MAX_CONCURRENT_IMPORT_COUNT = 6;
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofMinutes(5);
+  private static final int MAX_ATTEMPT_COUNT = 50;
+  private static final int MAX_FAULT_COUNT = 3;
+
+  /** Failures after which the received files can be processed again under a new lease. */
+  private static final Set<ErrorCode> RECOVERABLE_FAULTS =
+      Set.of(ErrorCode.STALE_FENCE_TOKEN, ErrorCode.STALE_STORE_EPOCH, ErrorCode.BLOB_NOT_FOUND);
+
+  private final IngestContext context;
+  private final Semaphore importPermits = new Semaphore(MAX_CONCURRENT_IMPORT_COUNT, true);
+
+  public Importer(IngestContext context) {
+    this.context = context;
+  }
+
+  public ImportResult importFiles(ImportRequest request, InputStream body) throws IOException {
+    try (var directory = context.workspace().createDirectory();
+        TaskGroup tasks = context.workspace().createTaskGroup()) {
+      // A client reads the response only after sending the body, so every check follows the upload.
+      List<Upload> uploads = Upload.receiveFiles(request, body, directory.path(), tasks);
+      acquirePermit();
+      try {
+        return runAttempts(request, uploads);
+      } finally {
+        importPermits.release();
+      }
+    }
+  }
+
+  private ImportResult runAttempts(ImportRequest request, List<Upload> uploads) {
+    int faultCount = 0;
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return new ImportAttempt(context, request).importFiles(uploads);
+      } catch (FencelineException e) {
+        boolean isFault = RECOVERABLE_FAULTS.contains(e.getErrorCode());
+        faultCount += isFault ? 1 : 0;
+        if ((!isFault && e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT)
+            || faultCount > MAX_FAULT_COUNT
+            || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        LOGGER.info("Restarting the import into {}: {}", request.dataset(), e.getMessage());
+      }
+    }
+  }
+
+  private void acquirePermit() {
+    try {
+      if (!importPermits.tryAcquire(ADMISSION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+        throw new FencelineException(
+            ErrorCode.OVERLOADED,
+            "The gateway is busy with %d other imports".formatted(MAX_CONCURRENT_IMPORT_COUNT));
+      }
+    } catch (InterruptedException e) {
+      throw Futures.toCancellation(e);
+    }
+  }
+}

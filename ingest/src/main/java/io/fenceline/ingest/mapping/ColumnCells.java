@@ -1,0 +1,49 @@
+package io.fenceline.ingest.mapping;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.table.SourceChunk;
+import io.fenceline.ingest.table.SourceColumn;
+import java.util.function.IntToLongFunction;
+
+/** One decoded column of a chunk, which can name any of its cells in an error. */
+record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
+  private static final int MAX_QUOTED_LENGTH = 80;
+
+  /** Applies {@code converter} to every row, and locates the {@link CellException} it throws. */
+  long[] convertCells(IntToLongFunction converter) {
+    long[] values = new long[chunk.rowCount()];
+    int row = 0;
+    try {
+      for (; row < values.length; row++) {
+        values[row] = converter.applyAsLong(row);
+      }
+    } catch (CellException e) {
+      throw createError(ErrorCode.INVALID_INPUT, row, String.valueOf(e.getMessage()));
+    }
+    return values;
+  }
+
+  String getRequiredText(int row) {
+    String text = column.getText(row);
+    if (text == null || text.isEmpty()) {
+      throw createMissingValueError();
+    }
+    return text;
+  }
+
+  static CellException createMissingValueError() {
+    return new CellException("is empty, but every row needs a value in this column");
+  }
+
+  FencelineException createError(ErrorCode errorCode, int row, String reason) {
+    String text = requireNonNullElse(column.getText(row), "");
+    String quoted =
+        text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
+    return new FencelineException(
+        errorCode,
+        "%s, column '%s': '%s' %s".formatted(chunk.locator().apply(row), name, quoted, reason));
+  }
+}

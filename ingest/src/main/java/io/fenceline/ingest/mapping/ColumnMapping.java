@@ -1,0 +1,120 @@
+package io.fenceline.ingest.mapping;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.ingest.table.ColumnNames;
+import io.fenceline.ingest.table.SourceFile;
+import io.fenceline.ingest.table.TableReader;
+import java.util.BitSet;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The role of each column of one file, by index. An index of -1 means that there is no such column.
+ *
+ * @param fileKey the key of every row, or the first part of it, if it comes from the file's name
+ */
+public record ColumnMapping(
+    List<String> names,
+    @Nullable String fileKey,
+    List<Integer> keyIndexes,
+    int eventTimeIndex,
+    int knownTimeIndex,
+    int recordIdIndex,
+    int deletedIndex,
+    List<Integer> valueIndexes) {
+
+  private static final Pattern DIRECTORY_AND_EXTENSION =
+      Pattern.compile(
+          "(?i)^.*[/\\\\]|(\\.(csv|tsv|psv|txt|dat|jsonl|ndjson|json|parquet|pq|arrows?|feather|ipc))?"
+              + "(\\.gz)?$");
+  private static final int MAX_LISTED_LENGTH = 600;
+
+  /** Finds the columns that {@code options} name, or the default ones. */
+  public static ColumnMapping resolve(TableReader table, ReadOptions options) {
+    var finder = new ColumnFinder(table.getFile(), table.getColumnNames());
+    String fileKey = options.keyFromFilename() ? getFileKey(table.getFile().name()) : null;
+    List<String> keyNames =
+        options.key().isEmpty() && fileKey == null ? List.of(ReadOptions.KEY) : options.key();
+    int eventTimeIndex = finder.claimColumn(options.getEventTimeName(), "--event-time");
+    return new ColumnMapping(
+        finder.names,
+        fileKey,
+        keyNames.stream()
+            .map(name -> finder.claimColumn(name, "--key, or pass --key-from-filename"))
+            .toList(),
+        eventTimeIndex,
+        finder.claimOptionalColumn(options.knownTime(), ReadOptions.KNOWN_TIME, "--known-time"),
+        finder.claimOptionalColumn(options.recordId(), ReadOptions.RECORD_ID, "--record-id"),
+        finder.claimOptionalColumn(options.deleted(), ReadOptions.DELETED, "--deleted"),
+        finder.claimValueColumns(options.columns()));
+  }
+
+  /** Returns the name without its directory and format extension: BRK.B for daily/BRK.B.csv. */
+  public static String getFileKey(String fileName) {
+    return DIRECTORY_AND_EXTENSION.matcher(fileName).replaceAll("");
+  }
+
+  /** Returns the indexes of all columns that have a role. */
+  public List<Integer> listSelectedIndexes() {
+    var timesAndFlags = List.of(eventTimeIndex, knownTimeIndex, recordIdIndex, deletedIndex);
+    return Stream.of(keyIndexes, timesAndFlags, valueIndexes)
+        .flatMap(List::stream)
+        .filter(index -> index >= 0)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private static final class ColumnFinder {
+    private final SourceFile file;
+    private final List<String> names;
+    private final BitSet claimedIndexes = new BitSet();
+
+    ColumnFinder(SourceFile file, List<String> names) {
+      this.file = file;
+      this.names = names;
+    }
+
+    int claimColumn(String name, String flag) {
+      List<Integer> matches = ColumnNames.findMatches(names, name);
+      if (matches.isEmpty()) {
+        String listed = names.toString();
+        throw file.createError(
+            "there is no column '%s' among %s. Name the column with %s"
+                .formatted(
+                    name, listed.substring(0, Math.min(listed.length(), MAX_LISTED_LENGTH)), flag));
+      }
+      if (matches.size() > 1) {
+        throw file.createError(
+            "duplicate column name '%s': columns %d and %d both have it"
+                .formatted(name, matches.get(0) + 1, matches.get(1) + 1));
+      }
+      claimedIndexes.set(matches.getFirst());
+      return matches.getFirst();
+    }
+
+    int claimOptionalColumn(@Nullable String name, String defaultName, String flag) {
+      return name == null && ColumnNames.findMatches(names, defaultName).isEmpty()
+          ? -1
+          : claimColumn(requireNonNullElse(name, defaultName), flag);
+    }
+
+    /** By default takes all that remain, except the unnamed index column of a data frame. */
+    List<Integer> claimValueColumns(List<String> selectedNames) {
+      List<String> valueNames =
+          selectedNames.isEmpty()
+              ? IntStream.range(0, names.size())
+                  .filter(index -> !claimedIndexes.get(index))
+                  .mapToObj(names::get)
+                  .filter(name -> !name.isBlank() && !name.startsWith("__index_level_"))
+                  .toList()
+              : selectedNames;
+      return valueNames.stream().map(name -> claimColumn(name, "--columns")).distinct().toList();
+    }
+  }
+}

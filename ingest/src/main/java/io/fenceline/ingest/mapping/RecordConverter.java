@@ -1,0 +1,209 @@
+package io.fenceline.ingest.mapping;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.record.ValueColumn;
+import io.fenceline.ingest.table.SourceChunk;
+import io.fenceline.ingest.table.SourceColumn;
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the chunks of one file to record versions. Thread-safe. */
+public final class RecordConverter {
+  private static final int MAX_KEY_LENGTH = 256;
+
+  private final ColumnMapping mapping;
+  private final Map<String, Integer> valueIndexesByName;
+  private final Schema schema;
+  private final KnownTimeRule knownTimeRule;
+  private final String keySeparator;
+  private final TimeConverter timeConverter;
+  private final ValueConverter valueConverter;
+
+  /** A column of {@code schema} that {@code valueIndexesByName} lacks is null in every row. */
+  public RecordConverter(
+      ColumnMapping mapping,
+      Map<String, Integer> valueIndexesByName,
+      Schema schema,
+      KnownTimeRule knownTimeRule,
+      ReadOptions options) {
+    this.mapping = mapping;
+    this.valueIndexesByName = valueIndexesByName;
+    this.schema = schema;
+    this.knownTimeRule = knownTimeRule;
+    keySeparator = options.getKeySeparator();
+    timeConverter = new TimeConverter(options);
+    valueConverter = new ValueConverter(new TextValues(options));
+    String fileKey = mapping.fileKey();
+    if (fileKey != null
+        && (!isValidKey(fileKey)
+            || (!mapping.keyIndexes().isEmpty() && fileKey.contains(keySeparator)))) {
+      throw new FencelineException(
+          ErrorCode.INVALID_INPUT, "--key-from-filename gives the invalid key '" + fileKey + "'");
+    }
+  }
+
+  /** Numbers the rows from {@code firstOrdinal}. A bad cell refuses the whole chunk. */
+  public RecordBatch convertChunk(SourceChunk chunk, long firstOrdinal) {
+    int rowCount = chunk.rowCount();
+    ValueColumn keys = convertKeys(chunk);
+    int[] keyCodes = new int[rowCount];
+    long[] ordinals = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      keyCodes[row] = (int) keys.values()[row];
+      ordinals[row] = firstOrdinal + row;
+    }
+    ColumnCells eventCells = decodeCells(chunk, mapping.eventTimeIndex());
+    long[] eventTimes = timeConverter.convertTimes(eventCells);
+    return new RecordBatch(
+        schema,
+        rowCount,
+        keys.dictionary(),
+        keyCodes,
+        eventTimes,
+        convertRecordIds(chunk),
+        convertKnownTimes(eventCells, eventTimes),
+        ordinals,
+        convertDeleted(chunk),
+        schema.columns().stream().map(column -> convertValues(chunk, column)).toList());
+  }
+
+  private ColumnCells decodeCells(SourceChunk chunk, int columnIndex) {
+    return new ColumnCells(
+        mapping.names().get(columnIndex), chunk.decoder().apply(columnIndex), chunk);
+  }
+
+  private ValueColumn convertKeys(SourceChunk chunk) {
+    String fileKey = mapping.fileKey();
+    ValueColumn keys =
+        fileKey == null
+            ? null
+            : new ValueColumn(
+                ColumnType.STRING, new long[chunk.rowCount()], null, new String[] {fileKey});
+    int remainingCount = mapping.keyIndexes().size();
+    for (int index : mapping.keyIndexes()) {
+      remainingCount--;
+      keys = appendKeyPart(keys, decodeCells(chunk, index), remainingCount == 0);
+    }
+    return requireNonNull(keys);
+  }
+
+  private ValueColumn appendKeyPart(
+      @Nullable ValueColumn prefixes, ColumnCells cells, boolean isLastPart) {
+    if (prefixes == null
+        && isLastPart
+        && cells.column() instanceof SourceColumn.Typed(ValueColumn column)
+        && column.type() == ColumnType.STRING
+        && findNull(column, cells.chunk().rowCount()) < 0
+        && Arrays.stream(column.dictionary()).allMatch(RecordConverter::isValidKey)) {
+      return column;
+    }
+    var dictionary = new StringDictionary();
+    long[] codes =
+        cells.convertCells(row -> {
+          String part = cells.getRequiredText(row);
+          if (!isLastPart && part.contains(keySeparator)) {
+            throw new CellException(
+                "contains '%s', which joins the key's parts. Choose another --key-separator"
+                    .formatted(keySeparator));
+          }
+          String key = prefixes == null ? part : prefixes.getValue(row) + keySeparator + part;
+          return dictionary.intern(ValueConverter.requireValidString(key, MAX_KEY_LENGTH));
+        });
+    return new ValueColumn(ColumnType.STRING, codes, null, dictionary.toArray());
+  }
+
+  private static boolean isValidKey(String key) {
+    return !key.isEmpty() && ValueConverter.isValidString(key, MAX_KEY_LENGTH);
+  }
+
+  private static int findNull(ValueColumn column, int rowCount) {
+    for (int row = 0; column.nulls() != null && row < rowCount; row++) {
+      if (column.isNull(row)) {
+        return row;
+      }
+    }
+    return -1;
+  }
+
+  private long[] convertRecordIds(SourceChunk chunk) {
+    if (mapping.recordIdIndex() < 0) {
+      return new long[chunk.rowCount()];
+    }
+    ColumnCells cells = decodeCells(chunk, mapping.recordIdIndex());
+    ValueColumn ids = valueConverter.convertValues(cells, ColumnType.INT64);
+    int nullRow = findNull(ids, chunk.rowCount());
+    if (nullRow >= 0) {
+      throw cells.createError(
+          ErrorCode.INVALID_INPUT, nullRow, "is null, but every row needs a record id");
+    }
+    return ids.values();
+  }
+
+  private long[] convertKnownTimes(ColumnCells eventCells, long[] eventTimes) {
+    return switch (knownTimeRule) {
+      case KnownTimeRule.Arrival _ -> new long[eventTimes.length];
+      case KnownTimeRule.Recorded(long frontier) -> {
+        ColumnCells cells = decodeCells(eventCells.chunk(), mapping.knownTimeIndex());
+        yield requireAfter(frontier, timeConverter.convertTimes(cells), cells);
+      }
+      case KnownTimeRule.Delayed(long delayNanos, long frontier) ->
+          requireAfter(
+              frontier,
+              eventCells.convertCells(row -> TimeConverter.addDelay(eventTimes[row], delayNanos)),
+              eventCells);
+    };
+  }
+
+  private static long[] requireAfter(long frontier, long[] knownTimes, ColumnCells cells) {
+    for (int row = 0; row < knownTimes.length; row++) {
+      if (knownTimes[row] <= frontier) {
+        throw cells.createError(
+            ErrorCode.BEHIND_FRONTIER,
+            row,
+            ("gives known_time %s, at or before the dataset's frontier %s. Sealed history cannot"
+                    + " change; pass --backfill to import into a new generation of the dataset")
+                .formatted(Times.format(knownTimes[row]), Times.format(frontier)));
+      }
+    }
+    return knownTimes;
+  }
+
+  private boolean[] convertDeleted(SourceChunk chunk) {
+    boolean[] deleted = new boolean[chunk.rowCount()];
+    if (mapping.deletedIndex() < 0) {
+      return deleted;
+    }
+    ColumnCells cells = decodeCells(chunk, mapping.deletedIndex());
+    ValueColumn flags = valueConverter.convertValues(cells, ColumnType.BOOLEAN);
+    for (int row = 0; row < deleted.length; row++) {
+      deleted[row] = !flags.isNull(row) && flags.values()[row] != 0;
+      if (deleted[row] && knownTimeRule instanceof KnownTimeRule.Delayed) {
+        throw cells.createError(
+            ErrorCode.INVALID_INPUT,
+            row,
+            "cancels a record. --known-delay would date this revision as early as its original");
+      }
+    }
+    return deleted;
+  }
+
+  private ValueColumn convertValues(SourceChunk chunk, Schema.Column column) {
+    Integer index = valueIndexesByName.get(column.name());
+    if (index != null) {
+      return valueConverter.convertValues(decodeCells(chunk, index), column.type());
+    }
+    boolean[] nulls = new boolean[chunk.rowCount()];
+    Arrays.fill(nulls, true);
+    return new ValueColumn(column.type(), new long[chunk.rowCount()], nulls);
+  }
+}

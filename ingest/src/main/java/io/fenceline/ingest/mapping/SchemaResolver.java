@@ -1,0 +1,139 @@
+package io.fenceline.ingest.mapping;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.table.ColumnNames;
+import io.fenceline.ingest.table.SourceChunk;
+import io.fenceline.ingest.table.SourceFile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the names and types of the value columns of files that are added to one dataset. The
+ * dataset's own columns come first, then {@code --type}, then the files' content. Not thread-safe.
+ */
+public final class SchemaResolver {
+  private static final int MAX_NAME_LENGTH = 256;
+
+  private final ReadOptions options;
+  private final TextValues spelling;
+  private final List<String> knownNames = new ArrayList<>();
+  private final Set<String> usedNames = new LinkedHashSet<>();
+  private final Map<String, ColumnType> fixedTypes = new HashMap<>();
+  private final Map<String, ColumnType> inferredTypes = new HashMap<>();
+  private final Set<String> unusedTypeNames;
+
+  public SchemaResolver(Schema datasetSchema, ReadOptions options) {
+    this.options = options;
+    spelling = new TextValues(options);
+    unusedTypeNames = new TreeSet<>(options.types().keySet());
+    for (Schema.Column column : datasetSchema.columns()) {
+      knownNames.add(column.name());
+      fixedTypes.put(column.name(), column.type());
+    }
+  }
+
+  /** Returns the index in the file of each value column, by its name in the dataset. */
+  public Map<String, Integer> addFile(SourceFile file, ColumnMapping mapping) {
+    Map<String, Integer> indexesByName = new LinkedHashMap<>();
+    for (int index : mapping.valueIndexes()) {
+      String name = resolveName(mapping.names().get(index), mapping.names());
+      if (!ValueConverter.isValidString(name, MAX_NAME_LENGTH)) {
+        throw file.createError(
+            "the name of column %d exceeds %d characters".formatted(index + 1, MAX_NAME_LENGTH));
+      }
+      if (indexesByName.put(name, index) != null) {
+        throw file.createError("two columns both become the dataset's column '" + name + "'");
+      }
+      applyDeclaredType(name, index, mapping);
+    }
+    usedNames.addAll(indexesByName.keySet());
+    indexesByName.keySet().stream()
+        .filter(name -> !knownNames.contains(name))
+        .forEachOrdered(knownNames::add);
+    return indexesByName;
+  }
+
+  /** Learns types from {@code chunk}. Returns whether all the file's columns now have one. */
+  public boolean inferTypes(Map<String, Integer> indexesByName, SourceChunk chunk) {
+    indexesByName.forEach((name, index) -> {
+      ColumnType type =
+          fixedTypes.containsKey(name)
+              ? null
+              : TypeInference.inferType(chunk.decoder().apply(index), chunk.rowCount(), spelling);
+      if (type != null) {
+        inferredTypes.merge(name, type, SchemaResolver::mergeTypes);
+      }
+    });
+    return indexesByName.keySet().stream().allMatch(name -> findType(name) != null);
+  }
+
+  /**
+   * Returns the columns of the added files.
+   *
+   * @param defaultType the type of a column that held only nulls; null omits such a column
+   */
+  public Schema buildSchema(@Nullable ColumnType defaultType) {
+    if (!unusedTypeNames.isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--type names %s, but the value columns are %s".formatted(unusedTypeNames, usedNames));
+    }
+    List<Schema.Column> columns = new ArrayList<>();
+    for (String name : usedNames) {
+      ColumnType type = findType(name) == null ? defaultType : findType(name);
+      if (type != null) {
+        columns.add(new Schema.Column(name, type));
+      }
+    }
+    return new Schema(columns);
+  }
+
+  private @Nullable ColumnType findType(String name) {
+    return fixedTypes.containsKey(name) ? fixedTypes.get(name) : inferredTypes.get(name);
+  }
+
+  /** Keeps the first type, so that a later file's unfit cell is reported, but widens integers. */
+  private static ColumnType mergeTypes(ColumnType first, ColumnType second) {
+    return first == ColumnType.INT64 && second == ColumnType.FLOAT64 ? second : first;
+  }
+
+  /** Reuses the dataset's spelling, and avoids the names that an export gives to other columns. */
+  private String resolveName(String sourceName, List<String> sourceNames) {
+    boolean isReserved = ReadOptions.DEFAULT_NAMES.contains(ColumnNames.normalizeName(sourceName));
+    String name = isReserved ? sourceName + "_value" : sourceName;
+    List<Integer> matches = ColumnNames.findMatches(knownNames, name);
+    if (matches.size() != 1) {
+      return name;
+    }
+    String knownName = knownNames.get(matches.getFirst());
+    return sourceNames.contains(knownName) ? name : knownName;
+  }
+
+  private void applyDeclaredType(String name, int index, ColumnMapping mapping) {
+    options
+        .types()
+        .forEach((declaredName, type) -> {
+          if (ColumnNames.findMatches(mapping.names(), declaredName).contains(index)) {
+            unusedTypeNames.remove(declaredName);
+            ColumnType existingType = fixedTypes.put(name, type);
+            if (existingType != null && mergeTypes(existingType, type) != type) {
+              throw new FencelineException(
+                  ErrorCode.SCHEMA_MISMATCH,
+                  "--type makes column '%s' %s, but in the dataset it is %s"
+                      .formatted(name, type, existingType));
+            }
+          }
+        });
+  }
+}

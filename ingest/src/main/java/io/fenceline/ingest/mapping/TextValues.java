@@ -1,0 +1,112 @@
+package io.fenceline.ingest.mapping;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.record.ColumnType;
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The spelling of nulls, booleans and numbers in text formats. Thread-safe. */
+final class TextValues {
+  private static final Set<String> NULL_WORDS =
+      Set.of("", "null", "na", "n/a", "#n/a", "<na>", "nan", "none", "-", "\\n");
+  private static final Set<String> TRUE_WORDS = Set.of("true", "t", "yes", "y", "1", "1.0");
+  private static final Set<String> FALSE_WORDS = Set.of("false", "f", "no", "n", "0", "0.0");
+  private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
+  private static final int MAX_NUMBER_LENGTH = 400;
+
+  private final Set<String> extraNullValues;
+  private final boolean hasDecimalComma;
+  private final String thousandsSeparator;
+  private final @Nullable Pattern groupedNumber;
+
+  TextValues(ReadOptions options) {
+    extraNullValues = Set.copyOf(options.nullValues());
+    hasDecimalComma = options.decimalComma();
+    thousandsSeparator = requireNonNullElse(options.thousandsSeparator(), "");
+    groupedNumber =
+        thousandsSeparator.isEmpty()
+            ? null
+            : Pattern.compile(
+                "[+-]?\\d{1,3}(?:%s\\d{3})++(?:[%s]\\d*)?"
+                    .formatted(Pattern.quote(thousandsSeparator), hasDecimalComma ? "," : "."));
+  }
+
+  /** {@code NA} is null among numbers and booleans, but text in a string column. */
+  boolean isNull(String text, boolean isLiteral, ColumnType type) {
+    if (extraNullValues.contains(text)) {
+      return true;
+    }
+    if (type == ColumnType.STRING) {
+      return !isLiteral && (text.equals("null") || text.equals("NULL"));
+    }
+    return text.length() <= 4 && NULL_WORDS.contains(text.toLowerCase(Locale.ROOT));
+  }
+
+  static boolean parseBoolean(String text) {
+    String word = text.strip().toLowerCase(Locale.ROOT);
+    if (!TRUE_WORDS.contains(word) && !FALSE_WORDS.contains(word)) {
+      throw new CellException("is not a boolean; expected true, false, 1 or 0");
+    }
+    return TRUE_WORDS.contains(word);
+  }
+
+  double parseDouble(String text) {
+    try {
+      return Double.parseDouble(normalizeNumber(text));
+    } catch (NumberFormatException e) {
+      if (INFINITY.matcher(text).matches()) {
+        return text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+      }
+      throw new CellException("is not a number. " + suggestFix(text));
+    }
+  }
+
+  long parseLong(String text) {
+    try {
+      String number = normalizeNumber(text);
+      // A spreadsheet writes a long integer with an exponent after it has dropped digits.
+      if (number.indexOf('e') < 0 && number.indexOf('E') < 0) {
+        return number.indexOf('.') < 0
+            ? Long.parseLong(number)
+            : new BigDecimal(number).longValueExact();
+      }
+    } catch (NumberFormatException | ArithmeticException e) {
+      throw createIntegerError();
+    }
+    throw createIntegerError();
+  }
+
+  static CellException createIntegerError() {
+    return new CellException(
+        "is not a 64-bit integer, which this column holds. A value column can be widened with --type COLUMN=float64");
+  }
+
+  /** Returns the text in Java's syntax, refusing what only Java reads as a number, like "1d". */
+  private String normalizeNumber(String text) {
+    String number = text.strip().replace('\u2212', '-');
+    if (groupedNumber != null && groupedNumber.matcher(number).matches()) {
+      number = number.replace(thousandsSeparator, "");
+    }
+    String symbols = hasDecimalComma ? ",+-eE" : ".+-eE";
+    for (int index = 0; index < number.length(); index++) {
+      char character = number.charAt(index);
+      boolean isDigit = character >= '0' && character <= '9';
+      if ((!isDigit && symbols.indexOf(character) < 0) || index == MAX_NUMBER_LENGTH) {
+        throw new NumberFormatException();
+      }
+    }
+    return hasDecimalComma ? number.replace(',', '.') : number;
+  }
+
+  private static String suggestFix(String text) {
+    return text.matches("[+-]?\\d[\\d.,' \\u00A0\\u202F]*")
+        ? "Name its separators with --decimal-comma or --thousands-separator"
+        : "Correct it, declare it null with --null-value, or make a new column text with --type"
+            + " COLUMN=string";
+  }
+}

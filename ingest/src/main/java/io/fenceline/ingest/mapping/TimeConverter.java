@@ -1,0 +1,195 @@
+package io.fenceline.ingest.mapping;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.ValueColumn;
+import io.fenceline.ingest.table.SourceColumn;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts time columns to nanoseconds. No unit or offset is guessed. Thread-safe. */
+final class TimeConverter {
+  private static final long MIN_TIME = Times.parse("1678-01-01");
+  private static final long MAX_TIME = Times.parse("2262-01-01") - 1;
+  private static final Pattern EPOCH_NUMBER = Pattern.compile("[+-]?\\d{1,30}(\\.\\d{1,30})?");
+
+  private final @Nullable ZoneId zone;
+  private final @Nullable String pattern;
+  private final @Nullable DateTimeFormatter formatter;
+  private final OptionalLong unitNanos;
+
+  TimeConverter(ReadOptions options) {
+    zone = options.findZone().orElse(null);
+    pattern = options.timeFormat();
+    formatter = pattern == null ? null : TimeFormats.compilePattern(pattern);
+    unitNanos = options.findUnitNanos();
+  }
+
+  long[] convertTimes(ColumnCells cells) {
+    return switch (cells.column()) {
+      case SourceColumn.Timestamps timestamps -> convertTimestamps(cells, timestamps);
+      case SourceColumn.Typed(ValueColumn column)
+          when column.type() == ColumnType.INT64 && unitNanos.isPresent() && formatter == null ->
+          scaleCounts(cells, column.values(), column::isNull, unitNanos.getAsLong());
+      case SourceColumn.Typed(ValueColumn column) when column.type() == ColumnType.FLOAT64 ->
+          cells.convertCells(row -> parseTime(removeExponent(cells.getRequiredText(row))));
+      default -> cells.convertCells(row -> parseTime(cells.getRequiredText(row)));
+    };
+  }
+
+  static long addDelay(long time, long delayNanos) {
+    if (time > MAX_TIME - delayNanos) {
+      throw createRangeError();
+    }
+    return time + delayNanos;
+  }
+
+  private long[] convertTimestamps(ColumnCells cells, SourceColumn.Timestamps timestamps) {
+    long nanosPerUnit = timestamps.unit().getDuration().toNanos();
+    long[] times = scaleCounts(cells, timestamps.counts(), timestamps::isNull, nanosPerUnit);
+    ZoneId localZone = zone;
+    if (!timestamps.isLocal() || localZone == null) {
+      return times;
+    }
+    boolean isDate = timestamps.unit() == ChronoUnit.DAYS;
+    return cells.convertCells(row -> {
+      var local = LocalDateTime.ofInstant(Times.toInstant(times[row]), ZoneOffset.UTC);
+      return resolveTime(local.toLocalDate(), isDate ? null : local.toLocalTime(), localZone);
+    });
+  }
+
+  private static long[] scaleCounts(
+      ColumnCells cells, long[] counts, IntPredicate isNull, long nanosPerUnit) {
+    long minCount = MIN_TIME / nanosPerUnit;
+    long maxCount = MAX_TIME / nanosPerUnit;
+    return cells.convertCells(row -> {
+      if (isNull.test(row)) {
+        throw ColumnCells.createMissingValueError();
+      }
+      if (counts[row] < minCount || counts[row] > maxCount) {
+        throw createRangeError();
+      }
+      return counts[row] * nanosPerUnit;
+    });
+  }
+
+  private static String removeExponent(String text) {
+    return text.contains("E") ? new BigDecimal(text).toPlainString() : text;
+  }
+
+  private long parseTime(String text) {
+    TemporalAccessor fields = formatter == null ? null : tryParse(formatter, text);
+    if (fields != null) {
+      return resolveFields(fields);
+    }
+    if (text.indexOf('-') <= 0 && EPOCH_NUMBER.matcher(text).matches()) {
+      return parseEpochNumber(text);
+    }
+    fields = tryParse(TimeFormats.ISO, text);
+    if (fields == null) {
+      fields = tryParse(TimeFormats.ISO, TimeFormats.normalizeIsoText(text));
+    }
+    // Beside --time-format, only a complete ISO time cannot be a misspelling of that format.
+    if (fields != null && (pattern == null || fields.query(TemporalQueries.zone()) != null)) {
+      return resolveFields(fields);
+    }
+    throw new CellException(
+        pattern != null
+            ? "is not a valid time in --time-format '%s'".formatted(pattern)
+            : "is not a valid ISO-8601 time, such as 2024-01-02T14:30:00Z. Describe any other"
+                + " format, as in --time-format '%d/%m/%Y %H:%M'");
+  }
+
+  private static @Nullable TemporalAccessor tryParse(DateTimeFormatter formatter, String text) {
+    try {
+      return formatter.parse(text);
+    } catch (DateTimeParseException e) {
+      return null;
+    }
+  }
+
+  private long parseEpochNumber(String text) {
+    if (unitNanos.isEmpty()) {
+      throw new CellException(
+          "is a number. Pass --time-unit s, ms, us or ns for an epoch time, or a format such as"
+              + " --time-format %Y%m%d");
+    }
+    BigDecimal nanos = new BigDecimal(text).multiply(BigDecimal.valueOf(unitNanos.getAsLong()));
+    if (nanos.compareTo(BigDecimal.valueOf(MIN_TIME)) < 0
+        || nanos.compareTo(BigDecimal.valueOf(MAX_TIME)) > 0) {
+      throw createRangeError();
+    }
+    if (nanos.scale() > 0 && nanos.stripTrailingZeros().scale() > 0) {
+      throw new CellException("is more precise than a nanosecond");
+    }
+    return nanos.longValue();
+  }
+
+  private long resolveFields(TemporalAccessor fields) {
+    LocalDate date = fields.query(TemporalQueries.localDate());
+    LocalTime time = fields.query(TemporalQueries.localTime());
+    if (date == null) {
+      throw new CellException("has no year, month and day in --time-format '" + pattern + "'");
+    }
+    if (time == null
+        && (fields.isSupported(ChronoField.HOUR_OF_AMPM)
+            || fields.isSupported(ChronoField.MINUTE_OF_HOUR))) {
+      throw new CellException("has no hour of the day in --time-format '" + pattern + "'");
+    }
+    if (date.getYear() < 1677 || date.getYear() > 2262) {
+      throw createRangeError();
+    }
+    ZoneId ownZone = fields.query(TemporalQueries.offset());
+    ownZone = ownZone != null ? ownZone : fields.query(TemporalQueries.zoneId());
+    ZoneId effectiveZone = ownZone != null ? ownZone : zone;
+    if (effectiveZone == null) {
+      throw new CellException(
+          "has no UTC offset. Name its time zone, as in --timezone UTC or --timezone"
+              + " America/New_York");
+    }
+    return resolveTime(date, time, effectiveZone);
+  }
+
+  private static long resolveTime(LocalDate date, @Nullable LocalTime time, ZoneId zone) {
+    if (time == null) {
+      return toNanos(date.atStartOfDay(zone).toInstant());
+    }
+    LocalDateTime local = date.atTime(time);
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+    if (offsets.size() != 1) {
+      throw new CellException(
+          "%s in %s, because of a daylight-saving change. Write it with its UTC offset"
+              .formatted(offsets.isEmpty() ? "does not exist" : "is ambiguous", zone));
+    }
+    return toNanos(local.toInstant(offsets.getFirst()));
+  }
+
+  private static long toNanos(Instant instant) {
+    long second = instant.getEpochSecond();
+    if (second < MIN_TIME / Times.SECOND || second > MAX_TIME / Times.SECOND) {
+      throw createRangeError();
+    }
+    return Times.toNanos(instant);
+  }
+
+  private static CellException createRangeError() {
+    return new CellException("is outside the supported years 1678 to 2261");
+  }
+}

@@ -1,0 +1,80 @@
+package io.fenceline.ingest.mapping;
+
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.ingest.table.SourceColumn;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the type of a column from one chunk.
+ *
+ * <p>A text column that mostly resembles numbers is numeric, so that a typo or an unexpected number
+ * format is reported and does not silently turn prices into strings. Numbers are FLOAT64, because
+ * later rows may have fractions; only integers that a double would round are INT64.
+ */
+final class TypeInference {
+  private static final Pattern NUMBER_LIKE =
+      Pattern.compile(
+          "[(+\\-\\u2212]?\\p{Sc}?\\h?-?[.,]?\\d[\\d.,'\\h]*+([eE][+-]?\\d+)?[%\\p{Sc})-]?"
+              + "|[+-]?(?i:inf(inity)?)");
+  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d{1,19}");
+  private static final int MAX_SAMPLE_COUNT = 10_000;
+
+  private TypeInference() {}
+
+  /** Returns null if the chunk holds only nulls of no declared type. */
+  static @Nullable ColumnType inferType(SourceColumn column, int rowCount, TextValues spelling) {
+    return switch (column) {
+      case SourceColumn.Typed typed -> typed.column().type();
+      case SourceColumn.Timestamps _ -> ColumnType.STRING;
+      case SourceColumn.Text text -> inferTextType(text, rowCount, spelling);
+    };
+  }
+
+  private static @Nullable ColumnType inferTextType(
+      SourceColumn.Text column, int rowCount, TextValues spelling) {
+    List<String> samples = new ArrayList<>();
+    int literalCount = 0;
+    for (int row = 0; row < rowCount && samples.size() + literalCount < MAX_SAMPLE_COUNT; row++) {
+      String text = column.getText(row);
+      if (column.isLiteral()[row]) {
+        literalCount++;
+      } else if (text != null && !spelling.isNull(text, false, ColumnType.FLOAT64)) {
+        samples.add(text);
+      }
+    }
+    if (literalCount > samples.size()) {
+      return ColumnType.STRING;
+    }
+    return samples.isEmpty() ? null : classifySamples(samples);
+  }
+
+  private static ColumnType classifySamples(List<String> samples) {
+    if (isMajority(
+        samples, text -> text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"))) {
+      return ColumnType.BOOLEAN;
+    }
+    if (!isMajority(samples, NUMBER_LIKE.asMatchPredicate())) {
+      return ColumnType.STRING;
+    }
+    if (!samples.stream().allMatch(INTEGER.asMatchPredicate())) {
+      return ColumnType.FLOAT64;
+    }
+    if (samples.stream().anyMatch(text -> text.length() > 1 && text.startsWith("0"))) {
+      return ColumnType.STRING;
+    }
+    int bitCount =
+        samples.stream().mapToInt(text -> new BigInteger(text).bitLength()).max().orElse(0);
+    return bitCount > Double.PRECISION && bitCount < Long.SIZE
+        ? ColumnType.INT64
+        : ColumnType.FLOAT64;
+  }
+
+  private static boolean isMajority(List<String> samples, Predicate<String> predicate) {
+    return 2 * samples.stream().filter(predicate).count() >= samples.size();
+  }
+}

@@ -1,0 +1,134 @@
+package io.fenceline.ingest.sort;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * Partitions any number of rows, added in any order, into disjoint ranges of event time that each
+ * fit in memory. Batches become sorted runs, which spill to files; a partition is one slice of each
+ * run, so every row is written and read once.
+ *
+ * <p>{@link #addBatch} is thread-safe, and all its calls precede {@link #listPartitions}.
+ */
+public final class EventTimePartitioner implements AutoCloseable {
+  public static final int DEFAULT_PARTITION_ROW_COUNT = 1 << 20;
+
+  private static final long MAX_HEAP_BYTE_COUNT = 32 << 20;
+  private static final long PARTITION_BYTE_COUNT = 64 << 20;
+  private static final long MAX_PARTITION_BYTE_COUNT = 4 * PARTITION_BYTE_COUNT;
+
+  private final Schema schema;
+  private final Path spillDirectory;
+  private final Arena mappings = Arena.ofShared();
+  private final Map<Long, SortedRun> runsByFirstOrdinal = new ConcurrentSkipListMap<>();
+  private final AtomicLong encodedByteCount = new AtomicLong();
+
+  public EventTimePartitioner(Schema schema, Path spillDirectory) {
+    this.schema = schema;
+    this.spillDirectory = spillDirectory;
+  }
+
+  /** Adds a non-empty batch that has this partitioner's schema. Ordinals are unique. */
+  public void addBatch(RecordBatch batch) {
+    long firstOrdinal = batch.ordinals()[0];
+    byte[] bytes = SortedRun.encode(batch);
+    MemorySegment memory =
+        encodedByteCount.addAndGet(bytes.length) <= MAX_HEAP_BYTE_COUNT
+            ? MemorySegment.ofArray(bytes)
+            : spillRun(spillDirectory.resolve("run-" + firstOrdinal), bytes);
+    runsByFirstOrdinal.put(firstOrdinal, new SortedRun(memory, batch.rowCount()));
+  }
+
+  /**
+   * Returns readers of partitions of about {@code maxRowCount} rows, in event time order. In a
+   * partition, rows with one event time keep the order of their batches' ordinals and rows.
+   */
+  public List<Supplier<RecordBatch>> listPartitions(int maxRowCount) {
+    List<SortedRun> runs = List.copyOf(runsByFirstOrdinal.values());
+    long rowCount = countRowsThrough(runs, Long.MAX_VALUE);
+    if (rowCount == 0) {
+      return List.of();
+    }
+    long rowByteCount =
+        (long) Long.BYTES * (SortedRun.FIRST_VALUE + schema.columns().size())
+            + runs.stream().mapToLong(SortedRun::getDictionaryByteCount).sum() / rowCount;
+    long rowLimit = Math.clamp(PARTITION_BYTE_COUNT / rowByteCount, 1, maxRowCount);
+    long targetRowCount = Math.ceilDiv(rowCount, Math.ceilDiv(rowCount, rowLimit));
+
+    List<Supplier<RecordBatch>> partitions = new ArrayList<>();
+    long previousTime = Long.MIN_VALUE;
+    long previousCount = 0;
+    while (previousCount < rowCount) {
+      long afterTime = previousTime;
+      long throughTime = findTimeOfRow(runs, Math.min(rowCount, previousCount + targetRowCount));
+      long count = countRowsThrough(runs, throughTime);
+      checkPartitionSize(count - previousCount, rowByteCount, throughTime);
+      partitions.add(() -> new Partition(runs, afterTime, throughTime).readBatch(schema));
+      previousTime = throughTime;
+      previousCount = count;
+    }
+    return partitions;
+  }
+
+  @Override
+  public void close() {
+    mappings.close();
+  }
+
+  private static void checkPartitionSize(long rowCount, long rowByteCount, long eventTime) {
+    if (rowCount * rowByteCount > MAX_PARTITION_BYTE_COUNT) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "More than %d rows share event_time %s; import them in several parts"
+              .formatted(
+                  (MAX_PARTITION_BYTE_COUNT - PARTITION_BYTE_COUNT) / rowByteCount,
+                  Times.format(eventTime)));
+    }
+  }
+
+  /** Returns the least event time with {@code rowCount} or more rows at or before it. */
+  private static long findTimeOfRow(List<SortedRun> runs, long rowCount) {
+    long low = Long.MIN_VALUE;
+    long high = Long.MAX_VALUE;
+    while (low < high) {
+      long middle = low + ((high - low) >>> 1);
+      if (countRowsThrough(runs, middle) >= rowCount) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private static long countRowsThrough(List<SortedRun> runs, long time) {
+    long rowCount = 0;
+    for (SortedRun run : runs) {
+      rowCount += run.countRowsThrough(time);
+    }
+    return rowCount;
+  }
+
+  private MemorySegment spillRun(Path file, byte[] bytes) {
+    try (FileChannel channel = FileChannel.open(Files.write(file, bytes))) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, bytes.length, mappings);
+    } catch (IOException e) {
+      throw Workspace.createWriteError(file, e);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.fenceline.ingest.table;
+
+import java.math.BigDecimal;
+import java.time.temporal.ChronoUnit;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DateMilliVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.FloatingPointVector;
+import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.VariableWidthFieldVector;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
+
+/**
+ * A range of an Arrow vector, with its dictionary resolved.
+ *
+ * @param indexes maps a row of the range to its index in {@code values}
+ */
+record ArrowColumn(FieldVector values, IntUnaryOperator indexes, CellEncoder encoder) {
+
+  static ArrowColumn of(
+      FieldVector vector,
+      DictionaryProvider dictionaries,
+      int offset,
+      int rowCount,
+      IntFunction<String> locator) {
+    DictionaryEncoding encoding = vector.getField().getDictionary();
+    FieldVector values =
+        encoding == null ? vector : dictionaries.lookup(encoding.getId()).getVector();
+    IntUnaryOperator indexes =
+        encoding == null
+            ? row -> offset + row
+            : row -> Math.toIntExact(((BaseIntVector) vector).getValueAsLong(offset + row));
+    boolean[] nulls =
+        CellEncoder.findNulls(
+            rowCount, row -> vector.isNull(offset + row) || values.isNull(indexes.applyAsInt(row)));
+    return new ArrowColumn(
+        values, indexes, new CellEncoder(vector.getName(), rowCount, nulls, locator));
+  }
+
+  SourceColumn decodeColumn(SourceFile file) {
+    ArrowType type = values.getField().getType();
+    return switch (type) {
+      case ArrowType.Int integer ->
+          encoder.encodeIntegers(
+              collectValues(((BaseIntVector) values)::getValueAsLong), !integer.getIsSigned());
+      case ArrowType.FloatingPoint _ ->
+          encoder.encodeFloats(
+              row -> ((FloatingPointVector) values).getValueAsDouble(indexes.applyAsInt(row)));
+      case ArrowType.Decimal _ ->
+          encoder.encodeFloats(
+              row -> ((BigDecimal) values.getObject(indexes.applyAsInt(row))).doubleValue());
+      case ArrowType.Bool _ ->
+          encoder.encodeBooleans(row -> ((BitVector) values).get(indexes.applyAsInt(row)) != 0);
+      case ArrowType.Timestamp timestamp ->
+          decodeTimes(
+              ((TimeStampVector) values)::get, getUnit(timestamp), timestamp.getTimezone() == null);
+      case ArrowType.Date _ ->
+          values instanceof DateDayVector days
+              ? decodeTimes(days::get, ChronoUnit.DAYS, true)
+              : decodeTimes(((DateMilliVector) values)::get, ChronoUnit.MILLIS, true);
+      case ArrowType.Null _ ->
+          new SourceColumn.Text(new String[encoder.rowCount()], new boolean[encoder.rowCount()]);
+      case ArrowType _ when values instanceof VariableWidthFieldVector strings ->
+          decodeStrings(strings);
+      default -> throw FormatReader.createTypeError(file, encoder.columnName(), type);
+    };
+  }
+
+  private long[] collectValues(IntToLongFunction getValue) {
+    return encoder.collectValues(row -> getValue.applyAsLong(indexes.applyAsInt(row)));
+  }
+
+  private SourceColumn decodeTimes(IntToLongFunction getCount, ChronoUnit unit, boolean isLocal) {
+    return new SourceColumn.Timestamps(collectValues(getCount), encoder.nulls(), unit, isLocal);
+  }
+
+  private SourceColumn decodeStrings(VariableWidthFieldVector strings) {
+    var dictionary = new Utf8Dictionary();
+    return encoder.encodeStrings(
+        dictionary,
+        row -> {
+          byte[] bytes = strings.get(indexes.applyAsInt(row));
+          return dictionary.intern(bytes, 0, bytes.length);
+        });
+  }
+
+  private static ChronoUnit getUnit(ArrowType.Timestamp type) {
+    return switch (type.getUnit()) {
+      case SECOND -> ChronoUnit.SECONDS;
+      case MILLISECOND -> ChronoUnit.MILLIS;
+      case MICROSECOND -> ChronoUnit.MICROS;
+      case NANOSECOND -> ChronoUnit.NANOS;
+    };
+  }
+}

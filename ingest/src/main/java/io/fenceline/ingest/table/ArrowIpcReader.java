@@ -1,0 +1,93 @@
+package io.fenceline.ingest.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.apache.arrow.compression.CommonsCompressionFactory;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowFileReader;
+import org.apache.arrow.vector.ipc.ArrowReader;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the Arrow IPC file (Feather) and stream formats. */
+final class ArrowIpcReader implements FormatReader {
+  static final String FILE_MAGIC = "ARROW1";
+  static final String STREAM_MAGIC = "\377\377\377\377";
+
+  /** Bounds the native memory of the record batches that all readers hold. */
+  private static final BufferAllocator ALLOCATOR = new RootAllocator(4L << 30);
+
+  private final SourceFile file;
+  private final ArrowReader reader;
+  private final VectorSchemaRoot batch;
+  private int batchOffset;
+  private long nextRowIndex;
+
+  private ArrowIpcReader(SourceFile file, ArrowReader reader) throws IOException {
+    this.file = file;
+    this.reader = reader;
+    batch = reader.getVectorSchemaRoot();
+  }
+
+  static ArrowIpcReader open(SourceFile file) throws IOException {
+    boolean isFileFormat;
+    try (InputStream input = file.openStream()) {
+      isFileFormat = new String(input.readNBytes(FILE_MAGIC.length()), UTF_8).equals(FILE_MAGIC);
+    }
+    var codecs = CommonsCompressionFactory.INSTANCE;
+    ArrowReader reader =
+        isFileFormat
+            ? new ArrowFileReader(file.content().openChannel(), ALLOCATOR, codecs)
+            : new ArrowStreamReader(file.openStream(), ALLOCATOR, codecs);
+    try {
+      return new ArrowIpcReader(file, reader);
+    } catch (IOException | RuntimeException e) {
+      reader.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public List<String> getColumnNames() {
+    return batch.getSchema().getFields().stream().map(Field::getName).toList();
+  }
+
+  @Override
+  public @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount)
+      throws IOException {
+    while (batchOffset == batch.getRowCount()) {
+      batchOffset = 0;
+      if (!reader.loadNextBatch()) {
+        return null;
+      }
+    }
+    int rowCount = Math.min(maxRowCount, batch.getRowCount() - batchOffset);
+    long firstRowIndex = nextRowIndex;
+    IntFunction<String> locator = row -> file.describeRow(firstRowIndex + row);
+    Map<Integer, SourceColumn> columns = new HashMap<>();
+    for (int index : columnIndexes) {
+      FieldVector vector = batch.getVector(index);
+      columns.put(
+          index, ArrowColumn.of(vector, reader, batchOffset, rowCount, locator).decodeColumn(file));
+    }
+    batchOffset += rowCount;
+    nextRowIndex += rowCount;
+    return new SourceChunk(rowCount, index -> requireNonNull(columns.get(index)), locator);
+  }
+
+  @Override
+  public void close() throws IOException {
+    reader.close();
+  }
+}

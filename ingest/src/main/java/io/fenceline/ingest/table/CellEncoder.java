@@ -1,0 +1,76 @@
+package io.fenceline.ingest.table;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.ValueColumn;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a typed column from a binary format's cells. It never asks for a null cell's value. */
+record CellEncoder(
+    String columnName, int rowCount, boolean @Nullable [] nulls, IntFunction<String> locator) {
+
+  static boolean[] findNulls(int rowCount, IntPredicate isNull) {
+    boolean[] nulls = new boolean[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      nulls[row] = isNull.test(row);
+    }
+    return nulls;
+  }
+
+  long[] collectValues(IntToLongFunction getValue) {
+    long[] values = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      if (hasValue(row)) {
+        values[row] = getValue.applyAsLong(row);
+      }
+    }
+    return values;
+  }
+
+  SourceColumn encodeBooleans(IntPredicate getValue) {
+    long[] values = collectValues(row -> getValue.test(row) ? 1 : 0);
+    return SourceColumn.Typed.of(ColumnType.BOOLEAN, values, nulls);
+  }
+
+  SourceColumn encodeFloats(IntToDoubleFunction getValue) {
+    long[] bits = collectValues(row -> Double.doubleToRawLongBits(getValue.applyAsDouble(row)));
+    return SourceColumn.Typed.of(ColumnType.FLOAT64, bits, nulls);
+  }
+
+  SourceColumn encodeIntegers(long[] values, boolean isUnsigned) {
+    if (isUnsigned) {
+      checkNonNegative(
+          values, value -> "'%s' exceeds the int64 range".formatted(Long.toUnsignedString(value)));
+    }
+    return SourceColumn.Typed.of(ColumnType.INT64, values, nulls);
+  }
+
+  /** Builds a string column; {@code internCell} adds a row's bytes to {@code dictionary}. */
+  SourceColumn encodeStrings(Utf8Dictionary dictionary, IntToLongFunction internCell) {
+    long[] codes = collectValues(internCell);
+    checkNonNegative(codes, _ -> "the value is not UTF-8 text");
+    return new SourceColumn.Typed(
+        new ValueColumn(ColumnType.STRING, codes, nulls, dictionary.toArray()));
+  }
+
+  private boolean hasValue(int row) {
+    return nulls == null || !nulls[row];
+  }
+
+  private void checkNonNegative(long[] values, LongFunction<String> describeValue) {
+    for (int row = 0; row < rowCount; row++) {
+      if (values[row] < 0 && hasValue(row)) {
+        throw new FencelineException(
+            ErrorCode.INVALID_INPUT,
+            "%s, column '%s': %s"
+                .formatted(locator.apply(row), columnName, describeValue.apply(values[row])));
+      }
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.fenceline.ingest.table;
+
+import static java.util.Objects.requireNonNullElse;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CloseableIterator;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** A cursor over the non-blank rows of delimited text. Unquoted fields are trimmed. */
+final class DelimitedRows implements Closeable {
+  private final SourceFile file;
+  private final CloseableIterator<Boolean> parser;
+  private final List<String> fields = new ArrayList<>();
+  private final BitSet quotedFields = new BitSet();
+  private long lineNumber;
+  private int nonEmptyWidth;
+
+  DelimitedRows(SourceFile file, Charset charset, char delimiter) throws IOException {
+    this.file = file;
+    parser =
+        CsvReader.builder()
+            .fieldSeparator(delimiter)
+            .detectBomHeader(true)
+            .allowExtraFields(true)
+            .allowMissingFields(true)
+            .build(new FieldHandler(), file.openStream(), charset)
+            .iterator();
+  }
+
+  /** Moves to the next row that has a non-empty field. Returns false at the end. */
+  boolean advanceRow() {
+    try {
+      while (parser.hasNext()) {
+        if (parser.next()) {
+          return true;
+        }
+      }
+      return false;
+    } catch (CsvParseException e) {
+      throw file.createLineError(
+          lineNumber, "malformed row: " + requireNonNullElse(e.getCause(), e).getMessage());
+    }
+  }
+
+  /** Returns the current row's fields, in a list that the next row reuses. */
+  List<String> getFields() {
+    return fields;
+  }
+
+  boolean isQuoted(int fieldIndex) {
+    return quotedFields.get(fieldIndex);
+  }
+
+  /** Returns the number of fields up to the last non-empty one. */
+  int getNonEmptyWidth() {
+    return nonEmptyWidth;
+  }
+
+  long getLineNumber() {
+    return lineNumber;
+  }
+
+  @Override
+  public void close() throws IOException {
+    parser.close();
+  }
+
+  /** Fills the cursor's fields. The parsed record is whether the row has content. */
+  private final class FieldHandler extends AbstractBaseCsvCallbackHandler<Boolean> {
+    @Override
+    protected void handleBegin(long startingLineNumber) {
+      lineNumber = startingLineNumber;
+      nonEmptyWidth = 0;
+      fields.clear();
+      quotedFields.clear();
+    }
+
+    @Override
+    protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
+      String text = new String(buffer, offset, length);
+      if (isQuoted) {
+        quotedFields.set(index);
+      } else {
+        text = text.strip();
+      }
+      fields.add(text);
+      if (!text.isEmpty()) {
+        nonEmptyWidth = index + 1;
+      }
+    }
+
+    @Override
+    protected Boolean buildRecord() {
+      return nonEmptyWidth > 0;
+    }
+  }
+}

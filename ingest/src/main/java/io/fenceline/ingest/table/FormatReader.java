@@ -1,0 +1,24 @@
+package io.fenceline.ingest.table;
+
+import io.fenceline.core.FencelineException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one file format, in chunks. Not thread-safe. */
+interface FormatReader extends Closeable {
+  List<String> getColumnNames();
+
+  /**
+   * Returns the next 1 to {@code maxRowCount} rows, or null at the end. Every call passes the same
+   * arguments.
+   */
+  @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount) throws IOException;
+
+  static FencelineException createTypeError(SourceFile file, String columnName, Object type) {
+    return file.createError(
+        "column '%s' has the unsupported type %s. Name the other value columns with --columns"
+            .formatted(columnName, type));
+  }
+}

@@ -1,0 +1,69 @@
+package io.fenceline.ingest.table;
+
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.ValueColumn;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One column of a {@link SourceChunk}, as its file format represents it. */
+public sealed interface SourceColumn {
+  /** Returns the cell as text, or null if the file has no value there. */
+  @Nullable String getText(int row);
+
+  /**
+   * Cells of a text format, whose type is not declared.
+   *
+   * @param isLiteral marks the cells that the file quotes in order to say that they are strings
+   */
+  record Text(@Nullable String[] cells, boolean[] isLiteral) implements SourceColumn {
+    @Override
+    public @Nullable String getText(int row) {
+      return cells[row];
+    }
+  }
+
+  /** Cells of a declared type. */
+  record Typed(ValueColumn column) implements SourceColumn {
+    static Typed of(ColumnType type, long[] values, boolean @Nullable [] nulls) {
+      return new Typed(new ValueColumn(type, values, nulls));
+    }
+
+    @Override
+    public @Nullable String getText(int row) {
+      Object value = column.getValue(row);
+      return value == null ? null : value.toString();
+    }
+  }
+
+  /**
+   * Timestamps or dates.
+   *
+   * @param counts the number of {@code unit}s since 1970-01-01
+   * @param isLocal whether the file declares no time zone for them
+   */
+  record Timestamps(long[] counts, boolean @Nullable [] nulls, ChronoUnit unit, boolean isLocal)
+      implements SourceColumn {
+    public boolean isNull(int row) {
+      return nulls != null && nulls[row];
+    }
+
+    @Override
+    public @Nullable String getText(int row) {
+      if (isNull(row)) {
+        return null;
+      }
+      try {
+        if (unit == ChronoUnit.DAYS) {
+          return LocalDate.ofEpochDay(counts[row]).toString();
+        }
+        String text = Instant.EPOCH.plus(counts[row], unit).toString();
+        return isLocal ? text.replace("Z", "") : text;
+      } catch (DateTimeException | ArithmeticException e) {
+        return counts[row] + " " + unit;
+      }
+    }
+  }
+}

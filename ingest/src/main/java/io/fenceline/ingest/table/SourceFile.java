@@ -1,0 +1,71 @@
+package io.fenceline.ingest.table;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPInputStream;
+import org.apache.arrow.vector.util.ByteArrayReadableSeekableByteChannel;
+
+/**
+ * A user's file, on disk or in memory, that can be opened any number of times.
+ *
+ * @param name the user's name for it, which is never used as a path
+ * @param lineOffset added to reported line numbers, if this is one block of a longer text
+ */
+public record SourceFile(String name, long lineOffset, Content content) {
+  private static final int BUFFER_BYTE_COUNT = 1 << 16;
+
+  /** Opens the bytes at their start. */
+  @FunctionalInterface
+  public interface Content {
+    SeekableByteChannel openChannel() throws IOException;
+  }
+
+  public static SourceFile of(String name, Path path) {
+    return new SourceFile(name, 0, () -> Files.newByteChannel(path));
+  }
+
+  public static SourceFile of(String name, byte[] bytes) {
+    return new SourceFile(name, 0, () -> new ByteArrayReadableSeekableByteChannel(bytes));
+  }
+
+  /** Opens the bytes, decompressed if they are gzip. The stream supports {@code mark}. */
+  InputStream openStream() throws IOException {
+    var input =
+        new BufferedInputStream(Channels.newInputStream(content.openChannel()), BUFFER_BYTE_COUNT);
+    try {
+      input.mark(2);
+      boolean isGzip = (input.read() | input.read() << 8) == GZIPInputStream.GZIP_MAGIC;
+      input.reset();
+      return isGzip
+          ? new BufferedInputStream(new GZIPInputStream(input, BUFFER_BYTE_COUNT))
+          : input;
+    } catch (IOException e) {
+      input.close();
+      throw e;
+    }
+  }
+
+  public FencelineException createError(String reason) {
+    return new FencelineException(ErrorCode.INVALID_INPUT, name + ": " + reason);
+  }
+
+  FencelineException createLineError(long lineNumber, String reason) {
+    return new FencelineException(
+        ErrorCode.INVALID_INPUT, describeLine(lineNumber) + ": " + reason);
+  }
+
+  String describeLine(long lineNumber) {
+    return name + ", line " + (lineNumber + lineOffset);
+  }
+
+  String describeRow(long rowIndex) {
+    return name + ", row " + (rowIndex + 1);
+  }
+}
