@@ -12,6 +12,15 @@ public interface BarSource {
   @FunctionalInterface
   interface RevisionSink {
     void accept(long bar, int slot, double value);
+
+    /** Returns a sink that applies revisions to {@code rows}, and ignores those of later bars. */
+    static RevisionSink overwriteRows(long firstBar, double[][] rows) {
+      return (bar, slot, value) -> {
+        if (bar - firstBar < rows.length) {
+          rows[(int) (bar - firstBar)][slot] = value;
+        }
+      };
+    }
   }
 
   /**

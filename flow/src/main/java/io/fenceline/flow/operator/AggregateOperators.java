@@ -1,5 +1,11 @@
 package io.fenceline.flow.operator;
 
+import io.fenceline.flow.kernel.aggregate.AggregateKernel.Fold;
+import io.fenceline.flow.kernel.aggregate.AggregateKernel.Latest;
+import io.fenceline.flow.kernel.aggregate.CountFold;
+import io.fenceline.flow.kernel.aggregate.ExtremeFold;
+import io.fenceline.flow.kernel.aggregate.OrderedFolds;
+import io.fenceline.flow.kernel.aggregate.SumFold;
 import java.util.List;
 
 /** Defines the operators that read records: the aggregates, and the joins used inside them. */
@@ -8,26 +14,26 @@ final class AggregateOperators {
       OperatorDefinition.buildAll(
           define("first", "The number or string e of the bar's first record.")
               .anyValues("e")
-              .keepArgumentType(),
+              .keepArgumentType().kernel(_ -> (Fold) OrderedFolds::findFirst),
           define("last", "The number or string e of the bar's last record.")
               .anyValues("e")
-              .keepArgumentType(),
-          define("min", "The minimum of e over the bar's records.").values("e"),
-          define("max", "The maximum of e over the bar's records.").values("e"),
-          define("sum", "The sum of e over the bar's records.").values("e"),
-          define("product", "The product of e over the bar's records.").values("e"),
-          define("mean", "The mean of e over the bar's records.").values("e"),
+              .keepArgumentType().kernel(_ -> (Fold) OrderedFolds::findLast),
+          define("min", "The minimum of e over the bar's records.").values("e").kernel(_ -> ExtremeFold.createMinimum()),
+          define("max", "The maximum of e over the bar's records.").values("e").kernel(_ -> ExtremeFold.createMaximum()),
+          define("sum", "The exact sum of e over the bar's records, rounded once.").values("e").kernel(_ -> SumFold.createSum()),
+          define("product", "The product of e over the bar's records.").values("e").kernel(_ -> (Fold) OrderedFolds::computeProduct),
+          define("mean", "The mean of e over the bar's records.").values("e").kernel(_ -> SumFold.createMean()),
           define("count", "The number of the bar's records; null, not 0, if there are none.")
-              .values("e"),
+              .values("e").kernel(_ -> new CountFold()),
           define(
                   "latest",
                   "The number or string e of the last record whose event time is in (bar end - max_age, bar end].")
               .anyValues("e")
               .parameters(Parameter.MAX_AGE)
-              .keepArgumentType(),
+              .keepArgumentType().kernel(_ -> (Latest) (value, _) -> value),
           define("latest_age", "The seconds from the record that `latest` selects to the bar end.")
               .values("e")
-              .parameters(Parameter.MAX_AGE),
+              .parameters(Parameter.MAX_AGE).kernel(_ -> (Latest) (_, ageNanos) -> ageNanos / 1e9),
           defineJoin("previous", "e of the last record before this one in the same dataset."),
           defineJoin(
               "asof",

@@ -1,0 +1,77 @@
+package io.fenceline.engine.bars.block;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.StringTable;
+import io.fenceline.engine.bars.fold.BarRange;
+import io.fenceline.engine.bars.fold.KeyFolder;
+import io.fenceline.flow.operator.ValueType;
+import io.fenceline.flow.plan.Input;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Computes blocks from segments. It is a pure function, and uses only the calling thread. */
+public final class BarBlockComputer {
+  private BarBlockComputer() {}
+
+  /** Scans the group's segments once, and returns one block for each aggregate, in their order. */
+  public static List<BarBlock> computeBlocks(BarBlockGroup group, SegmentLoader loader) {
+    Map<String, List<Segment>> segments = new LinkedHashMap<>();
+    group
+        .extent()
+        .segments()
+        .forEach((name, refs) -> segments.put(name, refs.stream().map(loader::load).toList()));
+    KeyUnion union =
+        KeyUnion.of(segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
+    Map<String, List<SegmentCursor>> cursors = createCursors(segments, union.slots().iterator());
+
+    BarRange range = group.createRange();
+    var strings = new StringDictionary();
+    List<BarBlockBuilder> builders =
+        group.aggregates().stream()
+            .map(aggregate -> aggregate.value().type() == ValueType.STRING)
+            .map(isString -> new BarBlockBuilder(range, union.keys(), isString ? strings : null))
+            .toList();
+    var folder =
+        new KeyFolder(
+            group.aggregates(),
+            builders,
+            group.schedule(),
+            strings,
+            input ->
+                new SegmentReader(
+                    requireNonNull(cursors.get(input.name())),
+                    findIncludedSlots(input, union.keys()),
+                    strings));
+    findIncludedSlots(group.aggregates().getFirst().input(), union.keys()).stream()
+        .forEach(slot -> folder.foldKey(slot, range));
+    return builders.stream().map(BarBlockBuilder::build).toList();
+  }
+
+  private static Map<String, List<SegmentCursor>> createCursors(
+      Map<String, List<Segment>> segments, Iterator<int[]> slots) {
+    Map<String, List<SegmentCursor>> cursors = new HashMap<>();
+    segments.forEach(
+        (name, list) ->
+            cursors.put(
+                name, list.stream().map(each -> new SegmentCursor(each, slots.next())).toList()));
+    return cursors;
+  }
+
+  private static BitSet findIncludedSlots(Input input, StringTable keys) {
+    var slots = new BitSet();
+    if (input.keys() == null) {
+      slots.set(0, keys.size());
+    } else {
+      input.keys().stream().mapToInt(keys::findIndex).filter(slot -> slot >= 0).forEach(slots::set);
+    }
+    return slots;
+  }
+}

@@ -1,0 +1,130 @@
+package io.fenceline.engine.bars.block;
+
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.engine.bars.fold.BarRange;
+import io.fenceline.engine.bars.fold.InputUsage;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.Plan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Maps a range of windows to the block groups that it reads.
+ *
+ * <p>Ranges are aligned to the absolute bar index, and halved until they hold few enough rows. So
+ * every task and flow over the same segments arrives at the same ranges, and they share blocks.
+ */
+public final class BarBlockPlanner {
+  private static final long TARGET_ROW_COUNT = 2_500_000;
+
+  /** Horizons are 512, 8192 and so on, so that most lookbacks share blocks. */
+  private static final int MIN_HORIZON = 512;
+
+  private static final int HORIZON_GROWTH_FACTOR = 16;
+
+  private final Schedule schedule;
+  private final List<Node.Aggregate> aggregates;
+  private final Map<Input, Long> reaches;
+  private final long firstNeededBar;
+  private final long lastNeededBar;
+  private final int horizon;
+  private final List<BarBlockGroup> groups = new ArrayList<>();
+
+  private BarBlockPlanner(
+      Plan plan, List<Node.Aggregate> aggregates, long firstWindow, long lastWindow) {
+    this.schedule = plan.getSchedule();
+    this.aggregates = aggregates;
+    reaches = new InputUsage(aggregates).getReaches();
+    int lookback = InputUsage.findLookbackBars(plan, aggregates);
+    firstNeededBar = schedule.getLastBarOfWindow(firstWindow) - lookback;
+    lastNeededBar = schedule.getLastBarOfWindow(lastWindow);
+    int roundedLookback = MIN_HORIZON;
+    while (roundedLookback < lookback) {
+      roundedLookback = Math.multiplyExact(roundedLookback, HORIZON_GROWTH_FACTOR);
+    }
+    horizon = roundedLookback;
+  }
+
+  /**
+   * Lists the groups for the windows [firstWindow, lastWindow] with their lookback, ordered by their
+   * first bar. A range without segments has no group.
+   *
+   * @param manifests the segments by dataset name, complete up to the last window's as-of time
+   */
+  public static List<BarBlockGroup> planGroups(
+      Plan plan, Map<String, List<SegmentRef>> manifests, long firstWindow, long lastWindow) {
+    List<BarBlockGroup> groups = new ArrayList<>();
+    int size = BarBlock.MAX_BAR_COUNT;
+    for (List<Node.Aggregate> aggregates : InputUsage.groupByScan(plan.getAggregates())) {
+      var planner = new BarBlockPlanner(plan, aggregates, firstWindow, lastWindow);
+      long start = Math.floorDiv(planner.firstNeededBar, size) * size;
+      for (; start <= planner.lastNeededBar; start += size) {
+        planner.planRange(start, size, manifests);
+      }
+      groups.addAll(planner.groups);
+    }
+    groups.sort(Comparator.comparingLong(group -> group.extent().firstBar()));
+    return groups;
+  }
+
+  private void planRange(long start, int size, Map<String, List<SegmentRef>> candidates) {
+    long firstBar = Math.max(start, schedule.getFirstBar());
+    long lastBar = Math.min(start + size - 1, schedule.getLastBar());
+    if (Math.max(firstBar, firstNeededBar) > Math.min(lastBar, lastNeededBar)) {
+      return;
+    }
+    var range = new BarRange(schedule, firstBar, (int) (lastBar - firstBar + 1), horizon);
+    Map<String, List<SegmentRef>> segments = selectSegments(range, candidates);
+    if (segments.getOrDefault(aggregates.getFirst().input().name(), List.of()).isEmpty()) {
+      return;
+    }
+    if (size > 1 && estimateRowCount(range, segments) > TARGET_ROW_COUNT) {
+      planRange(start, size / 2, segments);
+      planRange(start + size / 2, size / 2, segments);
+    } else {
+      var extent = new BarBlockGroup.Extent(firstBar, range.getBarCount(), horizon, segments);
+      groups.add(new BarBlockGroup(aggregates, schedule, extent));
+    }
+  }
+
+  private Map<String, List<SegmentRef>> selectSegments(
+      BarRange range, Map<String, List<SegmentRef>> candidates) {
+    Map<String, List<SegmentRef>> selected = new TreeMap<>();
+    reaches.forEach(
+        (input, reach) ->
+            selected.put(
+                input.name(),
+                candidates.getOrDefault(input.name(), List.of()).stream()
+                    .filter(segment -> canAffectRange(segment.statistics(), range, reach))
+                    .sorted(Comparator.comparingLong(segment -> segment.statistics().minOrdinal()))
+                    .toList()));
+    return selected;
+  }
+
+  private static boolean canAffectRange(SegmentStatistics statistics, BarRange range, long reach) {
+    return statistics.overlapsEventTimes(range.getStartTime(reach), range.getEndTime())
+        && statistics.minKnownTime() <= range.getLastAsOfTime();
+  }
+
+  /** Assumes that a segment's rows are spread evenly over its event times. */
+  private static double estimateRowCount(BarRange range, Map<String, List<SegmentRef>> segments) {
+    double rowCount = 0;
+    for (List<SegmentRef> datasetSegments : segments.values()) {
+      for (SegmentRef segment : datasetSegments) {
+        double first = (double) segment.statistics().minEventTime();
+        double last = (double) segment.statistics().maxEventTime();
+        double overlap =
+            Math.min(last, (double) range.getEndTime())
+                - Math.max(first, (double) range.getStartTime(0));
+        rowCount += segment.statistics().rowCount() * Math.max(0, overlap + 1) / (last - first + 1);
+      }
+    }
+    return rowCount;
+  }
+}

@@ -1,0 +1,178 @@
+package io.fenceline.engine.bars.block;
+
+import java.util.BitSet;
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.segment.Bitmap;
+import io.fenceline.core.segment.SegmentColumn;
+import io.fenceline.engine.bars.fold.BarRange;
+import io.fenceline.engine.bars.fold.RecordReader;
+import io.fenceline.engine.bars.fold.RecordTable;
+import io.fenceline.engine.bars.fold.StringCodes;
+import io.fenceline.core.record.ColumnType;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Loads keys in ascending order from segments of one dataset. A key's runs in the segments are
+ * concatenated, and merged only if their event times overlap. Not thread-safe.
+ */
+final class SegmentReader implements RecordReader {
+  private final BitSet includedSlots;
+  private final StringDictionary strings;
+  private final SegmentCursor[] cursors;
+  private final SegmentCursor[] runs;
+  private final RecordTable table = new RecordTable();
+  private final RunMerger merger = new RunMerger();
+  private final Map<String, ColumnBuffer> columns = new HashMap<>();
+  private final Map<SegmentColumn, StringCodes> stringCodes = new HashMap<>();
+  private long loadCount;
+  private int runCount;
+  private int rowCount;
+  private boolean isMerged;
+  private long[] eventTimes = {};
+
+  /** Holds the known times during a load, and undecoded column values after it. */
+  private long[] scratch = {};
+
+  private byte[] flags = {};
+
+  SegmentReader(List<SegmentCursor> cursors, BitSet includedSlots, StringDictionary strings) {
+    this.includedSlots = includedSlots;
+    this.strings = strings;
+    this.cursors = cursors.toArray(SegmentCursor[]::new);
+    Arrays.sort(
+        this.cursors,
+        Comparator.comparingLong(cursor -> cursor.segment.getStatistics().maxEventTime()));
+    runs = new SegmentCursor[cursors.size()];
+  }
+
+  @Override
+  public RecordTable getTable() {
+    return table;
+  }
+
+  @Override
+  public Supplier<double[]> bindColumn(String name) {
+    return columns.computeIfAbsent(name, ColumnBuffer::new);
+  }
+
+  @Override
+  public void loadKey(int slot, BarRange range, long reach, int minEarlierRowCount) {
+    long earliestTime = range.getStartTime(reach);
+    long afterTime =
+        reach == 0
+            ? earliestTime
+            : findCutoffTime(slot, earliestTime, range.getStartTime(0), minEarlierRowCount);
+    selectRuns(slot, afterTime, range.getEndTime());
+    decodeVersions();
+    table.reset(range, eventTimes, rowCount, afterTime > earliestTime ? afterTime : Long.MIN_VALUE);
+    table.resolveVersions(range, scratch, flags);
+    loadCount++;
+  }
+
+  /** Returns a time in [earliestTime, startTime) that {@code minRowCount} earlier rows follow. */
+  private long findCutoffTime(int slot, long earliestTime, long startTime, int minRowCount) {
+    int missingCount = minRowCount;
+    long cutoffTime = startTime;
+    for (int index = cursors.length - 1; index >= 0 && missingCount > 0; index--) {
+      SegmentCursor cursor = cursors[index];
+      if (cursor.selectRows(slot, earliestTime, startTime)) {
+        int row = Math.max(cursor.fromRow, cursor.toRow - missingCount);
+        cutoffTime = Math.min(cutoffTime, cursor.segment.getEventTimes().get(row) - 1);
+        missingCount -= cursor.toRow - row;
+      }
+    }
+    return missingCount == 0 ? cutoffTime : earliestTime;
+  }
+
+  private void selectRuns(int slot, long afterTime, long throughTime) {
+    runCount = 0;
+    rowCount = 0;
+    boolean isIncluded = includedSlots.get(slot);
+    for (SegmentCursor cursor : cursors) {
+      if (isIncluded && cursor.selectRows(slot, afterTime, throughTime)) {
+        cursor.offset = rowCount;
+        rowCount = RecordTable.checkRowCount((long) rowCount + cursor.toRow - cursor.fromRow);
+        runs[runCount++] = cursor;
+      }
+    }
+    if (rowCount > eventTimes.length) {
+      eventTimes = LongArrays.grow(eventTimes, rowCount, 0);
+      scratch = new long[eventTimes.length];
+      flags = new byte[eventTimes.length];
+    }
+  }
+
+  private void decodeVersions() {
+    Arrays.fill(flags, 0, rowCount, (byte) 0);
+    isMerged = false;
+    for (int index = 0; index < runCount; index++) {
+      SegmentCursor run = runs[index];
+      run.segment.getEventTimes().read(run.fromRow, run.toRow, eventTimes, run.offset);
+      run.segment.readKnownTimes(run.fromRow, run.toRow, eventTimes, scratch, run.offset);
+      setFlags(run, run.segment.getDeletedRows(), RecordTable.DELETED);
+      setFlags(run, run.segment.getSupersededRows(), RecordTable.SUPERSEDED);
+      isMerged |= index > 0 && eventTimes[run.offset] <= eventTimes[run.offset - 1];
+    }
+    if (isMerged) {
+      merger.mergeRuns(Arrays.asList(runs).subList(0, runCount), rowCount, eventTimes, scratch, flags);
+    }
+  }
+
+  private void setFlags(SegmentCursor run, Bitmap rows, byte flag) {
+    for (int row = rows.findNext(run.fromRow, run.toRow);
+        row < run.toRow;
+        row = rows.findNext(row + 1, run.toRow)) {
+      flags[run.offset + row - run.fromRow] |= flag;
+    }
+  }
+
+  /** Decodes a value column at its first use after each load. */
+  private final class ColumnBuffer implements Supplier<double[]> {
+    private final String name;
+    private double[] values = {};
+    private long decodedLoadCount;
+
+    ColumnBuffer(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public double[] get() {
+      if (decodedLoadCount != loadCount) {
+        decodedLoadCount = loadCount;
+        values = DoubleArrays.grow(values, rowCount, 0);
+        for (int index = 0; index < runCount; index++) {
+          decodeRun(runs[index]);
+        }
+        if (isMerged) {
+          merger.reorder(values);
+        }
+      }
+      return values;
+    }
+
+    private void decodeRun(SegmentCursor run) {
+      int end = run.offset + run.toRow - run.fromRow;
+      SegmentColumn column = run.segment.findColumn(name);
+      if (column == null) {
+        Arrays.fill(values, run.offset, end, Double.NaN);
+        return;
+      }
+      column.readNumbers(run.fromRow, run.toRow, values, run.offset, scratch);
+      if (column.getType() == ColumnType.STRING) {
+        StringCodes codes =
+            stringCodes.computeIfAbsent(column, _ -> new StringCodes(column.getDictionary(), strings));
+        for (int index = run.offset; index < end; index++) {
+          values[index] = codes.translate(values[index]);
+        }
+      }
+    }
+  }
+}

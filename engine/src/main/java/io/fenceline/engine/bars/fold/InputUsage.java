@@ -1,0 +1,77 @@
+package io.fenceline.engine.bars.fold;
+
+import io.fenceline.flow.plan.Plan;
+import java.util.stream.IntStream;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.RecordExpression;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What a list of aggregates reads of each input. Not modified after construction. */
+public final class InputUsage {
+  private final Map<Input, Long> reaches = new LinkedHashMap<>();
+  private final Map<Input, Set<String>> columnNames = new HashMap<>();
+
+  public InputUsage(List<Node.Aggregate> aggregates) {
+    for (Node.Aggregate aggregate : aggregates) {
+      visit(aggregate.value(), aggregate.input(), aggregate.maxAge());
+      if (aggregate.where() != null) {
+        visit(aggregate.where(), aggregate.input(), aggregate.maxAge());
+      }
+    }
+  }
+
+  /** Partitions aggregates into lists that read the same rows, and so can share a scan. */
+  public static List<List<Node.Aggregate>> groupByScan(List<Node.Aggregate> aggregates) {
+    return List.copyOf(
+        aggregates.stream()
+            .collect(
+                Collectors.groupingBy(
+                    each -> List.copyOf(new InputUsage(List.of(each)).reaches.entrySet()),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values());
+  }
+
+  /** Returns the greatest age, in bars, at which {@code plan} reads one of {@code aggregates}. */
+  public static int findLookbackBars(Plan plan, List<Node.Aggregate> aggregates) {
+    return IntStream.range(0, plan.getNodes().size())
+        .filter(id -> plan.getNodes().get(id) instanceof Node.Aggregate node && aggregates.contains(node))
+        .map(plan::getHistory)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns how long before a bar's start each input is read, in nanoseconds. The first aggregate's
+   * own input comes first.
+   */
+  public Map<Input, Long> getReaches() {
+    return reaches;
+  }
+
+  public Set<String> getColumnNames(Input input) {
+    return columnNames.getOrDefault(input, Set.of());
+  }
+
+  private void visit(RecordExpression expression, Input input, long reach) {
+    reaches.merge(input, reach, Math::max);
+    switch (expression) {
+      case RecordExpression.Column column ->
+          columnNames.computeIfAbsent(input, _ -> new HashSet<>()).add(column.name());
+      case RecordExpression.Elementwise call ->
+          call.arguments().forEach(argument -> visit(argument, input, reach));
+      case RecordExpression.Previous join ->
+          visit(join.value(), input, BarRange.addSaturating(reach, join.maxAge()));
+      case RecordExpression.AsOf join ->
+          visit(join.value(), join.input(), BarRange.addSaturating(reach, join.maxAge()));
+      case RecordExpression.Constant _, RecordExpression.Text _, RecordExpression.InSession _ -> {}
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.fenceline.engine.bars.fold;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.kernel.aggregate.AggregateKernel;
+import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds one key's records into the cells of several aggregates, loading the records once. Batch and
+ * live evaluation both run this code, and differ only in their readers. Not thread-safe.
+ *
+ * <p>A long {@code max_age} rarely needs more than the last few records. So few earlier rows are
+ * loaded at first, and more only when an aggregate finds that its result could depend on them.
+ */
+public final class KeyFolder {
+  private static final int INITIAL_EARLIER_ROW_COUNT = 4;
+  private static final int EARLIER_ROW_GROWTH_FACTOR = 8;
+
+  private final RecordReader[] readers;
+  private final long[] reaches;
+  private final AggregateFolder[] folders;
+  private @Nullable BarRange currentRange;
+
+  /**
+   * Compiles aggregates that have the same input.
+   *
+   * @param sinks one for each aggregate
+   * @param strings the codes of strings, shared with the readers
+   */
+  public KeyFolder(
+      List<Node.Aggregate> aggregates,
+      List<? extends CellSink> sinks,
+      Schedule schedule,
+      StringDictionary strings,
+      Function<Input, RecordReader> readerFactory) {
+    Map<Input, Long> reachByInput = new InputUsage(aggregates).getReaches();
+    List<Input> inputs = List.copyOf(reachByInput.keySet());
+    readers = inputs.stream().map(readerFactory).toArray(RecordReader[]::new);
+    reaches = reachByInput.values().stream().mapToLong(Long::longValue).toArray();
+    var context =
+        new RecordValues.Context(
+            input -> readers[inputs.indexOf(input)],
+            () -> requireNonNull(currentRange),
+            schedule.getCalendar(),
+            strings);
+    folders = new AggregateFolder[aggregates.size()];
+    for (int index = 0; index < folders.length; index++) {
+      folders[index] = createFolder(context, aggregates.get(index), sinks.get(index));
+    }
+  }
+
+  private static AggregateFolder createFolder(
+      RecordValues.Context context, Node.Aggregate aggregate, CellSink sink) {
+    var values = new RecordValues(context, aggregate.input(), aggregate.value(), aggregate.where());
+    return switch (aggregate.operator().createKernel(Options.NONE, AggregateKernel.class)) {
+      case AggregateKernel.Fold kernel -> new CellFolder(values, kernel, sink);
+      case AggregateKernel.Latest kernel ->
+          new LatestFolder(new LatestTimeline(values, aggregate.maxAge()), kernel, sink);
+    };
+  }
+
+  /** Emits the key's cells in {@code range}, and their revisions, to the sinks. */
+  public void foldKey(int slot, BarRange range) {
+    currentRange = range;
+    int earlierRowCount = INITIAL_EARLIER_ROW_COUNT;
+    if (!loadKey(slot, range, earlierRowCount)) {
+      return;
+    }
+    for (AggregateFolder folder : folders) {
+      while (!folder.tryFoldKey(slot, range)) {
+        earlierRowCount = Math.multiplyExact(earlierRowCount, EARLIER_ROW_GROWTH_FACTOR);
+        loadKey(slot, range, earlierRowCount);
+      }
+    }
+  }
+
+  /** Returns false if the aggregates' own input has no row. */
+  private boolean loadKey(int slot, BarRange range, int earlierRowCount) {
+    for (int index = 0; index < readers.length; index++) {
+      readers[index].loadKey(slot, range, reaches[index], earlierRowCount);
+      if (readers[0].getTable().rowCount == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,138 @@
+package io.fenceline.engine.bars.fold;
+
+import static io.fenceline.engine.bars.fold.BarRange.NEVER;
+
+import io.fenceline.core.schedule.Schedule;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+
+/**
+ * Sweeps over a table's rows, and tracks for every step the last swept row that is visible and not
+ * null. The steps form consecutive intervals that share a row. A regular row leaves one interval,
+ * so the cost does not depend on {@code maxAge}. Not thread-safe.
+ */
+final class LatestTimeline {
+  private static final int NO_ROW = -1;
+
+  private final RecordValues source;
+  private final RecordTable table;
+  private final long maxAge;
+  private double[] values = {};
+  private int nextRow;
+  private int nextIrregularIndex;
+  private int intervalCount;
+  private int[] intervalEnds = new int[8];
+  private int[] intervalRows = new int[8];
+
+  LatestTimeline(RecordValues source, long maxAge) {
+    this.source = source;
+    this.table = source.getTable();
+    this.maxAge = maxAge;
+  }
+
+  /** Evaluates the source for the loaded key, and restarts before its first row. */
+  void restart() {
+    values = source.evaluate();
+    nextRow = 0;
+    nextIrregularIndex = 0;
+    assignAllSteps(NO_ROW);
+  }
+
+  /** Sweeps over the rows with an event time of at most {@code time}. */
+  void sweepThroughTime(long time) {
+    while (nextRow < table.rowCount && table.eventTimes[nextRow] <= time) {
+      sweepRow();
+    }
+  }
+
+  /** Sweeps over the rows that derive from the reader's rows before {@code readerRow}. */
+  void sweepBeforeRow(int readerRow) {
+    while (nextRow < table.rowCount && source.getReaderRow(nextRow) < readerRow) {
+      sweepRow();
+    }
+  }
+
+  /** Drops the intervals that end at or before {@code step}. */
+  void discardBefore(int step) {
+    int count = 0;
+    while (intervalEnds[count] <= step) {
+      count++;
+    }
+    if (count > 0) {
+      moveIntervals(count, 0);
+    }
+  }
+
+  /** Returns the exclusive last step of an interval, which is {@code NEVER} for the last one. */
+  int getEndStep(int interval) {
+    return intervalEnds[interval];
+  }
+
+  /** Returns the interval's value for a lookup at {@code time}, or NaN. */
+  double getValue(int interval, long time) {
+    int row = intervalRows[interval];
+    boolean isFound =
+        row != NO_ROW && table.eventTimes[row] > Schedule.subtractSaturating(time, maxAge);
+    return isFound ? values[row] : Double.NaN;
+  }
+
+  /** Returns the event time of an interval that has a value. */
+  long getEventTime(int interval) {
+    return table.eventTimes[intervalRows[interval]];
+  }
+
+  /** Tells whether a lookup at {@code time} could find a row that was not loaded. */
+  boolean needsEarlierRows(int interval, long time) {
+    return intervalRows[interval] == NO_ROW
+        && Schedule.subtractSaturating(time, maxAge) < table.completeAfterTime;
+  }
+
+  private void sweepRow() {
+    int row = nextRow++;
+    boolean isCandidate =
+        !Double.isNaN(values[row]) && table.eventTimes[row] > table.completeAfterTime;
+    if (table.isIrregularRow(nextIrregularIndex, row)) {
+      int fromStep = table.fromSteps[nextIrregularIndex];
+      int untilStep = table.untilSteps[nextIrregularIndex++];
+      if (isCandidate && fromStep < untilStep) {
+        assignSteps(row, fromStep, untilStep);
+      }
+    } else if (isCandidate) {
+      assignAllSteps(row);
+    }
+  }
+
+  private void assignAllSteps(int row) {
+    intervalCount = 1;
+    intervalEnds[0] = NEVER;
+    intervalRows[0] = row;
+  }
+
+  private void assignSteps(int row, int fromStep, int untilStep) {
+    int lastBefore = -1;
+    if (fromStep > 0) {
+      do {
+        lastBefore++;
+      } while (intervalEnds[lastBefore] < fromStep);
+    }
+    int firstAfter = Math.max(lastBefore, 0);
+    while (firstAfter < intervalCount && intervalEnds[firstAfter] <= untilStep) {
+      firstAfter++;
+    }
+    intervalEnds = IntArrays.grow(intervalEnds, intervalCount + 2);
+    intervalRows = IntArrays.grow(intervalRows, intervalCount + 2);
+    moveIntervals(firstAfter, lastBefore + 2);
+    if (lastBefore >= 0) {
+      intervalEnds[lastBefore] = fromStep;
+    }
+    intervalEnds[lastBefore + 1] = untilStep;
+    intervalRows[lastBefore + 1] = row;
+  }
+
+  /** Moves the intervals from {@code sourceIndex} on, so that they start at {@code targetIndex}. */
+  private void moveIntervals(int sourceIndex, int targetIndex) {
+    int count = intervalCount - sourceIndex;
+    System.arraycopy(intervalEnds, sourceIndex, intervalEnds, targetIndex, count);
+    System.arraycopy(intervalRows, sourceIndex, intervalRows, targetIndex, count);
+    intervalCount = targetIndex + count;
+  }
+}

@@ -1,0 +1,31 @@
+package io.fenceline.engine.bars.fold;
+
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.segment.StringTable;
+import java.util.Arrays;
+
+/** Translates the indexes of a stored string table into a dictionary's codes. Not thread-safe. */
+public final class StringCodes {
+  private final StringTable source;
+  private final StringDictionary target;
+  private final int[] codes;
+
+  public StringCodes(StringTable source, StringDictionary target) {
+    this.source = source;
+    this.target = target;
+    codes = new int[source.size()];
+    Arrays.fill(codes, -1);
+  }
+
+  /** Returns the code for an index. NaN stays NaN, and with an empty table a number is unchanged. */
+  public double translate(double value) {
+    if (codes.length == 0 || Double.isNaN(value)) {
+      return value;
+    }
+    int index = (int) value;
+    if (codes[index] < 0) {
+      codes[index] = target.intern(source.getString(index));
+    }
+    return codes[index];
+  }
+}
