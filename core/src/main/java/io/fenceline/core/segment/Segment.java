@@ -101,6 +101,23 @@ public final class Segment {
         : eventTimes.findFirstAbove(getKeyStart(keyIndex), end, time);
   }
 
+  /** Returns the index of the key of {@code row}, which is at least {@code minKeyIndex}. */
+  public int findKeyIndex(int row, int minKeyIndex) {
+    int end = minKeyIndex + 1;
+    for (int stride = 1; getKeyStart(end) <= row; stride *= 2) {
+      end = Math.min(keys.size(), end + stride);
+    }
+    return BinarySearch.findFirst(minKeyIndex + 1, end, each -> getKeyStart(each) > row) - 1;
+  }
+
+  public long getKnownTime(int row) {
+    return knownDelays == null ? statistics.minKnownTime() : eventTimes.get(row) + knownDelays.get(row);
+  }
+
+  public long getOrdinal(int row) {
+    return ordinals.get(row) + ordinalOffset;
+  }
+
   public PackedLongs getEventTimes() {
     return eventTimes;
   }
@@ -155,12 +172,12 @@ public final class Segment {
     return readBatch(0, statistics.rowCount());
   }
 
-  /** Decodes the rows [fromRow, toRow), in segment order. */
+  /** Decodes the rows [fromRow, toRow), at least one, in segment order. */
   public RecordBatch readBatch(int fromRow, int toRow) {
     int rowCount = toRow - fromRow;
     int[] keyCodes = new int[rowCount];
     List<String> batchKeys = new ArrayList<>();
-    int keyIndex = BinarySearch.findFirst(0, keys.size(), each -> getKeyStart(each + 1) > fromRow);
+    int keyIndex = findKeyIndex(fromRow, 0);
     for (int row = fromRow; row < toRow; keyIndex++) {
       int end = Math.min(toRow, getKeyStart(keyIndex + 1));
       Arrays.fill(keyCodes, row - fromRow, end - fromRow, batchKeys.size());

@@ -63,6 +63,13 @@ public final class SegmentColumn {
     }
   }
 
+  /** Decodes one row as {@link #readNumbers} does. */
+  public double getNumber(int row) {
+    long stored = values.get(row);
+    double value = scale == RAW_BITS_SCALE ? Double.longBitsToDouble(stored) : stored / scale;
+    return Double.isFinite(value) && !nulls.contains(row) ? value : Double.NaN;
+  }
+
   ValueColumn readValues(int fromRow, int toRow) {
     long[] bits = new long[toRow - fromRow];
     values.read(fromRow, toRow, bits, 0);

@@ -22,16 +22,12 @@ import java.util.function.Supplier;
  * Loads keys in ascending order from segments of one dataset. A key's runs in the segments are
  * concatenated, and merged only if their event times overlap. Not thread-safe.
  */
-final class SegmentReader implements RecordReader {
-  private final BitSet includedSlots;
+final class SegmentReader extends RecordReader {
   private final StringDictionary strings;
   private final SegmentCursor[] cursors;
   private final SegmentCursor[] runs;
-  private final RecordTable table = new RecordTable();
   private final RunMerger merger = new RunMerger();
-  private final Map<String, ColumnBuffer> columns = new HashMap<>();
   private final Map<SegmentColumn, StringCodes> stringCodes = new HashMap<>();
-  private long loadCount;
   private int runCount;
   private int rowCount;
   private boolean isMerged;
@@ -43,7 +39,7 @@ final class SegmentReader implements RecordReader {
   private byte[] flags = {};
 
   SegmentReader(List<SegmentCursor> cursors, BitSet includedSlots, StringDictionary strings) {
-    this.includedSlots = includedSlots;
+    super(includedSlots::get);
     this.strings = strings;
     this.cursors = cursors.toArray(SegmentCursor[]::new);
     Arrays.sort(
@@ -53,31 +49,15 @@ final class SegmentReader implements RecordReader {
   }
 
   @Override
-  public RecordTable getTable() {
-    return table;
-  }
-
-  @Override
-  public Supplier<double[]> bindColumn(String name) {
-    return columns.computeIfAbsent(name, ColumnBuffer::new);
-  }
-
-  @Override
-  public void loadKey(int slot, BarRange range, long reach, int minEarlierRowCount) {
-    long earliestTime = range.getStartTime(reach);
-    long afterTime =
-        reach == 0
-            ? earliestTime
-            : findCutoffTime(slot, earliestTime, range.getStartTime(0), minEarlierRowCount);
+  protected void loadRows(int slot, BarRange range, long afterTime) {
     selectRuns(slot, afterTime, range.getEndTime());
     decodeVersions();
-    table.reset(range, eventTimes, rowCount, afterTime > earliestTime ? afterTime : Long.MIN_VALUE);
-    table.resolveVersions(range, scratch, flags);
-    loadCount++;
+    getTable().reset(range, eventTimes, rowCount);
+    getTable().resolveVersions(range, scratch, flags);
   }
 
-  /** Returns a time in [earliestTime, startTime) that {@code minRowCount} earlier rows follow. */
-  private long findCutoffTime(int slot, long earliestTime, long startTime, int minRowCount) {
+  @Override
+  protected long findCutoffTime(int slot, long earliestTime, long startTime, int minRowCount) {
     int missingCount = minRowCount;
     long cutoffTime = startTime;
     for (int index = cursors.length - 1; index >= 0 && missingCount > 0; index--) {
@@ -94,9 +74,8 @@ final class SegmentReader implements RecordReader {
   private void selectRuns(int slot, long afterTime, long throughTime) {
     runCount = 0;
     rowCount = 0;
-    boolean isIncluded = includedSlots.get(slot);
     for (SegmentCursor cursor : cursors) {
-      if (isIncluded && cursor.selectRows(slot, afterTime, throughTime)) {
+      if (cursor.selectRows(slot, afterTime, throughTime)) {
         cursor.offset = rowCount;
         rowCount = RecordTable.checkRowCount((long) rowCount + cursor.toRow - cursor.fromRow);
         runs[runCount++] = cursor;
@@ -133,32 +112,17 @@ final class SegmentReader implements RecordReader {
     }
   }
 
-  /** Decodes a value column at its first use after each load. */
-  private final class ColumnBuffer implements Supplier<double[]> {
-    private final String name;
-    private double[] values = {};
-    private long decodedLoadCount;
-
-    ColumnBuffer(String name) {
-      this.name = name;
+  @Override
+  protected void readColumn(String name, double[] values) {
+    for (int index = 0; index < runCount; index++) {
+      decodeRun(runs[index], name, values);
     }
-
-    @Override
-    public double[] get() {
-      if (decodedLoadCount != loadCount) {
-        decodedLoadCount = loadCount;
-        values = DoubleArrays.grow(values, rowCount, 0);
-        for (int index = 0; index < runCount; index++) {
-          decodeRun(runs[index]);
-        }
-        if (isMerged) {
-          merger.reorder(values);
-        }
-      }
-      return values;
+    if (isMerged) {
+      merger.reorder(values);
     }
+  }
 
-    private void decodeRun(SegmentCursor run) {
+  private void decodeRun(SegmentCursor run, String name, double[] values) {
       int end = run.offset + run.toRow - run.fromRow;
       SegmentColumn column = run.segment.findColumn(name);
       if (column == null) {
@@ -174,5 +138,4 @@ final class SegmentReader implements RecordReader {
         }
       }
     }
-  }
 }

@@ -1,5 +1,7 @@
 package io.fenceline.engine.bars.fold;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.record.StringDictionary;
@@ -27,6 +29,8 @@ public final class KeyFolder {
   private final RecordReader[] readers;
   private final long[] reaches;
   private final AggregateFolder[] folders;
+  private final List<LatestTimeline> timelines = new ArrayList<>();
+  private final long maxReach;
   private @Nullable BarRange currentRange;
 
   /**
@@ -45,12 +49,13 @@ public final class KeyFolder {
     List<Input> inputs = List.copyOf(reachByInput.keySet());
     readers = inputs.stream().map(readerFactory).toArray(RecordReader[]::new);
     reaches = reachByInput.values().stream().mapToLong(Long::longValue).toArray();
+    maxReach = Collections.max(reachByInput.values());
     var context =
         new RecordValues.Context(
             input -> readers[inputs.indexOf(input)],
             () -> requireNonNull(currentRange),
             schedule.getCalendar(),
-            strings);
+            strings, timelines);
     folders = new AggregateFolder[aggregates.size()];
     for (int index = 0; index < folders.length; index++) {
       folders[index] = createFolder(context, aggregates.get(index), sinks.get(index));
@@ -63,7 +68,7 @@ public final class KeyFolder {
     return switch (aggregate.operator().createKernel(Options.NONE, AggregateKernel.class)) {
       case AggregateKernel.Fold kernel -> new CellFolder(values, kernel, sink);
       case AggregateKernel.Latest kernel ->
-          new LatestFolder(new LatestTimeline(values, aggregate.maxAge()), kernel, sink);
+          new LatestFolder(context.addTimeline(values, aggregate.maxAge()), kernel, sink);
     };
   }
 
@@ -80,6 +85,31 @@ public final class KeyFolder {
         loadKey(slot, range, earlierRowCount);
       }
     }
+  }
+
+  /** Returns how long before a bar's start any input is read, in nanoseconds. */
+  public long getMaxReach() {
+    return maxReach;
+  }
+
+  /**
+   * After a fold of rows without revisions, returns a time such that the key's later bars depend on
+   * no record at or before it.
+   */
+  public long findDependencyBound() {
+    long endTime = requireNonNull(currentRange).getEndTime();
+    boolean isResolved = readers[0].getTable().rowCount > 0;
+    for (int index = 0; isResolved && index < timelines.size(); index++) {
+      timelines.get(index).sweepThroughTime(endTime);
+      isResolved = !timelines.get(index).needsEarlierRows(0, endTime);
+    }
+    long bound = Long.MAX_VALUE;
+    for (int index = 0; index < readers.length; index++) {
+      long cutoffTime = isResolved ? readers[index].getTable().completeAfterTime : Long.MIN_VALUE;
+      long expiryTime = Schedule.subtractSaturating(endTime, reaches[index]);
+      bound = Math.min(bound, Math.max(cutoffTime, expiryTime));
+    }
+    return bound;
   }
 
   /** Returns false if the aggregates' own input has no row. */

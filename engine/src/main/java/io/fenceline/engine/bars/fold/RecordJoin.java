@@ -70,7 +70,8 @@ final class RecordJoin {
         }
       }
     }
-    output.reset(range, eventTimes, rowCount, completeAfterTime);
+    output.reset(range, eventTimes, rowCount);
+    output.completeAfterTime = completeAfterTime;
     for (int outputRow = 0; outputRow < rowCount; outputRow++) {
       output.setVisibility(outputRow, fromSteps[outputRow], untilSteps[outputRow]);
     }

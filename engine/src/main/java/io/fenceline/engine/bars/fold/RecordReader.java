@@ -1,18 +1,84 @@
 package io.fenceline.engine.bars.fold;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
-/** Loads one key's records of one dataset at a time, into buffers that it reuses. */
-public interface RecordReader {
+/** Loads one key's records of one input at a time, into buffers that it reuses. Not thread-safe. */
+public abstract class RecordReader {
+  private final IntPredicate isIncludedSlot;
+  private final RecordTable table = new RecordTable();
+  private final Map<String, ColumnBuffer> columns = new HashMap<>();
+  private long loadCount;
+
+  /** Creates a reader to which the keys that fail {@code isIncludedSlot} have no records. */
+  protected RecordReader(IntPredicate isIncludedSlot) {
+    this.isIncludedSlot = isIncludedSlot;
+  }
+
   /**
-   * Loads the key's records in {@code range}, and those up to {@code reach} before it. It may stop
-   * after {@code minEarlierRowCount} of the earlier rows; see {@link RecordTable#reset}.
+   * Returns a time of at least {@code earliestTime} that {@code minRowCount} of the key's rows up to
+   * {@code startTime} follow, or {@code earliestTime} if there are fewer.
    */
-  void loadKey(int slot, BarRange range, long reach, int minEarlierRowCount);
+  protected abstract long findCutoffTime(
+      int slot, long earliestTime, long startTime, int minRowCount);
+
+  /** Resets the table to the key's rows from after {@code afterTime} to the end of the range. */
+  protected abstract void loadRows(int slot, BarRange range, long afterTime);
+
+  /** Decodes a column of the loaded rows. A string is its code, and null is NaN. */
+  protected abstract void readColumn(String name, double[] values);
 
   /** Returns the loaded rows. It is the same object after every load. */
-  RecordTable getTable();
+  protected final RecordTable getTable() {
+    return table;
+  }
 
-  /** Returns an accessor for a column of the loaded rows. Strings are codes, and null is NaN. */
-  Supplier<double[]> bindColumn(String name);
+  /**
+   * Loads a key's rows in {@code range}, and those up to {@code reach} before it. It may stop after
+   * {@code minEarlierRowCount} of the earlier rows, and then marks the table as incomplete.
+   */
+  final void loadKey(int slot, BarRange range, long reach, int minEarlierRowCount) {
+    loadCount++;
+    if (!isIncludedSlot.test(slot)) {
+      table.reset(range, table.eventTimes, 0);
+      return;
+    }
+    long earliestTime = range.getStartTime(reach);
+    long afterTime =
+        reach == 0
+            ? earliestTime
+            : findCutoffTime(slot, earliestTime, range.getStartTime(0), minEarlierRowCount);
+    loadRows(slot, range, afterTime);
+    if (afterTime > earliestTime) {
+      table.completeAfterTime = afterTime;
+    }
+  }
+
+  /** Returns an accessor that decodes a column at its first use after each load. */
+  final Supplier<double[]> bindColumn(String name) {
+    return columns.computeIfAbsent(name, ColumnBuffer::new);
+  }
+
+  private final class ColumnBuffer implements Supplier<double[]> {
+    private final String name;
+    private double[] values = {};
+    private long decodedLoadCount;
+
+    ColumnBuffer(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public double[] get() {
+      if (decodedLoadCount != loadCount && table.rowCount > 0) {
+        decodedLoadCount = loadCount;
+        values = DoubleArrays.grow(values, table.rowCount, 0);
+        readColumn(name, values);
+      }
+      return values;
+    }
+  }
 }

@@ -64,15 +64,11 @@ public final class RecordTable {
     return (int) rowCount;
   }
 
-  /**
-   * Replaces the content by regular rows, none of which is after {@code range}.
-   *
-   * @param completeAfterTime the event time at which loading stopped early, or the minimum
-   */
-  public void reset(BarRange range, long[] eventTimes, int rowCount, long completeAfterTime) {
+  /** Replaces the content by regular rows, none of which is after {@code range}. */
+  public void reset(BarRange range, long[] eventTimes, int rowCount) {
     this.eventTimes = eventTimes;
     this.rowCount = rowCount;
-    this.completeAfterTime = completeAfterTime;
+    completeAfterTime = Long.MIN_VALUE;
     irregularCount = 0;
     hasChangeIndex = false;
     cellBars = IntArrays.grow(cellBars, range.getBarCount(), 0);
@@ -87,6 +83,22 @@ public final class RecordTable {
       }
     }
     cellStarts[cellCount] = rowCount;
+  }
+
+  private int findFirstRowAfter(int fromRow, long time) {
+    int row = fromRow;
+    while (row + SEARCH_STRIDE <= rowCount && eventTimes[row + SEARCH_STRIDE - 1] <= time) {
+      row += SEARCH_STRIDE;
+    }
+    while (row < rowCount && eventTimes[row] <= time) {
+      row++;
+    }
+    return row;
+  }
+
+  /** Marks ascending rows as visible at no step. */
+  public void hideRow(int row) {
+    setVisibility(row, 0, 0);
   }
 
   /** Lists the irregular rows, given each row's known time and flags. */

@@ -24,7 +24,13 @@ final class RecordValues {
       Function<Input, RecordReader> readers,
       Supplier<BarRange> currentRange,
       @Nullable Calendar calendar,
-      StringDictionary strings) {}
+      StringDictionary strings,
+      List<LatestTimeline> timelines) {
+    LatestTimeline addTimeline(RecordValues source, long maxAge) {
+      timelines.add(new LatestTimeline(source, maxAge));
+      return timelines.getLast();
+    }
+  }
 
   private final Context context;
   private final Input input;
@@ -128,7 +134,7 @@ final class RecordValues {
       RecordExpression expression, Input joinedInput, RecordExpression value, long maxAge) {
     int index = joinIndexes.computeIfAbsent(expression, _ -> joins.size());
     if (index == joins.size()) {
-      var timeline = new LatestTimeline(new RecordValues(context, joinedInput, value, null), maxAge);
+      var timeline = context.addTimeline(new RecordValues(context, joinedInput, value, null), maxAge);
       boolean isPrevious = expression instanceof RecordExpression.Previous;
       joins.add(new RecordJoin(table, index == 0 ? null : joins.getLast(), timeline, isPrevious));
       table = joins.getLast().output;

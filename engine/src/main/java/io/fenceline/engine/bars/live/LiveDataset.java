@@ -1,0 +1,116 @@
+package io.fenceline.engine.bars.live;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.engine.bars.live.DatasetView.Coverage;
+import java.lang.foreign.SegmentAllocator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Moves one dataset's segments into its view as their rows become known. Not thread-safe. */
+final class LiveDataset {
+  private record QueuedSegment(SegmentStatistics statistics, Supplier<Segment> loader) {}
+
+  private final String name;
+  private final StringDictionary keys;
+  private final StringDictionary strings;
+  private final PriorityQueue<QueuedSegment> queuedSegments =
+      new PriorityQueue<>(Comparator.comparingLong(each -> each.statistics.minKnownTime()));
+  private final List<PendingSegment> pendingSegments = new ArrayList<>();
+  private final List<LiveScan> readers = new ArrayList<>();
+  private @Nullable DatasetView view;
+
+  LiveDataset(String name, StringDictionary keys, StringDictionary strings) {
+    this.name = name;
+    this.keys = keys;
+    this.strings = strings;
+  }
+
+  DatasetView getView() {
+    return requireNonNull(view);
+  }
+
+  void enqueueSegment(SegmentStatistics statistics, Supplier<Segment> loader) {
+    queuedSegments.add(new QueuedSegment(statistics, loader));
+  }
+
+  /** Rebuilds the view as of {@code time} if it lacks part of {@code required}. Atomic. */
+  void extendView(
+      Coverage required,
+      long time,
+      List<SegmentRef> manifest,
+      SegmentLoader loader,
+      SegmentAllocator allocator) {
+    Coverage coverage = view == null ? required : view.getCoverage().extend(required);
+    if (view != null && coverage.equals(view.getCoverage())) {
+      return;
+    }
+    var newView = new DatasetView(coverage, allocator);
+    manifest.stream()
+        .filter(segment -> segment.statistics().minKnownTime() <= time)
+        .filter(segment -> segment.statistics().maxEventTime() > coverage.expiryTime())
+        .sorted(Comparator.comparingLong(segment -> segment.statistics().maxEventTime()))
+        .map(segment -> new PendingSegment(loader.load(segment), Long.MIN_VALUE, keys, strings))
+        .forEach(segment -> segment.drainRows(time, coverage, newView::applyVersion));
+    view = newView;
+  }
+
+  void addReader(LiveScan scan) {
+    readers.add(scan);
+  }
+
+  void removeReader(LiveScan scan) {
+    if (readers.remove(scan) && readers.isEmpty()) {
+      view = null;
+    }
+  }
+
+  /** Loads the segments with rows known in (afterTime, time]. It can be repeated after a failure. */
+  void loadSegments(long afterTime, long time) {
+    while (!queuedSegments.isEmpty() && queuedSegments.element().statistics.minKnownTime() <= time) {
+      QueuedSegment next = queuedSegments.element();
+      if (next.statistics.maxKnownTime() > afterTime) {
+        pendingSegments.add(new PendingSegment(next.loader.get(), afterTime, keys, strings));
+      }
+      queuedSegments.remove();
+    }
+  }
+
+  /** Applies the loaded rows that are known by {@code time}, and reports them to the readers. */
+  void applyRows(long time) {
+    if (readers.isEmpty()) {
+      view = null;
+      drainRows(time, new Coverage(Long.MAX_VALUE, List.of(), null), (_, _) -> {});
+      return;
+    }
+    DatasetView target = getView();
+    target.expireThrough(findExpiryTime());
+    long releasedTime = readers.stream().mapToLong(LiveScan::getReleasedTime).max().orElseThrow();
+    PendingSegment.VersionSink sink =
+        (slot, fields) -> {
+          target.applyVersion(slot, fields);
+          if (fields[KeyRecords.EVENT_TIME] <= releasedTime) {
+            readers.forEach(scan -> scan.markChanged(slot, fields[KeyRecords.EVENT_TIME]));
+          }
+        };
+    drainRows(time, target.getCoverage(), sink);
+  }
+
+  private void drainRows(long time, Coverage coverage, PendingSegment.VersionSink sink) {
+    pendingSegments.forEach(segment -> segment.drainRows(time, coverage, sink));
+    pendingSegments.removeIf(PendingSegment::isEmpty);
+  }
+
+  private long findExpiryTime() {
+    return readers.stream().mapToLong(scan -> scan.findExpiryTime(name)).min().orElseThrow();
+  }
+}

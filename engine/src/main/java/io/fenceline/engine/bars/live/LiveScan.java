@@ -1,0 +1,173 @@
+package io.fenceline.engine.bars.live;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.bars.fold.BarRange;
+import io.fenceline.engine.bars.fold.CellSink;
+import io.fenceline.engine.bars.fold.InputUsage;
+import io.fenceline.engine.bars.fold.KeyFolder;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+
+/**
+ * Computes aggregates that read the same rows, step by step from the current views. A step folds
+ * the new bar, and folds again only the cells that a changed record can reach. No value is carried
+ * from step to step, so a result cannot depend on when the scan started. Not thread-safe.
+ */
+final class LiveScan {
+  private final List<Node.Aggregate> aggregates;
+  private final Schedule schedule;
+  private final StringDictionary keys;
+  private final Map<String, Long> reaches = new HashMap<>();
+  private final List<SingleCell> cells;
+  private final KeyFolder folder;
+  private final Int2ObjectOpenHashMap<LongArrayList> changedTimesBySlot = new Int2ObjectOpenHashMap<>();
+  private int lookbackBars;
+  private int lastCellCount;
+  private long nextStep;
+  private long releasedTime;
+
+  LiveScan(
+      List<Node.Aggregate> aggregates,
+      Schedule schedule,
+      long firstStep,
+      Function<Input, LiveDataset> datasets,
+      StringDictionary keys,
+      StringDictionary strings) {
+    this.aggregates = aggregates;
+    this.schedule = schedule;
+    this.keys = keys;
+    new InputUsage(aggregates).getReaches().forEach((input, reach) -> reaches.put(input.name(), reach));
+    cells = aggregates.stream().map(_ -> new SingleCell()).toList();
+    folder =
+        new KeyFolder(
+            aggregates,
+            cells,
+            schedule,
+            strings,
+            input -> new ViewReader(datasets.apply(input)::getView, createKeyFilter(input, keys)));
+    moveToStep(firstStep);
+  }
+
+  private static IntPredicate createKeyFilter(Input input, StringDictionary keys) {
+    if (input.keys() == null) {
+      return _ -> true;
+    }
+    Set<String> includedKeys = Set.copyOf(input.keys());
+    return slot -> includedKeys.contains(keys.getString(slot));
+  }
+
+  /** Returns the exclusive lower bound of the event times that the bars from {@code bar} on read. */
+  static long findExpiryTime(Schedule schedule, long bar, long reach) {
+    long firstBar = Math.clamp(bar, schedule.getFirstBar(), schedule.getLastBar());
+    return Schedule.subtractSaturating(schedule.getBarStart(firstBar), reach);
+  }
+
+  long findExpiryTime(String datasetName) {
+    return findExpiryTime(schedule, nextStep - lookbackBars, requireNonNull(reaches.get(datasetName)));
+  }
+
+  /** Returns the index of an aggregate that gives the same updates, or -1. */
+  int findAggregate(Node.Aggregate aggregate, long delay) {
+    return delay == schedule.getDelay()
+        ? aggregates.stream().map(Node.Aggregate::contentId).toList().indexOf(aggregate.contentId())
+        : -1;
+  }
+
+  /** Sets the greatest age of the bars whose revisions are reported. */
+  void setLookbackBars(int lookbackBars) {
+    this.lookbackBars = lookbackBars;
+  }
+
+  /** Returns the as-of time of the next step, or the maximum after the schedule's last bar. */
+  long getNextAsOfTime() {
+    return nextStep > schedule.getLastBar()
+        ? Long.MAX_VALUE
+        : BarRange.addSaturating(schedule.getBarEnd(nextStep), schedule.getDelay());
+  }
+
+  /** Returns the greatest event time at which a changed record can revise a released bar. */
+  long getReleasedTime() {
+    return releasedTime;
+  }
+
+  void markChanged(int slot, long eventTime) {
+    if (eventTime <= releasedTime) {
+      changedTimesBySlot.computeIfAbsent(slot, _ -> new LongArrayList()).add(eventTime);
+    }
+  }
+
+  /** Computes the next step, at whose as-of time the views must be. One update an aggregate. */
+  BarUpdate[] computeStep() {
+    BarUpdate[] updates = new BarUpdate[cells.size()];
+    Arrays.setAll(updates, _ -> new BarUpdate(nextStep, lastCellCount + lastCellCount / 8));
+    var range = new BarRange(schedule, nextStep, 1, 0);
+    for (int slot = 0; slot < keys.size(); slot++) {
+      folder.foldKey(slot, range);
+      for (int index = 0; index < updates.length; index++) {
+        updates[index].addCell(slot, cells.get(index).takeValue());
+      }
+    }
+    changedTimesBySlot.forEach((slot, times) -> reviseKey(slot, times.toLongArray(), updates));
+    changedTimesBySlot.clear();
+    lastCellCount = updates[0].slots.size();
+    moveToStep(nextStep + 1);
+    return updates;
+  }
+
+  private void reviseKey(int slot, long[] changedTimes, BarUpdate[] updates) {
+    Arrays.sort(changedTimes);
+    long bar = Math.max(schedule.getFirstBar(), nextStep - lookbackBars);
+    // The bars from `bar` on depend on no record at or before this time.
+    long dependencyBound = findExpiryTime(schedule, bar, folder.getMaxReach());
+    for (long time : changedTimes) {
+      while (time > dependencyBound && bar < nextStep) {
+        bar = Math.max(bar, schedule.findBar(time));
+        folder.foldKey(slot, new BarRange(schedule, bar, 1, 0));
+        for (int index = 0; index < updates.length; index++) {
+          updates[index].addRevision(bar, slot, cells.get(index).takeValue());
+        }
+        dependencyBound = folder.findDependencyBound();
+        bar++;
+      }
+    }
+  }
+
+  private void moveToStep(long step) {
+    nextStep = step;
+    boolean canRevise = step > schedule.getFirstBar() && step <= schedule.getLastBar();
+    releasedTime = canRevise ? schedule.getBarEnd(step - 1) : Long.MIN_VALUE;
+  }
+
+  /** Receives the one cell of a fold over one bar of the current view. */
+  private static final class SingleCell implements CellSink {
+    private double cellValue = Double.NaN;
+
+    double takeValue() {
+      double value = cellValue;
+      cellValue = Double.NaN;
+      return value;
+    }
+
+    @Override
+    public void addCell(int slot, int bar, double value) {
+      cellValue = value;
+    }
+
+    @Override
+    public void addRevision(int slot, int bar, int step, double value) {
+      throw new IllegalStateException("The current view has a revision at step offset " + step);
+    }
+  }
+}
