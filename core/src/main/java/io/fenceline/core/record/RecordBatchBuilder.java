@@ -88,7 +88,7 @@ public final class RecordBatchBuilder {
 
   /**
    * Copies the rows [fromRow, toRow) of {@code source} with their ordinals. Columns are matched by
-   * name, and one that {@code source} lacks is null.
+   * name, and one that {@code source} lacks is null. An INT64 column may be widened to FLOAT64.
    */
   public RecordBatchBuilder addRows(RecordBatch source, int fromRow, int toRow) {
     @Nullable ValueColumn[] sourceColumns = new ValueColumn[values.length];
@@ -138,6 +138,9 @@ public final class RecordBatchBuilder {
     }
     if (source.type() == ColumnType.STRING) {
       setString(columnIndex, source.dictionary()[(int) source.values()[row]]);
+    } else if (source.type() == ColumnType.INT64
+        && schema.columns().get(columnIndex).type() == ColumnType.FLOAT64) {
+      setDouble(columnIndex, (double) source.values()[row]);
     } else {
       setBits(columnIndex, source.type(), source.values()[row]);
     }

@@ -111,7 +111,9 @@ public final class Segment {
   }
 
   public long getKnownTime(int row) {
-    return knownDelays == null ? statistics.minKnownTime() : eventTimes.get(row) + knownDelays.get(row);
+    return knownDelays == null
+        ? statistics.minKnownTime()
+        : eventTimes.get(row) + knownDelays.get(row);
   }
 
   public long getOrdinal(int row) {

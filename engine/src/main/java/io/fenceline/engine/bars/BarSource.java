@@ -42,7 +42,8 @@ public interface BarSource {
 
   /**
    * Reports the cells of the bars [minBar, step) whose value at {@code step} differs from that at
-   * the step before, each once and in no particular order. A live source may also report cells whose value is unchanged.
+   * the step before, each once and in no particular order. A live source may also report cells
+   * whose value is unchanged.
    */
   void readRevisions(int aggregateIndex, long step, long minBar, RevisionSink sink);
 

@@ -14,26 +14,41 @@ final class AggregateOperators {
       OperatorDefinition.buildAll(
           define("first", "The number or string e of the bar's first record.")
               .anyValues("e")
-              .keepArgumentType().kernel(_ -> (Fold) OrderedFolds::findFirst),
+              .keepArgumentType()
+              .kernel(_ -> (Fold) OrderedFolds::findFirst),
           define("last", "The number or string e of the bar's last record.")
               .anyValues("e")
-              .keepArgumentType().kernel(_ -> (Fold) OrderedFolds::findLast),
-          define("min", "The minimum of e over the bar's records.").values("e").kernel(_ -> ExtremeFold.createMinimum()),
-          define("max", "The maximum of e over the bar's records.").values("e").kernel(_ -> ExtremeFold.createMaximum()),
-          define("sum", "The exact sum of e over the bar's records, rounded once.").values("e").kernel(_ -> SumFold.createSum()),
-          define("product", "The product of e over the bar's records.").values("e").kernel(_ -> (Fold) OrderedFolds::computeProduct),
-          define("mean", "The mean of e over the bar's records.").values("e").kernel(_ -> SumFold.createMean()),
+              .keepArgumentType()
+              .kernel(_ -> (Fold) OrderedFolds::findLast),
+          define("min", "The minimum of e over the bar's records.")
+              .values("e")
+              .kernel(_ -> ExtremeFold.createMinimum()),
+          define("max", "The maximum of e over the bar's records.")
+              .values("e")
+              .kernel(_ -> ExtremeFold.createMaximum()),
+          define("sum", "The exact sum of e over the bar's records, rounded once.")
+              .values("e")
+              .kernel(_ -> SumFold.createSum()),
+          define("product", "The product of e over the bar's records.")
+              .values("e")
+              .kernel(_ -> (Fold) OrderedFolds::computeProduct),
+          define("mean", "The mean of e over the bar's records.")
+              .values("e")
+              .kernel(_ -> SumFold.createMean()),
           define("count", "The number of the bar's records; null, not 0, if there are none.")
-              .values("e").kernel(_ -> new CountFold()),
+              .values("e")
+              .kernel(_ -> new CountFold()),
           define(
                   "latest",
                   "The number or string e of the last record whose event time is in (bar end - max_age, bar end].")
               .anyValues("e")
               .parameters(Parameter.MAX_AGE)
-              .keepArgumentType().kernel(_ -> (Latest) (value, _) -> value),
+              .keepArgumentType()
+              .kernel(_ -> (Latest) (value, _) -> value),
           define("latest_age", "The seconds from the record that `latest` selects to the bar end.")
               .values("e")
-              .parameters(Parameter.MAX_AGE).kernel(_ -> (Latest) (_, ageNanos) -> ageNanos / 1e9),
+              .parameters(Parameter.MAX_AGE)
+              .kernel(_ -> (Latest) (_, ageNanos) -> ageNanos / 1e9),
           defineJoin("previous", "e of the last record before this one in the same dataset."),
           defineJoin(
               "asof",

@@ -36,7 +36,8 @@ public final class BarBlock {
 
   private BarBlock(byte[] bytes) {
     this.bytes = bytes;
-    Iterator<MemorySegment> sections = FORMAT.splitSections(MemorySegment.ofArray(bytes)).iterator();
+    Iterator<MemorySegment> sections =
+        FORMAT.splitSections(MemorySegment.ofArray(bytes)).iterator();
     firstBar = sections.next().get(JAVA_LONG_UNALIGNED, 0);
     keys = new StringTable(sections.next());
     strings = new StringTable(sections.next());

@@ -29,7 +29,8 @@ public final class BarBlockComputer {
         .segments()
         .forEach((name, refs) -> segments.put(name, refs.stream().map(loader::load).toList()));
     KeyUnion union =
-        KeyUnion.of(segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
+        KeyUnion.of(
+            segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
     Map<String, List<SegmentCursor>> cursors = createCursors(segments, union.slots().iterator());
 
     BarRange range = group.createRange();
@@ -58,10 +59,9 @@ public final class BarBlockComputer {
   private static Map<String, List<SegmentCursor>> createCursors(
       Map<String, List<Segment>> segments, Iterator<int[]> slots) {
     Map<String, List<SegmentCursor>> cursors = new HashMap<>();
-    segments.forEach(
-        (name, list) ->
-            cursors.put(
-                name, list.stream().map(each -> new SegmentCursor(each, slots.next())).toList()));
+    segments.forEach((name, list) ->
+        cursors.put(
+            name, list.stream().map(each -> new SegmentCursor(each, slots.next())).toList()));
     return cursors;
   }
 

@@ -52,8 +52,8 @@ public final class BarBlockPlanner {
   }
 
   /**
-   * Lists the groups for the windows [firstWindow, lastWindow] with their lookback, ordered by their
-   * first bar. A range without segments has no group.
+   * Lists the groups for the windows [firstWindow, lastWindow] with their lookback, ordered by
+   * their first bar. A range without segments has no group.
    *
    * @param manifests the segments by dataset name, complete up to the last window's as-of time
    */
@@ -96,14 +96,13 @@ public final class BarBlockPlanner {
   private Map<String, List<SegmentRef>> selectSegments(
       BarRange range, Map<String, List<SegmentRef>> candidates) {
     Map<String, List<SegmentRef>> selected = new TreeMap<>();
-    reaches.forEach(
-        (input, reach) ->
-            selected.put(
-                input.name(),
-                candidates.getOrDefault(input.name(), List.of()).stream()
-                    .filter(segment -> canAffectRange(segment.statistics(), range, reach))
-                    .sorted(Comparator.comparingLong(segment -> segment.statistics().minOrdinal()))
-                    .toList()));
+    reaches.forEach((input, reach) ->
+        selected.put(
+            input.name(),
+            candidates.getOrDefault(input.name(), List.of()).stream()
+                .filter(segment -> canAffectRange(segment.statistics(), range, reach))
+                .sorted(Comparator.comparingLong(segment -> segment.statistics().minOrdinal()))
+                .toList()));
     return selected;
   }
 

@@ -41,7 +41,8 @@ public final class BlockBarSource implements BarSource {
         BarBlock block = groupBlocks.next();
         blocksByAggregate
             .get(aggregates.indexOf(aggregate))
-            .add(new MappedBlock(block, slots.next(), new StringCodes(block.getStrings(), strings)));
+            .add(
+                new MappedBlock(block, slots.next(), new StringCodes(block.getStrings(), strings)));
       }
     }
   }
@@ -53,7 +54,8 @@ public final class BlockBarSource implements BarSource {
       SegmentLoader loader,
       long firstWindow,
       long lastWindow) {
-    List<BarBlockGroup> groups = BarBlockPlanner.planGroups(plan, manifests, firstWindow, lastWindow);
+    List<BarBlockGroup> groups =
+        BarBlockPlanner.planGroups(plan, manifests, firstWindow, lastWindow);
     return new BlockBarSource(
         plan,
         groups,
@@ -119,9 +121,11 @@ public final class BlockBarSource implements BarSource {
   private List<MappedBlock> findBlocks(int aggregateIndex, long firstBar, long lastBar) {
     List<MappedBlock> blocks = blocksByAggregate.get(aggregateIndex);
     int from =
-        BinarySearch.findFirst(0, blocks.size(), each -> blocks.get(each).block.getLastBar() >= firstBar);
+        BinarySearch.findFirst(
+            0, blocks.size(), each -> blocks.get(each).block.getLastBar() >= firstBar);
     int to =
-        BinarySearch.findFirst(from, blocks.size(), each -> blocks.get(each).block.getFirstBar() > lastBar);
+        BinarySearch.findFirst(
+            from, blocks.size(), each -> blocks.get(each).block.getFirstBar() > lastBar);
     return blocks.subList(from, to);
   }
 }

@@ -1,6 +1,6 @@
 package io.fenceline.engine.bars.block;
 
-import java.util.BitSet;
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.Bitmap;
 import io.fenceline.core.segment.SegmentColumn;
@@ -8,15 +8,13 @@ import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordReader;
 import io.fenceline.engine.bars.fold.RecordTable;
 import io.fenceline.engine.bars.fold.StringCodes;
-import io.fenceline.core.record.ColumnType;
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /**
  * Loads keys in ascending order from segments of one dataset. A key's runs in the segments are
@@ -100,7 +98,8 @@ final class SegmentReader extends RecordReader {
       isMerged |= index > 0 && eventTimes[run.offset] <= eventTimes[run.offset - 1];
     }
     if (isMerged) {
-      merger.mergeRuns(Arrays.asList(runs).subList(0, runCount), rowCount, eventTimes, scratch, flags);
+      merger.mergeRuns(
+          Arrays.asList(runs).subList(0, runCount), rowCount, eventTimes, scratch, flags);
     }
   }
 
@@ -123,19 +122,20 @@ final class SegmentReader extends RecordReader {
   }
 
   private void decodeRun(SegmentCursor run, String name, double[] values) {
-      int end = run.offset + run.toRow - run.fromRow;
-      SegmentColumn column = run.segment.findColumn(name);
-      if (column == null) {
-        Arrays.fill(values, run.offset, end, Double.NaN);
-        return;
-      }
-      column.readNumbers(run.fromRow, run.toRow, values, run.offset, scratch);
-      if (column.getType() == ColumnType.STRING) {
-        StringCodes codes =
-            stringCodes.computeIfAbsent(column, _ -> new StringCodes(column.getDictionary(), strings));
-        for (int index = run.offset; index < end; index++) {
-          values[index] = codes.translate(values[index]);
-        }
+    int end = run.offset + run.toRow - run.fromRow;
+    SegmentColumn column = run.segment.findColumn(name);
+    if (column == null) {
+      Arrays.fill(values, run.offset, end, Double.NaN);
+      return;
+    }
+    column.readNumbers(run.fromRow, run.toRow, values, run.offset, scratch);
+    if (column.getType() == ColumnType.STRING) {
+      StringCodes codes =
+          stringCodes.computeIfAbsent(
+              column, _ -> new StringCodes(column.getDictionary(), strings));
+      for (int index = run.offset; index < end; index++) {
+        values[index] = codes.translate(values[index]);
       }
     }
+  }
 }

@@ -1,9 +1,8 @@
 package io.fenceline.engine.bars.fold;
 
-import io.fenceline.flow.plan.Plan;
-import java.util.stream.IntStream;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.RecordExpression;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** What a list of aggregates reads of each input. Not modified after construction. */
 public final class InputUsage {
@@ -42,7 +42,8 @@ public final class InputUsage {
   /** Returns the greatest age, in bars, at which {@code plan} reads one of {@code aggregates}. */
   public static int findLookbackBars(Plan plan, List<Node.Aggregate> aggregates) {
     return IntStream.range(0, plan.getNodes().size())
-        .filter(id -> plan.getNodes().get(id) instanceof Node.Aggregate node && aggregates.contains(node))
+        .filter(id ->
+            plan.getNodes().get(id) instanceof Node.Aggregate node && aggregates.contains(node))
         .map(plan::getHistory)
         .max()
         .orElse(0);

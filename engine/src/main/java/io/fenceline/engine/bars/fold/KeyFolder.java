@@ -1,7 +1,5 @@
 package io.fenceline.engine.bars.fold;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.record.StringDictionary;
@@ -10,6 +8,8 @@ import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -55,7 +55,8 @@ public final class KeyFolder {
             input -> readers[inputs.indexOf(input)],
             () -> requireNonNull(currentRange),
             schedule.getCalendar(),
-            strings, timelines);
+            strings,
+            timelines);
     folders = new AggregateFolder[aggregates.size()];
     for (int index = 0; index < folders.length; index++) {
       folders[index] = createFolder(context, aggregates.get(index), sinks.get(index));

@@ -32,7 +32,9 @@ final class RecordJoin {
   private int rowCount;
   private long completeAfterTime;
 
-  /** Creates a join on {@code input}, which is a reader's table or the output of {@code inputJoin}. */
+  /**
+   * Creates a join on {@code input}, which is a reader's table or the output of {@code inputJoin}.
+   */
   RecordJoin(
       RecordTable input,
       @Nullable RecordJoin inputJoin,

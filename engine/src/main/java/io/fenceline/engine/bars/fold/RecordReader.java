@@ -19,8 +19,8 @@ public abstract class RecordReader {
   }
 
   /**
-   * Returns a time of at least {@code earliestTime} that {@code minRowCount} of the key's rows up to
-   * {@code startTime} follow, or {@code earliestTime} if there are fewer.
+   * Returns a time of at least {@code earliestTime} that {@code minRowCount} of the key's rows up
+   * to {@code startTime} follow, or {@code earliestTime} if there are fewer.
    */
   protected abstract long findCutoffTime(
       int slot, long earliestTime, long startTime, int minRowCount);

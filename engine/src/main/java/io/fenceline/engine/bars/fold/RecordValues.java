@@ -91,24 +91,22 @@ final class RecordValues {
     var kernel = call.operator().createKernel(Options.NONE, ElementwiseKernel.class);
     List<Supplier<double[]>> arguments = call.arguments().stream().map(this::compile).toList();
     double[][] columns = new double[arguments.size()][];
-    return new Buffer(
-        (result, count) -> {
-          for (int index = 0; index < columns.length; index++) {
-            columns[index] = arguments.get(index).get();
-          }
-          kernel.apply(columns, result, count);
-        });
+    return new Buffer((result, count) -> {
+      for (int index = 0; index < columns.length; index++) {
+        columns[index] = arguments.get(index).get();
+      }
+      kernel.apply(columns, result, count);
+    });
   }
 
   private Supplier<double[]> compileFilter(Supplier<double[]> value, Supplier<double[]> where) {
-    return new Buffer(
-        (result, count) -> {
-          double[] values = value.get();
-          double[] conditions = where.get();
-          for (int row = 0; row < count; row++) {
-            result[row] = Math.abs(conditions[row]) > 0 ? values[row] : Double.NaN;
-          }
-        });
+    return new Buffer((result, count) -> {
+      double[] values = value.get();
+      double[] conditions = where.get();
+      for (int row = 0; row < count; row++) {
+        result[row] = Math.abs(conditions[row]) > 0 ? values[row] : Double.NaN;
+      }
+    });
   }
 
   private Supplier<double[]> compileInSession() {
@@ -117,24 +115,24 @@ final class RecordValues {
       return compileConstant(1);
     }
     int sessionCount = calendar.getSessionCount();
-    return new Buffer(
-        (result, count) -> {
-          int session = 0;
-          for (int row = 0; row < count; row++) {
-            long time = table.eventTimes[row];
-            if (session < sessionCount && time > calendar.closes()[session]) {
-              session = calendar.findSession(time);
-            }
-            result[row] = session < sessionCount && time >= calendar.opens()[session] ? 1 : 0;
-          }
-        });
+    return new Buffer((result, count) -> {
+      int session = 0;
+      for (int row = 0; row < count; row++) {
+        long time = table.eventTimes[row];
+        if (session < sessionCount && time > calendar.closes()[session]) {
+          session = calendar.findSession(time);
+        }
+        result[row] = session < sessionCount && time >= calendar.opens()[session] ? 1 : 0;
+      }
+    });
   }
 
   private Supplier<double[]> compileJoin(
       RecordExpression expression, Input joinedInput, RecordExpression value, long maxAge) {
     int index = joinIndexes.computeIfAbsent(expression, _ -> joins.size());
     if (index == joins.size()) {
-      var timeline = context.addTimeline(new RecordValues(context, joinedInput, value, null), maxAge);
+      var timeline =
+          context.addTimeline(new RecordValues(context, joinedInput, value, null), maxAge);
       boolean isPrevious = expression instanceof RecordExpression.Previous;
       joins.add(new RecordJoin(table, index == 0 ? null : joins.getLast(), timeline, isPrevious));
       table = joins.getLast().output;
@@ -146,17 +144,16 @@ final class RecordValues {
   /** Maps a column of the input table of join {@code firstJoin} to the rows of the final table. */
   private Supplier<double[]> expandRows(Supplier<double[]> column, int firstJoin) {
     var expanded =
-        new Buffer(
-            (result, count) -> {
-              double[] values = column.get();
-              for (int row = 0; row < count; row++) {
-                int sourceRow = row;
-                for (int index = joins.size() - 1; index >= firstJoin; index--) {
-                  sourceRow = joins.get(index).inputRows[sourceRow];
-                }
-                result[row] = values[sourceRow];
-              }
-            });
+        new Buffer((result, count) -> {
+          double[] values = column.get();
+          for (int row = 0; row < count; row++) {
+            int sourceRow = row;
+            for (int index = joins.size() - 1; index >= firstJoin; index--) {
+              sourceRow = joins.get(index).inputRows[sourceRow];
+            }
+            result[row] = values[sourceRow];
+          }
+        });
     return () -> joins.size() == firstJoin ? column.get() : expanded.get();
   }
 

@@ -17,7 +17,9 @@ public final class StringCodes {
     Arrays.fill(codes, -1);
   }
 
-  /** Returns the code for an index. NaN stays NaN, and with an empty table a number is unchanged. */
+  /**
+   * Returns the code for an index. NaN stays NaN, and with an empty table a number is unchanged.
+   */
   public double translate(double value) {
     if (codes.length == 0 || Double.isNaN(value)) {
       return value;

@@ -44,7 +44,8 @@ final class KeyRecords {
 
   /** Returns the index of the last page that starts at or before {@code time}, or -1. */
   int findPageIndex(long time) {
-    return BinarySearch.findFirst(0, pages.size(), each -> firstEventTimes.getLong(each) > time) - 1;
+    return BinarySearch.findFirst(0, pages.size(), each -> firstEventTimes.getLong(each) > time)
+        - 1;
   }
 
   /** Returns the number of a page's rows with an event time of at most {@code time}. */
@@ -65,10 +66,13 @@ final class KeyRecords {
       appendRow(fields, expiryTime);
       return;
     }
-    int pageIndex = Math.max(0, BinarySearch.findFirst(0, pages.size(), each -> startsAfter(each, fields)) - 1);
+    int pageIndex =
+        Math.max(0, BinarySearch.findFirst(0, pages.size(), each -> startsAfter(each, fields)) - 1);
     int page = pages.getInt(pageIndex);
     int rowCount = pool.getRowCount(page);
-    int row = BinarySearch.findFirst(0, rowCount, each -> comparePair(page, each, EVENT_TIME, fields) >= 0);
+    int row =
+        BinarySearch.findFirst(
+            0, rowCount, each -> comparePair(page, each, EVENT_TIME, fields) >= 0);
     if (row == rowCount || comparePair(page, row, EVENT_TIME, fields) != 0) {
       insertRow(pageIndex, row, fields);
       releaseExpiredPages(expiryTime);
@@ -92,7 +96,9 @@ final class KeyRecords {
   /** Compares a row to {@code fields} by {@code field} and then the next field. */
   private int comparePair(int page, int row, int field, long[] fields) {
     int order = Long.compare(pool.getField(page, field, row), fields[field]);
-    return order != 0 ? order : Long.compare(pool.getField(page, field + 1, row), fields[field + 1]);
+    return order != 0
+        ? order
+        : Long.compare(pool.getField(page, field + 1, row), fields[field + 1]);
   }
 
   private void appendRow(long[] fields, long expiryTime) {

@@ -55,11 +55,11 @@ public final class LiveBarSource implements BarSource {
   }
 
   /**
-   * Copies the steps before {@link #getFirstStep} that the windows from {@code firstWindow} on read.
-   * It must precede {@link #acceptSteps}.
+   * Copies the steps before {@link #getFirstStep} that the windows from {@code firstWindow} on
+   * read. It must precede {@link #acceptSteps}.
    *
-   * @param history blocks planned from {@code firstWindow} through the window that contains the first
-   *     step, over manifests that are complete up to the subscription's time
+   * @param history blocks planned from {@code firstWindow} through the window that contains the
+   *     first step, over manifests that are complete up to the subscription's time
    */
   public void copyHistory(BarSource history, long firstWindow) {
     int[] slots = new int[history.getKeyCount()];
@@ -74,7 +74,8 @@ public final class LiveBarSource implements BarSource {
         for (int slot = 0; slot < row.length; slot++) {
           update.addCell(slot, row[slot]);
         }
-        history.readRevisions(index, step, Math.max(firstBar, step - lookback), update::addRevision);
+        history.readRevisions(
+            index, step, Math.max(firstBar, step - lookback), update::addRevision);
         acceptUpdate(index, update, slot -> slots[slot], history::getString);
       }
     }
@@ -169,7 +170,10 @@ public final class LiveBarSource implements BarSource {
   }
 
   private void acceptUpdate(
-      int aggregateIndex, BarUpdate update, IntUnaryOperator toSlot, DoubleFunction<String> toString) {
+      int aggregateIndex,
+      BarUpdate update,
+      IntUnaryOperator toSlot,
+      DoubleFunction<String> toString) {
     int[] slots = new int[update.slots.size()];
     for (int index = 0; index < slots.length; index++) {
       slots[index] = toSlot.applyAsInt(update.slots.getInt(index));
@@ -177,11 +181,15 @@ public final class LiveBarSource implements BarSource {
     double[] values = update.values.elements();
     if (aggregates.get(aggregateIndex).value().type() == ValueType.STRING) {
       values =
-          update.values.doubleStream()
+          update
+              .values
+              .doubleStream()
               .map(code -> Double.isNaN(code) ? code : strings.intern(toString.apply(code)))
               .toArray();
     }
-    updatesByAggregate.get(aggregateIndex).put(update.step, new AcceptedUpdate(update, slots, values));
+    updatesByAggregate
+        .get(aggregateIndex)
+        .put(update.step, new AcceptedUpdate(update, slots, values));
   }
 
   private int translateSlot(int folderSlot, String[] folderKeys) {

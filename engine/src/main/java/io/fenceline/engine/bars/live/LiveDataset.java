@@ -74,9 +74,12 @@ final class LiveDataset {
     }
   }
 
-  /** Loads the segments with rows known in (afterTime, time]. It can be repeated after a failure. */
+  /**
+   * Loads the segments with rows known in (afterTime, time]. It can be repeated after a failure.
+   */
   void loadSegments(long afterTime, long time) {
-    while (!queuedSegments.isEmpty() && queuedSegments.element().statistics.minKnownTime() <= time) {
+    while (!queuedSegments.isEmpty()
+        && queuedSegments.element().statistics.minKnownTime() <= time) {
       QueuedSegment next = queuedSegments.element();
       if (next.statistics.maxKnownTime() > afterTime) {
         pendingSegments.add(new PendingSegment(next.loader.get(), afterTime, keys, strings));

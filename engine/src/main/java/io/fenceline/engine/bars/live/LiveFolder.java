@@ -117,7 +117,9 @@ public final class LiveFolder {
   public void advanceTo(long frontier) {
     while (time < frontier) {
       long nextTime =
-          routesByScan.keySet().stream().mapToLong(LiveScan::getNextAsOfTime).reduce(frontier, Math::min);
+          routesByScan.keySet().stream()
+              .mapToLong(LiveScan::getNextAsOfTime)
+              .reduce(frontier, Math::min);
       datasets.values().forEach(dataset -> dataset.loadSegments(time, nextTime));
       datasets.values().forEach(dataset -> dataset.applyRows(nextTime));
       time = nextTime;
@@ -153,15 +155,16 @@ public final class LiveFolder {
         coverages.merge(input.name(), coverage, DatasetView.Coverage::extend);
       }
     }
-    coverages.forEach(
-        (name, coverage) ->
-            getDataset(name)
-                .extendView(coverage, time, manifests.getOrDefault(name, List.of()), loader, allocator));
+    coverages.forEach((name, coverage) ->
+        getDataset(name)
+            .extendView(
+                coverage, time, manifests.getOrDefault(name, List.of()), loader, allocator));
   }
 
   private void startScan(List<Node.Aggregate> aggregates, Schedule schedule, long firstStep) {
     var scan =
-        new LiveScan(aggregates, schedule, firstStep, input -> getDataset(input.name()), keys, strings);
+        new LiveScan(
+            aggregates, schedule, firstStep, input -> getDataset(input.name()), keys, strings);
     routesByScan.put(scan, new ArrayList<>());
     for (Input input : new InputUsage(aggregates).getReaches().keySet()) {
       getDataset(input.name()).addReader(scan);
@@ -170,13 +173,12 @@ public final class LiveFolder {
 
   /** Gives each scan the longest lookback of its subscribers, and stops a scan that has none. */
   private void updateScans() {
-    routesByScan.forEach(
-        (scan, routes) -> {
-          OptionalInt lookbackBars = routes.stream().mapToInt(Route::lookbackBars).max();
-          lookbackBars.ifPresentOrElse(
-              scan::setLookbackBars,
-              () -> datasets.values().forEach(dataset -> dataset.removeReader(scan)));
-        });
+    routesByScan.forEach((scan, routes) -> {
+      OptionalInt lookbackBars = routes.stream().mapToInt(Route::lookbackBars).max();
+      lookbackBars.ifPresentOrElse(
+          scan::setLookbackBars,
+          () -> datasets.values().forEach(dataset -> dataset.removeReader(scan)));
+    });
     routesByScan.values().removeIf(List::isEmpty);
   }
 

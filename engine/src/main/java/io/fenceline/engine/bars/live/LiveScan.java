@@ -32,7 +32,8 @@ final class LiveScan {
   private final Map<String, Long> reaches = new HashMap<>();
   private final List<SingleCell> cells;
   private final KeyFolder folder;
-  private final Int2ObjectOpenHashMap<LongArrayList> changedTimesBySlot = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<LongArrayList> changedTimesBySlot =
+      new Int2ObjectOpenHashMap<>();
   private int lookbackBars;
   private int lastCellCount;
   private long nextStep;
@@ -48,7 +49,9 @@ final class LiveScan {
     this.aggregates = aggregates;
     this.schedule = schedule;
     this.keys = keys;
-    new InputUsage(aggregates).getReaches().forEach((input, reach) -> reaches.put(input.name(), reach));
+    new InputUsage(aggregates)
+        .getReaches()
+        .forEach((input, reach) -> reaches.put(input.name(), reach));
     cells = aggregates.stream().map(_ -> new SingleCell()).toList();
     folder =
         new KeyFolder(
@@ -68,14 +71,17 @@ final class LiveScan {
     return slot -> includedKeys.contains(keys.getString(slot));
   }
 
-  /** Returns the exclusive lower bound of the event times that the bars from {@code bar} on read. */
+  /**
+   * Returns the exclusive lower bound of the event times that the bars from {@code bar} on read.
+   */
   static long findExpiryTime(Schedule schedule, long bar, long reach) {
     long firstBar = Math.clamp(bar, schedule.getFirstBar(), schedule.getLastBar());
     return Schedule.subtractSaturating(schedule.getBarStart(firstBar), reach);
   }
 
   long findExpiryTime(String datasetName) {
-    return findExpiryTime(schedule, nextStep - lookbackBars, requireNonNull(reaches.get(datasetName)));
+    return findExpiryTime(
+        schedule, nextStep - lookbackBars, requireNonNull(reaches.get(datasetName)));
   }
 
   /** Returns the index of an aggregate that gives the same updates, or -1. */

@@ -88,7 +88,12 @@ final class PagePool {
 
   void readDoubles(int page, int field, int fromRow, double[] target, int offset, int count) {
     MemorySegment.copy(
-        getSlab(page), JAVA_DOUBLE_UNALIGNED, getOffset(page, field, fromRow), target, offset, count);
+        getSlab(page),
+        JAVA_DOUBLE_UNALIGNED,
+        getOffset(page, field, fromRow),
+        target,
+        offset,
+        count);
   }
 
   private void copyRows(int page, int fromRow, int targetPage, int targetRow) {

@@ -98,7 +98,9 @@ final class PendingSegment {
 
   private int resolveSlot(int keyIndex, DatasetView.Coverage coverage) {
     String key = segment.getKeys().getString(keyIndex);
-    return coverage.keys() == null || coverage.keys().contains(key) ? keys.intern(key) : EXCLUDED_SLOT;
+    return coverage.keys() == null || coverage.keys().contains(key)
+        ? keys.intern(key)
+        : EXCLUDED_SLOT;
   }
 
   private void readRemainingFields(int row, IntToDoubleFunction[] columns, long[] fields) {
