@@ -9,11 +9,9 @@ import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.GateQuery;
-import io.fenceline.rpc.transport.RequestRouter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 
 /**
  * Routes a coordinator's gate requests to its replicas of the shards, and drives their timeouts.
@@ -37,11 +35,13 @@ public final class GateService implements AutoCloseable {
   public static GateService start(
       NodeContext context, List<? extends ReplicatedGroup<GateEntry, GateMachine>> groups) {
     var service = new GateService(groups.stream().map(GateShard::new).toList());
-    RequestRouter router = context.getRouter();
-    service.registerRoute(router, GateCommand.class, GateShard::applyCommand);
-    service.registerRoute(router, GateQuery.class, GateShard::answerQuery);
-    service.registerRoute(router, WatchWork.class, GateShard::watchWork);
-    service.registerRoute(router, DispatchWork.class, GateShard::dispatchWork);
+    for (Class<?> requestType :
+        List.of(GateCommand.class, GateQuery.class, WatchWork.class, DispatchWork.class)) {
+      context
+          .getRouter()
+          .registerFamily(
+              requestType, (request, _) -> service.routeRequest((GroupRequest<?>) request));
+    }
     return service;
   }
 
@@ -55,14 +55,7 @@ public final class GateService implements AutoCloseable {
     timeoutChecks.close();
   }
 
-  private <Q> void registerRoute(
-      RequestRouter router,
-      Class<Q> requestType,
-      BiFunction<GateShard, Q, CompletableFuture<Object>> handler) {
-    router.registerFamily(
-        requestType,
-        (request, _) ->
-            handler.apply(
-                shards.get(((GroupRequest<?>) request).groupId().getShardIndex()), request));
+  private CompletableFuture<?> routeRequest(GroupRequest<?> request) {
+    return shards.get(request.groupId().getShardIndex()).handleRequest(request);
   }
 }

@@ -12,6 +12,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
 import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.cluster.GroupRequest;
 import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.GateCommand.FailAttempt;
 import io.fenceline.rpc.gate.GateQuery;
@@ -43,7 +44,24 @@ public final class GateShard implements FencedGroup {
     group.addListener(new LeadershipListener());
   }
 
-  public CompletableFuture<Object> applyCommand(GateCommand command) {
+  /** Answers any request to this shard. A rejection can also be thrown. */
+  public CompletableFuture<?> handleRequest(GroupRequest<?> request) {
+    return switch (request) {
+      case GateCommand command -> applyCommand(command);
+      case GateQuery query -> answerQuery(query);
+      case WatchWork watch -> watchWork(watch);
+      case DispatchWork dispatch -> dispatchWork(dispatch);
+      case RenewLeases renewal -> renewLeases(renewal);
+      case RaiseStoreEpoch raise -> raiseStoreEpoch(raise);
+      case CheckTokens check -> checkTokens(check);
+      case GetVerdicts query -> getVerdicts(query);
+      default ->
+          throw new IllegalArgumentException(
+              "A gate shard does not answer " + request.getClass().getSimpleName());
+    };
+  }
+
+  private CompletableFuture<Object> applyCommand(GateCommand command) {
     if (command instanceof FailAttempt(Lease lease, RunFailure failure)
         && failure.errorCode() == ErrorCode.HASH_MISMATCH) {
       LOGGER.error(
@@ -54,7 +72,7 @@ public final class GateShard implements FencedGroup {
     return group.propose(new GateEntry.Command(command));
   }
 
-  public CompletableFuture<Object> answerQuery(GateQuery query) {
+  private CompletableFuture<Object> answerQuery(GateQuery query) {
     if (GateReader.getWaitNanos(query) == 0) {
       return group.read((machine, _) -> GateReader.evaluateQuery(machine.getState(), query));
     }
@@ -64,11 +82,11 @@ public final class GateShard implements FencedGroup {
   }
 
   /** Reads without a quorum, because the scheduler's view is only advisory. */
-  public CompletableFuture<Object> watchWork(WatchWork request) {
+  private CompletableFuture<Object> watchWork(WatchWork request) {
     return group.readLocal((_, now) -> requireLongPolls().watchWork(request.cursor(), now));
   }
 
-  public CompletableFuture<Object> dispatchWork(DispatchWork request) {
+  private CompletableFuture<Object> dispatchWork(DispatchWork request) {
     return group
         .propose(new GateEntry.Dispatch(request.grants(), request.revocations()))
         .thenApply(

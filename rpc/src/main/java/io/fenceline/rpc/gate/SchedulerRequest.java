@@ -57,7 +57,7 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
   record Directives(List<Assignment> assignments, List<Lease> endedLeases) {}
 
   /** Shows that a worker is alive, and lists all its attempts. */
-  record ReportProgress(NodeId workerId, long incarnation, List<AttemptProgress> attempts)
+  record ReportProgress(NodeId workerId, List<AttemptProgress> attempts)
       implements SchedulerRequest<Ack> {}
 
   /** The work that an attempt has done, in units that are comparable within one run. */

@@ -148,10 +148,7 @@ public final class WorkerSession implements AutoCloseable {
     List<AttemptProgress> progress =
         attempts.values().stream().map(AttemptLease::getProgress).toList();
     if (!progress.isEmpty()) {
-      NodeInfo node = context.getNodeInfo();
-      context
-          .getGroupClient()
-          .call(new ReportProgress(node.nodeId(), node.incarnation(), progress));
+      context.getGroupClient().call(new ReportProgress(context.getNodeId(), progress));
     }
   }
 }

@@ -1,0 +1,194 @@
+package io.fenceline.coordinator.gate;
+
+import static io.fenceline.coordinator.gate.GateFixture.GROUP_ID;
+import static io.fenceline.coordinator.gate.GateFixture.WORKER_A;
+import static io.fenceline.coordinator.gate.GateFixture.WORKER_B;
+import static io.fenceline.coordinator.gate.GateFixture.createCommit;
+import static io.fenceline.coordinator.gate.GateFixture.stageBlob;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
+import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
+import io.fenceline.rpc.blob.FencingProtocol.Verdict;
+import io.fenceline.rpc.blob.Receipt;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.GateCommand.CommitResult;
+import io.fenceline.rpc.gate.GateCommand.FailAttempt;
+import io.fenceline.rpc.gate.Provenance;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunState;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.lease.RenewLeases;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FencedCommitTest {
+  private static final WindowRange WINDOWS = new WindowRange(0, 10);
+
+  private final GateFixture gate = new GateFixture();
+  private final RunId runId = gate.submitRun(RunMode.BATCH, 0, 10);
+  private final Lease lease = gate.grantRange(runId, 0, 10, WORKER_A);
+
+  @Test
+  void commitPublishesWithProvenanceAndCompletesRun() {
+    gate.commitWindows(lease, 0, 10);
+    gate.group.restartReplica();
+
+    assertThat(gate.getRun(runId).state()).isEqualTo(RunState.SUCCEEDED);
+    assertThat(gate.getRun(runId).computedWindowCount()).isEqualTo(10);
+    Provenance provenance = gate.listPublications().getFirst().provenance();
+    assertThat(provenance.workerId()).isEqualTo(WORKER_A);
+    assertThat(provenance.fenceToken()).isEqualTo(lease.fenceToken());
+    assertThat(provenance.inputs().snapshotId()).isEqualTo(GateFixture.SNAPSHOT_ID);
+    assertThat(gate.getStatistics().leaseCountByWorker()).isEmpty();
+  }
+
+  @Test
+  void rejectsStaleTokenBeforeSuccessorWrites() {
+    gate.advanceTime(Lease.DURATION);
+    gate.grantWaitingTask(WORKER_B);
+
+    gate.assertRejected(createCommit(lease, 0, 10, "zombie"), ErrorCode.STALE_FENCE_TOKEN);
+
+    assertThat(gate.listPublications()).isEmpty();
+    assertThat(gate.getStatistics().getEventCount(AttemptEvent.Type.COMMIT_REJECTED)).isEqualTo(1);
+  }
+
+  @Test
+  void rejectsExpiredTokenWithoutSuccessorOrEarlierEntry() {
+    gate.advanceTimeWithoutEntries(Lease.DURATION);
+
+    assertThat(gate.call(new CheckTokens(GROUP_ID, List.of(lease.getBlobId(0)))))
+        .containsExactly(false);
+    gate.assertRejected(createCommit(lease, 0, 10, "late"), ErrorCode.STALE_FENCE_TOKEN);
+  }
+
+  @Test
+  void regrantToSameWorkerFencesItsEarlierAttempt() {
+    gate.revokeLease(lease);
+    Lease successor = gate.grantWaitingTask(WORKER_A);
+
+    gate.assertRejected(createCommit(lease, 0, 10, "old"), ErrorCode.STALE_FENCE_TOKEN);
+    gate.assertRejected(
+        new FailAttempt(lease, new RunFailure(ErrorCode.OPERATOR_FAILED, "old")),
+        ErrorCode.STALE_FENCE_TOKEN);
+
+    assertThat(successor.fenceToken()).isGreaterThan(lease.fenceToken());
+    assertThat(gate.getRun(runId).state()).isEqualTo(RunState.RUNNING);
+  }
+
+  @Test
+  void rejectsCurrentTokenFromAnotherHolder() {
+    var borrowed = new Lease(GROUP_ID, lease.resource(), WORKER_B, lease.fenceToken());
+
+    gate.assertRejected(createCommit(borrowed, 0, 10, "x"), ErrorCode.STALE_FENCE_TOKEN);
+  }
+
+  @Test
+  void countsStoreChecksAndRenewalsOfFencedAttemptsOnly() {
+    gate.revokeLease(lease);
+    Lease successor = gate.grantWaitingTask(WORKER_B);
+    gate.commitWindows(successor, 0, 10);
+
+    for (Lease ended : List.of(lease, successor)) {
+      assertThat(gate.call(new CheckTokens(GROUP_ID, List.of(ended.getBlobId(1)))))
+          .containsExactly(false);
+      var renewal = new RenewLeases(GROUP_ID, ended.holder(), List.of(ended.fenceToken()));
+      assertThat(gate.call(renewal).lostTokens()).containsExactly(ended.fenceToken());
+    }
+
+    assertThat(gate.getStatistics().getStaleTokenRejectionCount()).isEqualTo(2);
+  }
+
+  @Test
+  void rejectsContentHashThatReceiptsDoNotCover() {
+    StagedBlob staged = stageBlob(lease.getBlobId(0), "staged");
+    var claimed =
+        new StagedBlob(
+            staged.blobId(), ContentHash.of("other"), staged.byteCount(), staged.receipts());
+
+    gate.assertRejected(createCommit(lease, WINDOWS, claimed), ErrorCode.INVALID_RECEIPT);
+
+    assertThat(gate.listPublications()).isEmpty();
+  }
+
+  @Test
+  void rejectsReceiptsFromOneFailureDomain() {
+    StagedBlob staged = stageBlob(lease.getBlobId(0), "staged");
+    List<Receipt> receipts = Collections.nCopies(3, staged.receipts().getFirst());
+    var blob = new StagedBlob(staged.blobId(), staged.contentHash(), staged.byteCount(), receipts);
+
+    gate.assertRejected(createCommit(lease, WINDOWS, blob), ErrorCode.INVALID_RECEIPT);
+  }
+
+  @Test
+  void rejectsBlobStagedByPredecessor() {
+    StagedBlob orphan = stageBlob(lease.getBlobId(0), "orphan");
+    gate.revokeLease(lease);
+
+    gate.assertRejected(
+        createCommit(gate.grantWaitingTask(WORKER_B), WINDOWS, orphan), ErrorCode.INVALID_RECEIPT);
+  }
+
+  @Test
+  void rejectsReceiptSignedBeforeStoreRestart() {
+    gate.call(new RaiseStoreEpoch(GROUP_ID, new NodeId("store-2"), new StoreEpoch(1, 7)));
+
+    gate.assertRejected(createCommit(lease, 0, 10, "x"), ErrorCode.STALE_STORE_EPOCH);
+  }
+
+  @Test
+  void repeatOfSuccessfulCommitSucceedsAfterFailover() {
+    CommitResult firstResult = gate.commitWindows(lease, 0, 10);
+    List<Publication> publications = gate.listPublications();
+    gate.advanceTime(Duration.ofHours(1));
+    gate.group.restartReplica();
+
+    assertThat(gate.commitWindows(lease, 0, 10)).isEqualTo(firstResult);
+    gate.assertRejected(createCommit(lease, 0, 10, "different"), ErrorCode.STALE_FENCE_TOKEN);
+    assertThat(gate.listPublications()).isEqualTo(publications);
+  }
+
+  @Test
+  void verdictsFollowCommitsAndLeases() {
+    assertThat(gate.getVerdict(lease.getBlobId(0))).isEqualTo(Verdict.PENDING);
+    gate.commitWindows(lease, 0, 4);
+    gate.commitWindows(lease, 4, 6);
+
+    assertThat(gate.getVerdict(lease.getBlobId(2))).as("a skipped part").isEqualTo(Verdict.DEAD);
+    gate.assertRejected(
+        createCommit(lease, new WindowRange(6, 10), stageBlob(lease.getBlobId(2), "x")),
+        ErrorCode.OUT_OF_ORDER);
+    assertThat(gate.getVerdict(lease.getBlobId(6))).isEqualTo(Verdict.PENDING);
+    gate.revokeLease(lease);
+
+    assertThat(gate.getVerdict(lease.getBlobId(4))).isEqualTo(Verdict.COMMITTED);
+    assertThat(gate.getVerdict(lease.getBlobId(6))).isEqualTo(Verdict.DEAD);
+    assertThat(gate.getVerdict(new BlobId(GROUP_ID, "task-9", 99, 0))).isEqualTo(Verdict.UNKNOWN);
+  }
+
+  @Test
+  void tokenEpochFencesAllLeasesAndSkipsLostTokens() {
+    gate.group.readLocal((machine, now) -> {
+      machine.startTokenEpoch(now);
+      return now;
+    });
+    gate.group.restartReplica();
+
+    gate.assertRejected(createCommit(lease, 0, 10, "x"), ErrorCode.STALE_FENCE_TOKEN);
+    assertThat(gate.grantWaitingTask(WORKER_A).fenceToken()).isGreaterThan(1L << 36);
+    assertThat(gate.getVerdict(new BlobId(GROUP_ID, "task-9", 99, 0))).isEqualTo(Verdict.UNKNOWN);
+  }
+}

@@ -1,0 +1,158 @@
+package io.fenceline.coordinator.gate;
+
+import static io.fenceline.coordinator.gate.GateFixture.GROUP_ID;
+import static io.fenceline.coordinator.gate.GateFixture.WORKER_A;
+import static io.fenceline.coordinator.gate.GateFixture.WORKER_B;
+import static io.fenceline.coordinator.gate.GateFixture.createCommit;
+import static io.fenceline.coordinator.gate.GateFixture.stageBlob;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.rpc.blob.FencingProtocol.Verdict;
+import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
+import io.fenceline.rpc.gate.GateCommand.ConfirmCaughtUp;
+import io.fenceline.rpc.gate.GateCommand.FailAttempt;
+import io.fenceline.rpc.gate.GateCommand.RetryRun;
+import io.fenceline.rpc.gate.GateCommand.RollUp;
+import io.fenceline.rpc.gate.GateCommand.StopStream;
+import io.fenceline.rpc.gate.GateQuery.ReadRun;
+import io.fenceline.rpc.gate.GateQuery.RunPage;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunState;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.lease.RenewLeases;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class StreamCursorTest {
+  private static final int BACKLOG_END = RollUpCommands.MAX_BACKLOG_PART_COUNT;
+
+  private final GateFixture gate = new GateFixture();
+  private final RunId runId = gate.submitRun(RunMode.LIVE, 0, WindowRange.UNBOUNDED_END);
+  private final Lease lease = gate.grantWaitingTask(WORKER_A);
+
+  @Test
+  void rejectsCommitThatSkipsWindow() {
+    gate.commitWindows(lease, 0, 1);
+
+    gate.assertRejected(createCommit(lease, 2, 3, "x"), ErrorCode.OUT_OF_ORDER);
+
+    assertThat(gate.listPublications()).hasSize(1);
+    assertThat(gate.getRun(runId).cursor()).isEqualTo(1);
+  }
+
+  @Test
+  void subscriberWakesAtCommitOrTimeout() {
+    CompletableFuture<RunPage> first =
+        gate.send(new ReadRun(runId, WindowRange.startingAt(0), 10, 1_000));
+    CompletableFuture<RunPage> second =
+        gate.send(new ReadRun(runId, WindowRange.startingAt(1), 10, 1_000));
+
+    gate.commitWindows(lease, 0, 1);
+    assertThat(first.resultNow().nextWindow()).isEqualTo(1);
+    assertThat(second).isNotDone();
+    gate.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(second.resultNow().publications()).isEmpty();
+    assertThat(second.resultNow().nextWindow()).isEqualTo(1);
+  }
+
+  @Test
+  void failedStreamResumesAtItsCursor() {
+    gate.commitWindows(lease, 0, 3);
+    gate.call(new FailAttempt(lease, new RunFailure(ErrorCode.OPERATOR_FAILED, "window 3")));
+
+    gate.call(new RetryRun(runId));
+
+    assertThat(gate.listTasks())
+        .extracting(Task::windows)
+        .containsExactly(WindowRange.startingAt(3));
+  }
+
+  @Test
+  void stopEndsStreamAtCursorAndFencesOwner() {
+    gate.commitWindows(lease, 0, 3);
+
+    RunStatus status = gate.call(new StopStream(runId));
+
+    assertThat(status.state()).isEqualTo(RunState.SUCCEEDED);
+    assertThat(status.windows()).isEqualTo(new WindowRange(0, 3));
+    gate.assertRejected(createCommit(lease, 3, 4, "x"), ErrorCode.STALE_FENCE_TOKEN);
+  }
+
+  @Test
+  void caughtUpStreamOutlivesRecoveryDeadlineWithoutCommit() {
+    gate.revokeLease(lease);
+    Lease successor = gate.grantWaitingTask(WORKER_B);
+
+    gate.call(new ConfirmCaughtUp(successor));
+    for (int round = 0; round < 30; round++) {
+      gate.advanceTime(Duration.ofSeconds(5));
+      gate.call(new RenewLeases(GROUP_ID, WORKER_B, List.of(successor.fenceToken())));
+    }
+
+    assertThat(gate.getRun(runId).state()).isEqualTo(RunState.RUNNING);
+  }
+
+  @Test
+  void rollUpReplacesPublicationsAndRetiresTheirBlobs() {
+    Lease rollUpLease = fillBacklog();
+    CommitRollUps commit = createRollUp(rollUpLease, new WindowRange(0, 2 * BACKLOG_END));
+
+    gate.call(commit);
+    gate.call(commit);
+
+    assertThat(gate.listPublications())
+        .extracting(Publication::isRollUp)
+        .containsExactly(true, false);
+    assertThat(gate.getVerdict(lease.getBlobId(0))).isEqualTo(Verdict.DEAD);
+    assertThat(gate.getVerdict(lease.getBlobId(2 * BACKLOG_END))).isEqualTo(Verdict.COMMITTED);
+    assertThat(gate.getVerdict(rollUpLease.getBlobId(1))).isEqualTo(Verdict.COMMITTED);
+    assertThat(gate.listTasks()).extracting(Task::kind).containsExactly(TaskKind.STREAM);
+  }
+
+  @Test
+  void rejectsRollUpThatSplitsPublicationOrIsStale() {
+    Lease rollUpLease = fillBacklog();
+
+    gate.assertRejected(createRollUp(rollUpLease, new WindowRange(0, 5)), ErrorCode.INVALID_STATE);
+    gate.revokeLease(rollUpLease);
+    gate.assertRejected(
+        createRollUp(rollUpLease, new WindowRange(0, 6)), ErrorCode.STALE_FENCE_TOKEN);
+
+    assertThat(gate.listPublications()).hasSize(BACKLOG_END + 1);
+  }
+
+  @Test
+  void failedRollUpLeavesStreamRunning() {
+    gate.call(new FailAttempt(fillBacklog(), new RunFailure(ErrorCode.HASH_MISMATCH, "merge")));
+
+    assertThat(gate.getRun(runId).state()).isEqualTo(RunState.RUNNING);
+    assertThat(gate.listTasks()).extracting(Task::kind).containsExactly(TaskKind.STREAM);
+  }
+
+  /** Commits parts of two windows until a roll-up task exists, and leases that task. */
+  private Lease fillBacklog() {
+    for (long index = 0; index <= BACKLOG_END; index++) {
+      gate.commitWindows(lease, 2 * index, 2 * index + 2);
+    }
+    return gate.grantWaitingTask(WORKER_B);
+  }
+
+  private static CommitRollUps createRollUp(Lease lease, WindowRange windows) {
+    var rollUp =
+        new RollUp(
+            windows,
+            stageBlob(lease.getBlobId(0), "merged"),
+            stageBlob(lease.getBlobId(1), "provenance"));
+    return new CommitRollUps(lease, List.of(rollUp));
+  }
+}

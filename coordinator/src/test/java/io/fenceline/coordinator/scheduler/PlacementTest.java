@@ -1,0 +1,154 @@
+package io.fenceline.coordinator.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.CostEstimate;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.gate.WorkerCapacity;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private static final CostEstimate MILLISECOND_WINDOWS = new CostEstimate(0, Times.MILLISECOND, 0);
+
+  private final SchedulerFixture cluster = new SchedulerFixture();
+
+  @Test
+  void tinyRunIsOneTask() {
+    cluster.addWorkers(4, 3);
+
+    cluster.submitBatch("alice", 8);
+
+    assertThat(cluster.listAssignments())
+        .extracting(Assignment::windows)
+        .containsExactly(new WindowRange(0, 8));
+  }
+
+  @Test
+  void runSpreadsEvenlyOverIdleSlots() {
+    cluster.addWorkers(4, 3);
+
+    cluster.submitBatch("alice", 1_200);
+
+    assertThat(cluster.listAssignments())
+        .hasSize(12)
+        .allMatch(task -> task.windows().getWindowCount() == 100);
+  }
+
+  @Test
+  void longSetupMakesTasksFewerAndLonger() {
+    cluster.addWorkers(4, 3);
+
+    cluster.submitRun(
+        "alice",
+        RunMode.BATCH,
+        new WindowRange(0, 1_200),
+        "input",
+        new CostEstimate(800 * Times.MILLISECOND, Times.MILLISECOND, 0));
+
+    assertThat(cluster.listAssignments()).hasSize(3);
+  }
+
+  @Test
+  void shardsTogetherNeverExceedSlots() {
+    cluster.addWorkers(3, 2);
+
+    for (int index = 0; index < 6; index++) {
+      cluster.submitBatch("user-" + index, 100_000);
+    }
+
+    assertThat(cluster.workers).allMatch(worker -> worker.assignments.size() == 2);
+  }
+
+  @Test
+  void ownersGetEqualSharesWhateverTheirRunCounts() {
+    cluster.addWorkers(4, 3);
+    for (int index = 0; index < 50; index++) {
+      cluster.submitBatch("sweeper", 100_000);
+    }
+    cluster.submitBatch("bob", 1_000_000);
+    cluster.advanceMillis(500);
+
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    assertThat(cluster.listAssignments())
+        .filteredOn(task -> task.run().owner().equals("bob"))
+        .hasSize(6);
+    assertThat(cluster.scheduler.getLoad().activeRunCountByOwner())
+        .isEqualTo(Map.of("sweeper", 50, "bob", 1));
+  }
+
+  @Test
+  void shortRunOvertakesOwnersLongRun() {
+    cluster.addWorkers(1, 1);
+    cluster.submitBatch("alice", 100_000);
+    RunId shortRun = cluster.submitBatch("alice", 5);
+    cluster.advanceMillis(500);
+
+    cluster.finishTask(cluster.listAssignments().getFirst());
+
+    assertThat(cluster.listAssignments())
+        .extracting(task -> task.run().runId())
+        .containsExactly(shortRun);
+  }
+
+  @Test
+  void prefersWorkerThatReadTheSameInputs() {
+    cluster.addWorkers(4, 1);
+    cluster.submitBatch("alice", 400);
+    Assignment earlier = cluster.listAssignments().get(2);
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    var windows = new WindowRange(earlier.windows().start(), earlier.windows().start() + 5);
+    cluster.submitRun("bob", RunMode.BATCH, windows, "input", MILLISECOND_WINDOWS);
+
+    assertThat(cluster.listAssignments())
+        .extracting(task -> task.lease().holder())
+        .containsExactly(earlier.lease().holder());
+  }
+
+  @Test
+  void waitsForWorkerWithMemoryAndKernelVersion() {
+    cluster.addWorkers(1, 3);
+    cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(2)));
+    cluster.submitRun(
+        "alice",
+        RunMode.BATCH,
+        new WindowRange(0, 100_000),
+        "input",
+        new CostEstimate(0, Times.MILLISECOND, 4_000));
+    assertThat(cluster.listAssignments()).isEmpty();
+
+    SchedulerFixture.Worker suitable =
+        cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(1, 2)));
+
+    assertThat(suitable.assignments).hasSize(2);
+  }
+
+  @Test
+  void streamsTakeNoSlotAndArePackedByInput() {
+    cluster.addWorkers(10, 1);
+    cluster.submitBatch("alice", 1_000_000);
+
+    for (int index = 0; index < 40; index++) {
+      cluster.submitRun(
+          "bob",
+          RunMode.LIVE,
+          WindowRange.startingAt(0),
+          index < 30 ? "ticks" : "quotes",
+          MILLISECOND_WINDOWS);
+    }
+
+    List<Assignment> streams =
+        cluster.listAssignments().stream().filter(task -> task.kind() == TaskKind.STREAM).toList();
+    assertThat(streams).hasSize(40);
+    assertThat(streams.stream().map(task -> task.lease().holder()).distinct()).hasSize(3);
+  }
+}

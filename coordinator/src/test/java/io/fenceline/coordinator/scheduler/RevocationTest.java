@@ -1,0 +1,116 @@
+package io.fenceline.coordinator.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.lease.Lease;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RevocationTest {
+  private final SchedulerFixture cluster = new SchedulerFixture();
+  private SchedulerFixture.Worker victim;
+
+  @BeforeEach
+  void occupyAllSlots() {
+    cluster.addWorkers(10, 1);
+    cluster.submitBatch("alice", 1_000_000);
+    victim = cluster.workers.getFirst();
+    cluster.advanceMillis(500);
+  }
+
+  @Test
+  void closedConnectionMovesTaskToReservedSlot() {
+    WindowRange windows = victim.assignments.values().iterator().next().windows();
+
+    victim.isPaused = true;
+    cluster.scheduler.recordDisconnect(victim.workerId);
+    cluster.advanceMillis(200);
+
+    assertThat(listRetries()).extracting(Assignment::windows).containsExactly(windows);
+  }
+
+  @Test
+  void restartedWorkerNeverReceivesItsPredecessorsToken() {
+    Set<Lease> oldLeases = Set.copyOf(victim.assignments.keySet());
+    victim.assignments.clear();
+    victim.incarnation++;
+
+    cluster.replaceScheduler();
+    cluster.advanceMillis(200);
+
+    assertThat(listRetries()).hasSize(1);
+    assertThat(cluster.listAssignments())
+        .extracting(Assignment::lease)
+        .doesNotContainAnyElementsOf(oldLeases);
+  }
+
+  @Test
+  void pausedWorkerLosesTaskAfterReportTimeout() {
+    victim.isPaused = true;
+
+    cluster.advanceMillis(1_200);
+    assertThat(listRetries()).isEmpty();
+    cluster.advanceMillis(600);
+
+    assertThat(listRetries()).hasSize(1);
+  }
+
+  @Test
+  void stalledTaskIsRevokedAlthoughItsWorkerReports() {
+    victim.workUnitsPerTick = 0;
+
+    cluster.advanceMillis(11_000);
+
+    assertThat(cluster.countRevocations()).isEqualTo(1);
+  }
+
+  @Test
+  void stragglerIsRevokedOncePeersHaveFinished() {
+    victim.workUnitsPerTick = 1;
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    cluster.advanceMillis(5_000);
+
+    assertThat(cluster.countRevocations()).isEqualTo(1);
+  }
+
+  @Test
+  void silenceOfMostWorkersRevokesNothing() {
+    cluster.workers.subList(0, 8).forEach(worker -> worker.isPaused = true);
+
+    cluster.advanceMillis(8_000);
+
+    assertThat(cluster.countRevocations()).isZero();
+  }
+
+  @Test
+  void revocationsAreRateLimited() {
+    cluster.workers.subList(0, 5).forEach(worker -> worker.isPaused = true);
+
+    cluster.advanceMillis(2_000);
+    assertThat(cluster.countRevocations()).isEqualTo(2);
+    cluster.advanceMillis(3_500);
+
+    assertThat(cluster.countRevocations()).isEqualTo(5);
+  }
+
+  @Test
+  void failoverOfSchedulerAndShardKeepsHealthyLeases() {
+    List<Lease> leases = cluster.listAssignments().stream().map(Assignment::lease).toList();
+
+    cluster.replaceScheduler();
+    cluster.advanceMillis(1_000);
+    cluster.shards.getFirst().group.restartReplica();
+    cluster.advanceMillis(30_000);
+
+    assertThat(cluster.listAssignments()).extracting(Assignment::lease).isEqualTo(leases);
+  }
+
+  private List<Assignment> listRetries() {
+    return cluster.listAssignments().stream().filter(task -> task.attemptIndex() > 0).toList();
+  }
+}

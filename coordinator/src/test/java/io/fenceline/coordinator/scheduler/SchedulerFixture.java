@@ -1,0 +1,194 @@
+package io.fenceline.coordinator.scheduler;
+
+import io.fenceline.coordinator.gate.GateFixture;
+import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
+import io.fenceline.coordinator.gate.WorkProtocol.WorkUpdate;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.CostEstimate;
+import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.rpc.gate.GateCommand.SubmitRun;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
+import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
+import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.gate.WorkerCapacity;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.lease.RenewLeases;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The production scheduler over two production shards, with scripted workers and a manual clock.
+ */
+final class SchedulerFixture {
+  static final long WORKER_MEMORY_BYTES = 1_000;
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  /** A worker that holds its assignments until the test finishes them. */
+  static final class Worker {
+    final NodeId workerId;
+    final WorkerCapacity capacity;
+    final Map<Lease, Assignment> assignments = new LinkedHashMap<>();
+    long incarnation;
+    boolean isPaused;
+    long workUnitsPerTick = 1_000;
+    private final Map<Lease, Long> workUnitCounts = new HashMap<>();
+
+    Worker(NodeId workerId, WorkerCapacity capacity) {
+      this.workerId = workerId;
+      this.capacity = capacity;
+    }
+
+    private void startAttempt(Assignment assignment) {
+      if (workUnitCounts.putIfAbsent(assignment.lease(), 0L) == null) {
+        assignments.put(assignment.lease(), assignment);
+      }
+    }
+  }
+
+  final List<GateFixture> shards =
+      List.of(new GateFixture(GroupId.ofGateShard(0)), new GateFixture(GroupId.ofGateShard(1)));
+  final List<Worker> workers = new ArrayList<>();
+  Scheduler scheduler;
+  private int runCount;
+
+  SchedulerFixture() {
+    replaceScheduler();
+  }
+
+  void replaceScheduler() {
+    scheduler = new Scheduler(shards.size(), shards.getFirst()::getMonotonicNanos);
+  }
+
+  void addWorkers(int workerCount, int slotCount) {
+    for (int index = 0; index < workerCount; index++) {
+      addWorker(new WorkerCapacity(slotCount, WORKER_MEMORY_BYTES, Set.of(1)));
+    }
+    advanceMillis(2_000);
+  }
+
+  Worker addWorker(WorkerCapacity capacity) {
+    workers.add(new Worker(new NodeId("worker-" + workers.size()), capacity));
+    exchangeMessages();
+    return workers.getLast();
+  }
+
+  /** Submits a batch run of a new flow whose windows each cost a millisecond. */
+  RunId submitBatch(String owner, long windowCount) {
+    return submitRun(
+        owner,
+        RunMode.BATCH,
+        new WindowRange(0, windowCount),
+        "input",
+        new CostEstimate(0, Times.MILLISECOND, 0));
+  }
+
+  /** Successive runs go to alternate shards. */
+  RunId submitRun(
+      String owner, RunMode mode, WindowRange windows, String input, CostEstimate cost) {
+    GateFixture shard = shards.get(runCount % shards.size());
+    ContentHash flowId = ContentHash.of("flow-" + runCount++);
+    var flow = new FlowDescriptor(flowId, new byte[0], 1, ContentHash.of(input), cost);
+    RunId runId = RunId.derive(shard.group.getGroupId(), flowId, owner, "");
+    shard.call(
+        new SubmitRun(
+            new RunSpec(runId, owner, flow, flowId, mode, windows, false, 0, new byte[0])));
+    exchangeMessages();
+    return runId;
+  }
+
+  List<Assignment> listAssignments() {
+    return workers.stream()
+        .filter(worker -> !worker.isPaused)
+        .flatMap(worker -> worker.assignments.values().stream())
+        .toList();
+  }
+
+  void finishTask(Assignment assignment) {
+    Lease lease = assignment.lease();
+    shards
+        .get(lease.groupId().getShardIndex())
+        .commitWindows(lease, assignment.windows().start(), assignment.windows().end());
+    workers.forEach(worker -> worker.assignments.remove(lease));
+    exchangeMessages();
+  }
+
+  long countRevocations() {
+    return shards.stream()
+        .mapToLong(shard -> shard.getStatistics().getEventCount(AttemptEvent.Type.REVOKED))
+        .sum();
+  }
+
+  void advanceMillis(long millis) {
+    for (long elapsed = 0; elapsed < millis; elapsed += TICK.toMillis()) {
+      shards.forEach(shard -> shard.advanceTime(TICK));
+      workers.stream().filter(worker -> !worker.isPaused).forEach(this::reportProgress);
+      scheduler.detectFailures();
+      exchangeMessages();
+    }
+  }
+
+  private void reportProgress(Worker worker) {
+    List<AttemptProgress> progress = new ArrayList<>();
+    for (Lease lease : List.copyOf(worker.assignments.keySet())) {
+      var renewal = new RenewLeases(lease.groupId(), lease.holder(), List.of(lease.fenceToken()));
+      if (!shards.get(lease.groupId().getShardIndex()).call(renewal).lostTokens().isEmpty()) {
+        worker.assignments.remove(lease);
+      }
+      progress.add(
+          new AttemptProgress(
+              lease, worker.workUnitCounts.merge(lease, worker.workUnitsPerTick, Long::sum)));
+    }
+    scheduler.recordProgress(new ReportProgress(worker.workerId, progress));
+  }
+
+  private void exchangeMessages() {
+    pollWorkers();
+    for (GateFixture shard : shards) {
+      GroupId groupId = shard.group.getGroupId();
+      if (shard.shard.handleRequest(scheduler.createWatch(groupId)).getNow(null)
+          instanceof WorkUpdate update) {
+        scheduler.applyUpdate(groupId, update);
+      }
+    }
+    for (var dispatches = scheduler.dispatchWork();
+        !dispatches.isEmpty();
+        dispatches = scheduler.dispatchWork()) {
+      for (DispatchWork dispatch : dispatches) {
+        scheduler.completeDispatch(
+            dispatch.groupId(), shards.get(dispatch.groupId().getShardIndex()).call(dispatch));
+      }
+    }
+    pollWorkers();
+  }
+
+  private void pollWorkers() {
+    for (Worker worker : workers) {
+      if (!worker.isPaused) {
+        scheduler.recordPoll(
+            new PollDirectives(
+                worker.workerId,
+                worker.incarnation,
+                worker.capacity,
+                false,
+                List.copyOf(worker.assignments.keySet())));
+        scheduler.deliverDirectives(
+            worker.workerId::equals,
+            (_, directives) -> directives.assignments().forEach(worker::startAttempt));
+      }
+    }
+  }
+}
