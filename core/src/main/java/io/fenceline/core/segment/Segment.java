@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Segment {
   static final SectionFormat FORMAT = new SectionFormat("FLSG", 1);
 
+  private final MemorySegment memory;
   private final SegmentStatistics statistics;
   private final long ordinalOffset;
   private final Schema schema;
@@ -38,8 +39,10 @@ public final class Segment {
   private final PackedLongs ordinals;
   private final List<SegmentColumn> columns = new ArrayList<>();
 
-  private Segment(Iterator<MemorySegment> sections, SegmentStatistics statistics) {
+  private Segment(MemorySegment memory, SegmentStatistics statistics) {
+    this.memory = memory;
     this.statistics = statistics;
+    Iterator<MemorySegment> sections = FORMAT.splitSections(memory).iterator();
     long[] header = sections.next().toArray(JAVA_LONG_UNALIGNED);
     if (header[0] != statistics.rowCount()) {
       throw new FencelineException(
@@ -65,11 +68,15 @@ public final class Segment {
 
   /** Opens a segment with the ordinals and known time that {@code statistics} were stamped with. */
   public static Segment open(MemorySegment memory, SegmentStatistics statistics) {
-    return new Segment(FORMAT.splitSections(memory).iterator(), statistics);
+    return new Segment(memory, statistics);
   }
 
   public static Segment open(byte[] bytes, SegmentStatistics statistics) {
     return open(MemorySegment.ofArray(bytes), statistics);
+  }
+
+  public MemorySegment getMemory() {
+    return memory;
   }
 
   public SegmentStatistics getStatistics() {

@@ -5,6 +5,7 @@ import static io.fenceline.engine.bars.live.PagePool.ROWS_PER_PAGE;
 import io.fenceline.core.segment.BinarySearch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongConsumer;
 
 /**
  * The newest known version of each record of one key, in pages sorted by (event time, record id).
@@ -78,6 +79,17 @@ final class KeyRecords {
       releaseExpiredPages(expiryTime);
     } else if (comparePair(page, row, KNOWN_TIME, fields) < 0) {
       pool.setRow(page, row, fields);
+    }
+  }
+
+  /** Reports the event time of each row whose version became known after {@code knownTime}. */
+  void listChangedTimes(long knownTime, LongConsumer consumer) {
+    for (int page : pages.toIntArray()) {
+      for (int row = 0; row < pool.getRowCount(page); row++) {
+        if (pool.getField(page, KNOWN_TIME, row) > knownTime) {
+          consumer.accept(pool.getField(page, EVENT_TIME, row));
+        }
+      }
     }
   }
 

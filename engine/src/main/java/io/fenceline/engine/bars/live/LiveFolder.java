@@ -166,9 +166,7 @@ public final class LiveFolder {
         new LiveScan(
             aggregates, schedule, firstStep, input -> getDataset(input.name()), keys, strings);
     routesByScan.put(scan, new ArrayList<>());
-    for (Input input : new InputUsage(aggregates).getReaches().keySet()) {
-      getDataset(input.name()).addReader(scan);
-    }
+    scan.getInputs().forEach(dataset -> dataset.addReader(scan));
   }
 
   /** Gives each scan the longest lookback of its subscribers, and stops a scan that has none. */
@@ -177,7 +175,7 @@ public final class LiveFolder {
       OptionalInt lookbackBars = routes.stream().mapToInt(Route::lookbackBars).max();
       lookbackBars.ifPresentOrElse(
           scan::setLookbackBars,
-          () -> datasets.values().forEach(dataset -> dataset.removeReader(scan)));
+          () -> scan.getInputs().forEach(dataset -> dataset.removeReader(scan)));
     });
     routesByScan.values().removeIf(List::isEmpty);
   }

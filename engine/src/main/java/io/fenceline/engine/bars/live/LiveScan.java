@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Computes aggregates that read the same rows, step by step from the current views. A step folds
@@ -30,6 +31,7 @@ final class LiveScan {
   private final Schedule schedule;
   private final StringDictionary keys;
   private final Map<String, Long> reaches = new HashMap<>();
+  private final List<LiveDataset> inputs;
   private final List<SingleCell> cells;
   private final KeyFolder folder;
   private final Int2ObjectOpenHashMap<LongArrayList> changedTimesBySlot =
@@ -49,9 +51,9 @@ final class LiveScan {
     this.aggregates = aggregates;
     this.schedule = schedule;
     this.keys = keys;
-    new InputUsage(aggregates)
-        .getReaches()
-        .forEach((input, reach) -> reaches.put(input.name(), reach));
+    Map<Input, Long> reachByInput = new InputUsage(aggregates).getReaches();
+    reachByInput.forEach((input, reach) -> reaches.put(input.name(), reach));
+    inputs = reachByInput.keySet().stream().map(datasets).toList();
     cells = aggregates.stream().map(_ -> new SingleCell()).toList();
     folder =
         new KeyFolder(
@@ -84,6 +86,10 @@ final class LiveScan {
         schedule, nextStep - lookbackBars, requireNonNull(reaches.get(datasetName)));
   }
 
+  List<LiveDataset> getInputs() {
+    return inputs;
+  }
+
   /** Returns the index of an aggregate that gives the same updates, or -1. */
   int findAggregate(Node.Aggregate aggregate, long delay) {
     return delay == schedule.getDelay()
@@ -93,7 +99,23 @@ final class LiveScan {
 
   /** Sets the greatest age of the bars whose revisions are reported. */
   void setLookbackBars(int lookbackBars) {
+    if (lookbackBars > this.lookbackBars) {
+      markChangesSinceLastStep();
+    }
     this.lookbackBars = lookbackBars;
+  }
+
+  /** Finds the changes that arrived before this scan existed, or outside its earlier lookback. */
+  private void markChangesSinceLastStep() {
+    long lastAsOfTime = BarRange.addSaturating(releasedTime, schedule.getDelay());
+    for (LiveDataset dataset : inputs) {
+      for (int slot : IntStream.range(0, keys.size()).toArray()) {
+        KeyRecords records = dataset.getView().findRecords(slot);
+        if (records != null) {
+          records.listChangedTimes(lastAsOfTime, eventTime -> markChanged(slot, eventTime));
+        }
+      }
+    }
   }
 
   /** Returns the as-of time of the next step, or the maximum after the schedule's last bar. */

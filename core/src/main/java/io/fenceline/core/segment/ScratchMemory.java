@@ -1,0 +1,40 @@
+package io.fenceline.core.segment;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Allocates memory outside the heap, in mapped files that are already unlinked. The space is freed
+ * when the memory is garbage collected or the process ends. Thread-safe.
+ */
+public record ScratchMemory(Path directory) implements SegmentAllocator {
+  @Override
+  public MemorySegment allocate(long byteCount, long byteAlignment) {
+    try {
+      Path file = Files.createTempFile(Files.createDirectories(directory), "scratch", null);
+      try (FileChannel channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
+        // Writing the file now makes a full disk fail here, and not at a later memory access.
+        ByteBuffer zeros = ByteBuffer.allocate(256 << 10);
+        for (long remaining = byteCount; remaining > 0; ) {
+          remaining -=
+              channel.write(zeros.clear().limit((int) Math.min(remaining, zeros.capacity())));
+        }
+        return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "Cannot allocate %d bytes in %s".formatted(byteCount, directory), e);
+    }
+  }
+}

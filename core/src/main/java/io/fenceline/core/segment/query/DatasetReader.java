@@ -1,0 +1,183 @@
+package io.fenceline.core.segment.query;
+
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.core.segment.query.VersionCursor.Version;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.foreign.SegmentAllocator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Reads a dataset's record versions from its segments, with bounded heap. Each method passes
+ * non-empty batches to {@code consumer} in order; the consumer stops it by throwing. One instance
+ * serves one request. Not thread-safe.
+ */
+public final class DatasetReader {
+  private static final int OUTPUT_ROW_COUNT = 8192;
+  private static final int SORTED_FIELD_COUNT = 1 << 22;
+  private static final int FIXED_FIELD_COUNT = 6;
+  private static final long MAX_HEAP_BYTES = 32 << 20;
+
+  private final Schema schema;
+  private final List<SegmentRef> segments;
+  private final SegmentLoader loader;
+  private final SegmentAllocator scratchMemory;
+  private RecordBatchBuilder output;
+  private long heapBytes;
+
+  /** Creates a reader that moves open segments to {@code scratchMemory} once they pass 32 MiB. */
+  public DatasetReader(
+      Schema schema,
+      List<SegmentRef> segments,
+      SegmentLoader loader,
+      SegmentAllocator scratchMemory) {
+    this.schema = schema;
+    this.segments = segments;
+    this.loader = loader;
+    this.scratchMemory = scratchMemory;
+    output = new RecordBatchBuilder(schema);
+  }
+
+  /** Reads every selected version, by (key, event time, record id, known time, append order). */
+  public void readVersions(RecordQuery query, Consumer<RecordBatch> consumer) {
+    PriorityQueue<Version> heads = openCursors(query);
+    while (!heads.isEmpty()) {
+      Version version = removeFirst(heads);
+      emitRow(version.batch(), version.row(), consumer);
+    }
+    flushOutput(consumer);
+  }
+
+  /** Reads the view at the query's as-of time, by (key, event time, record id). */
+  public void readView(RecordQuery query, Consumer<RecordBatch> consumer) {
+    PriorityQueue<Version> heads = openCursors(query);
+    while (!heads.isEmpty()) {
+      Version version = removeFirst(heads);
+      boolean isNewest =
+          heads.isEmpty() || Version.RECORD_ORDER.compare(version, heads.element()) != 0;
+      if (isNewest && !version.batch().deleted()[version.row()]) {
+        emitRow(version.batch(), version.row(), consumer);
+      }
+    }
+    flushOutput(consumer);
+  }
+
+  /** Reads every version known by {@code frontier}, in append order. */
+  public void readInAppendOrder(long frontier, Consumer<RecordBatch> consumer) {
+    var unopened =
+        new PriorityQueue<SegmentRef>(
+            Comparator.comparingLong(each -> each.statistics().minOrdinal()));
+    segments.stream()
+        .filter(each -> each.statistics().minKnownTime() <= frontier)
+        .forEach(unopened::add);
+    List<Segment> open = new ArrayList<>();
+    long rangeSize = SORTED_FIELD_COUNT / (FIXED_FIELD_COUNT + schema.columns().size());
+    for (long start = 0; !(unopened.isEmpty() && open.isEmpty()); start += rangeSize) {
+      var range = new OrdinalRange(start, start + rangeSize, new RecordBatchBuilder(schema));
+      open.forEach(range::collectRows);
+      open.removeIf(range::includesEnd);
+      while (!unopened.isEmpty() && unopened.element().statistics().minOrdinal() < range.end) {
+        Segment segment = loader.load(unopened.remove());
+        range.collectRows(segment);
+        if (!range.includesEnd(segment)) {
+          open.add(retainSegment(segment));
+        }
+      }
+      emitByOrdinal(range.rows.build(), frontier, consumer);
+    }
+    flushOutput(consumer);
+  }
+
+  /** Collects the rows with an ordinal in [start, end). */
+  private record OrdinalRange(long start, long end, RecordBatchBuilder rows) {
+    boolean includesEnd(Segment segment) {
+      return segment.getStatistics().maxOrdinal() < end;
+    }
+
+    void collectRows(Segment segment) {
+      int rowCount = segment.getStatistics().rowCount();
+      int runStart = 0;
+      for (int row = 0; row <= rowCount; row++) {
+        long ordinal = row < rowCount ? segment.getOrdinal(row) : end;
+        if (ordinal < start || ordinal >= end) {
+          if (row > runStart) {
+            rows.addBatch(segment.readBatch(runStart, row));
+          }
+          runStart = row + 1;
+        }
+      }
+    }
+  }
+
+  private void emitByOrdinal(RecordBatch batch, long frontier, Consumer<RecordBatch> consumer) {
+    int[] order = IntStream.range(0, batch.rowCount()).toArray();
+    LongArrays.radixSortIndirect(order, batch.ordinals(), 0, order.length, false);
+    for (int row : order) {
+      if (batch.knownTimes()[row] <= frontier) {
+        emitRow(batch, row, consumer);
+      }
+    }
+  }
+
+  private PriorityQueue<Version> openCursors(RecordQuery query) {
+    var heads = new PriorityQueue<>(Version.VERSION_ORDER);
+    for (SegmentRef segment : segments) {
+      SegmentStatistics statistics = segment.statistics();
+      if (statistics.overlapsEventTimes(query.afterEventTime(), query.throughEventTime())
+          && statistics.minKnownTime() <= query.asOfTime()) {
+        Segment loaded = loader.load(segment);
+        if (new VersionCursor(loaded, query).readNext() != null) {
+          addNext(heads, new VersionCursor(retainSegment(loaded), query));
+        }
+      }
+    }
+    return heads;
+  }
+
+  private Segment retainSegment(Segment segment) {
+    heapBytes += segment.getMemory().byteSize();
+    if (heapBytes <= MAX_HEAP_BYTES || segment.getMemory().isNative()) {
+      return segment;
+    }
+    return Segment.open(
+        scratchMemory.allocate(segment.getMemory().byteSize()).copyFrom(segment.getMemory()),
+        segment.getStatistics());
+  }
+
+  private static Version removeFirst(PriorityQueue<Version> heads) {
+    Version first = heads.remove();
+    addNext(heads, first.cursor());
+    return first;
+  }
+
+  private static void addNext(PriorityQueue<Version> heads, VersionCursor cursor) {
+    Version next = cursor.readNext();
+    if (next != null) {
+      heads.add(next);
+    }
+  }
+
+  private void emitRow(RecordBatch batch, int row, Consumer<RecordBatch> consumer) {
+    if (output.addRows(batch, row, row + 1).getRowCount() == OUTPUT_ROW_COUNT) {
+      flushOutput(consumer);
+    }
+  }
+
+  private void flushOutput(Consumer<RecordBatch> consumer) {
+    RecordBatch batch = output.build();
+    output = new RecordBatchBuilder(schema);
+    if (batch.rowCount() > 0) {
+      consumer.accept(batch);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.fenceline.core.segment.query;
+
+import io.fenceline.core.record.KeyOrder;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.segment.Segment;
+import java.util.Comparator;
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over the versions of one segment that a query selects. Not thread-safe. */
+final class VersionCursor {
+  /** One row, with the cursor that gives the next. */
+  record Version(VersionCursor cursor, RecordBatch batch, int row) {
+    static final Comparator<Version> RECORD_ORDER =
+        Comparator.comparing((Version each) -> each.batch.getKey(each.row), KeyOrder::compare)
+            .thenComparingLong(each -> each.batch.eventTimes()[each.row])
+            .thenComparingLong(each -> each.batch.recordIds()[each.row]);
+    static final Comparator<Version> VERSION_ORDER =
+        RECORD_ORDER
+            .thenComparingLong(each -> each.batch.knownTimes()[each.row])
+            .thenComparingLong(each -> each.batch.ordinals()[each.row]);
+  }
+
+  private static final int CHUNK_ROW_COUNT = 128;
+
+  private final Segment segment;
+  private final RecordQuery query;
+  private final PrimitiveIterator.OfInt keyIndexes;
+  private int nextSegmentRow;
+  private int endSegmentRow;
+  private @Nullable RecordBatch chunk;
+  private int nextChunkRow;
+
+  VersionCursor(Segment segment, RecordQuery query) {
+    this.segment = segment;
+    this.query = query;
+    IntStream indexes =
+        query.keys() == null
+            ? IntStream.range(0, segment.getKeys().size())
+            : query.keys().stream().distinct().mapToInt(segment.getKeys()::findIndex).sorted();
+    keyIndexes = indexes.filter(index -> index >= 0).iterator();
+  }
+
+  /** Returns the next version in segment order, or null at the end. */
+  @Nullable Version readNext() {
+    do {
+      while (chunk != null && nextChunkRow < chunk.rowCount()) {
+        int row = nextChunkRow++;
+        if (chunk.knownTimes()[row] <= query.asOfTime()) {
+          return new Version(this, chunk, row);
+        }
+      }
+    } while (readChunk());
+    return null;
+  }
+
+  private boolean readChunk() {
+    while (nextSegmentRow >= endSegmentRow) {
+      if (!keyIndexes.hasNext()) {
+        return false;
+      }
+      int keyIndex = keyIndexes.nextInt();
+      nextSegmentRow = segment.findFirstRowAfter(keyIndex, query.afterEventTime());
+      endSegmentRow = segment.findFirstRowAfter(keyIndex, query.throughEventTime());
+    }
+    chunk =
+        segment.readBatch(
+            nextSegmentRow, Math.min(endSegmentRow, nextSegmentRow + CHUNK_ROW_COUNT));
+    nextSegmentRow += chunk.rowCount();
+    nextChunkRow = 0;
+    return true;
+  }
+}

@@ -1,0 +1,99 @@
+package io.fenceline.core.segment;
+
+import static io.fenceline.core.segment.TestRows.SCHEMA;
+import static io.fenceline.core.segment.TestRows.listRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.segment.TestRows.Row;
+import io.fenceline.core.segment.query.DatasetReader;
+import io.fenceline.core.segment.query.RecordQuery;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DatasetReaderTest {
+  private static final int SEGMENT_COUNT = 3;
+
+  @TempDir Path directory;
+
+  @Test
+  void readsVersionsAndViewsAcrossOverlappingSegments() {
+    for (int seed = 0; seed < 100; seed++) {
+      RecordBatch batch = TestRows.generateBatch(new SplittableRandom(seed), 2000);
+      List<String> keys = seed % 2 == 0 ? null : List.of("NA", "absent", "0700", "NA");
+      var query = new RecordQuery(keys, 2, Long.MAX_VALUE - seed % 3, batch.knownTimes()[0]);
+      List<Row> expectedVersions =
+          listRows(batch).stream()
+              .filter(row -> keys == null || keys.contains(row.key()))
+              .filter(row -> row.eventTime() > 2 && row.eventTime() <= query.throughEventTime())
+              .filter(row -> row.knownTime() <= query.asOfTime())
+              .sorted(TestRows.SEGMENT_ORDER)
+              .toList();
+      Map<List<Object>, Row> newest = new LinkedHashMap<>();
+      expectedVersions.forEach(
+          row -> newest.put(List.of(row.key(), row.eventTime(), row.recordId()), row));
+      List<Row> versions = new ArrayList<>();
+      List<Row> view = new ArrayList<>();
+
+      createReader(batch).readVersions(query, rows -> versions.addAll(listRows(rows)));
+      createReader(batch).readView(query, rows -> view.addAll(listRows(rows)));
+
+      assertThat(versions).as("seed %d", seed).isEqualTo(expectedVersions);
+      assertThat(view)
+          .as("seed %d", seed)
+          .isEqualTo(newest.values().stream().filter(row -> !row.deleted()).toList());
+    }
+  }
+
+  @Test
+  void restoresAppendOrderOfSegmentsLargerThanTheHeapBudget() {
+    int rowCount = 1_100_000;
+    var random = new SplittableRandom(1);
+    var builder = new RecordBatchBuilder(SCHEMA, rowCount);
+    var expectedRecordIds = new LongArrayList();
+    for (int row = 0; row < rowCount; row++) {
+      long recordId = random.nextLong();
+      long knownTime = random.nextLong();
+      builder
+          .addRow("A", random.nextLong(), recordId, knownTime, false)
+          .setLong(1, random.nextLong());
+      if (knownTime <= 0) {
+        expectedRecordIds.add(recordId);
+      }
+    }
+    var recordIds = new LongArrayList();
+
+    createReader(builder.build())
+        .readInAppendOrder(
+            0,
+            rows -> recordIds.addElements(recordIds.size(), rows.recordIds(), 0, rows.rowCount()));
+
+    assertThat(recordIds.toLongArray()).isEqualTo(expectedRecordIds.toLongArray());
+    assertThat(directory.resolve("scratch")).isEmptyDirectory();
+  }
+
+  private DatasetReader createReader(RecordBatch batch) {
+    Map<SegmentRef, Segment> segments = new HashMap<>();
+    for (int index = 0; index < SEGMENT_COUNT; index++) {
+      var builder = new RecordBatchBuilder(SCHEMA);
+      for (int row = index; row < batch.rowCount(); row += SEGMENT_COUNT) {
+        builder.addRows(batch, row, row + 1);
+      }
+      EncodedSegment encoded = SegmentWriter.write(builder.build());
+      segments.put(
+          new SegmentRef(null, encoded.statistics()),
+          Segment.open(encoded.bytes(), encoded.statistics()));
+    }
+    var scratchMemory = new ScratchMemory(directory.resolve("scratch"));
+    return new DatasetReader(SCHEMA, List.copyOf(segments.keySet()), segments::get, scratchMemory);
+  }
+}
