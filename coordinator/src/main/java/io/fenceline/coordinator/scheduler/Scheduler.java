@@ -14,7 +14,7 @@ import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
-import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Scheduler {
   private static final long RETRY_BACKOFF_NANOS = 100 * Times.MILLISECOND;
   private static final int MAX_BACKOFF_EXPONENT = 5;
+
+  /** Streams that started together roll up together; this leaves most slots to analysts. */
+  private static final int SLOTS_PER_ROLL_UP = 4;
 
   private final LongSupplier clock;
   private final FairQueue queue = new FairQueue();
@@ -97,14 +100,8 @@ public final class Scheduler {
   /** Places what can be placed, and returns the requests to send. */
   public List<DispatchWork> dispatchWork() {
     long nowNanos = clock.getAsLong();
-    List<ShardView.WaitingTask> waitingTasks =
-        shards.stream()
-            .flatMap(ShardView::streamWaitingTasks)
-            .filter(
-                waiting -> nowNanos - waiting.sinceNanos() >= computeBackoffNanos(waiting.task()))
-            .sorted(Comparator.comparing(waiting -> waiting.task().kind() != TaskKind.STREAM))
-            .toList();
-    waitingTasks.forEach(waiting -> placeTask(waiting.run(), waiting.task(), nowNanos));
+    placeWaitingTasks(TaskKind.STREAM, Integer.MAX_VALUE, nowNanos);
+    placeWaitingTasks(TaskKind.RANGE, Integer.MAX_VALUE, nowNanos);
     fillFreeSlots(nowNanos);
     return shards.stream().map(ShardView::takeDispatch).flatMap(Optional::stream).toList();
   }
@@ -133,14 +130,34 @@ public final class Scheduler {
         queue.countRunsByOwner());
   }
 
+  /** Returns the number of tasks placed. */
+  private int placeWaitingTasks(TaskKind kind, int maxCount, long nowNanos) {
+    int placedCount = 0;
+    for (ShardView shard : shards) {
+      Iterator<ShardView.WaitingTask> tasks = shard.streamWaitingTasks(kind).iterator();
+      while (placedCount < maxCount && tasks.hasNext()) {
+        ShardView.WaitingTask waiting = tasks.next();
+        if (nowNanos - waiting.sinceNanos() >= computeBackoffNanos(waiting.task())
+            && placeTask(waiting.run(), waiting.task(), nowNanos)) {
+          placedCount++;
+        }
+      }
+    }
+    return placedCount;
+  }
+
   private void fillFreeSlots(long nowNanos) {
     var slots = new SlotCounts();
     for (WorkerState worker : workers.listWorkers()) {
       if (worker.isAvailable()) {
         slots.totalCount += worker.getCapacity().slotCount();
         slots.freeCount += Math.max(0, worker.getFreeSlotCount());
+        slots.rollUpCount += worker.getRollUpCount();
       }
     }
+    int rollUpLimit = Math.ceilDiv(slots.totalCount, SLOTS_PER_ROLL_UP) - slots.rollUpCount;
+    slots.freeCount -=
+        placeWaitingTasks(TaskKind.ROLL_UP, Math.min(rollUpLimit, slots.freeCount), nowNanos);
     if (slots.freeCount > 0) {
       queue.drainRuns(run -> placeNewTask(run, slots, nowNanos));
     }
@@ -190,5 +207,6 @@ public final class Scheduler {
   private static final class SlotCounts {
     int totalCount;
     int freeCount;
+    int rollUpCount;
   }
 }

@@ -19,6 +19,7 @@ import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.TaskKind;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,7 +52,7 @@ final class ShardView {
   private final Consumer<WorkerState> onDirective;
   private final Map<RunId, RunDemand> runs = new LinkedHashMap<>();
   private final Map<Long, Placement> attemptsByTaskId = new LinkedHashMap<>();
-  private final Map<Long, WaitingTask> waitingTasks = new LinkedHashMap<>();
+  private final Map<TaskKind, Map<Long, WaitingTask>> waitingTasks = new EnumMap<>(TaskKind.class);
   private final Set<Long> reservedTaskIds = new HashSet<>();
   private WorkCursor cursor = WorkCursor.NONE;
   private Batch nextBatch = new Batch();
@@ -78,8 +79,8 @@ final class ShardView {
     return isReachable;
   }
 
-  Stream<WaitingTask> streamWaitingTasks() {
-    return waitingTasks.values().stream()
+  Stream<WaitingTask> streamWaitingTasks(TaskKind kind) {
+    return getWaitingTasks(kind).values().stream()
         .filter(waiting -> isReachable && !reservedTaskIds.contains(waiting.task().taskId()));
   }
 
@@ -148,6 +149,10 @@ final class ShardView {
     }
   }
 
+  private Map<Long, WaitingTask> getWaitingTasks(TaskKind kind) {
+    return waitingTasks.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
+  }
+
   private void applyEvent(WorkEvent event, long nowNanos) {
     switch (event) {
       case RunStarted(RunSpec spec) -> runs.put(spec.runId(), queue.addRun(spec, nowNanos));
@@ -165,7 +170,7 @@ final class ShardView {
     RunDemand run = requireNonNull(runs.get(task.runId()));
     Task.Attempt attempt = task.attempt();
     if (attempt == null) {
-      waitingTasks.put(task.taskId(), new WaitingTask(run, task, nowNanos));
+      getWaitingTasks(task.kind()).put(task.taskId(), new WaitingTask(run, task, nowNanos));
     } else {
       WorkerState worker = workers.getOrCreateWorker(attempt.lease().holder(), nowNanos);
       attemptsByTaskId.put(task.taskId(), new Placement(run, worker, task, nowNanos).attach());
@@ -174,7 +179,7 @@ final class ShardView {
   }
 
   private void removeTask(long taskId, boolean isCompleted, long nowNanos) {
-    waitingTasks.remove(taskId);
+    waitingTasks.values().forEach(tasks -> tasks.remove(taskId));
     Placement placement = attemptsByTaskId.remove(taskId);
     if (placement == null) {
       return;

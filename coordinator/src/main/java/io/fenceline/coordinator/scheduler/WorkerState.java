@@ -51,6 +51,7 @@ final class WorkerState {
   private final SequencedMap<ContentHash, WindowSet> cachedWindowsByInput = new LinkedHashMap<>();
   private final Map<ContentHash, Integer> streamCountByInput = new HashMap<>();
   private int usedSlotCount;
+  private int rollUpCount;
   private int streamCount;
   private long streamNanos;
   private long usedMemoryBytes;
@@ -110,6 +111,10 @@ final class WorkerState {
   /** Returns -1 while the reserved slot is in use. */
   int getFreeSlotCount() {
     return capacity.slotCount() - usedSlotCount;
+  }
+
+  int getRollUpCount() {
+    return rollUpCount;
   }
 
   int getStreamCount() {
@@ -186,6 +191,7 @@ final class WorkerState {
     usedMemoryBytes += count * flow.cost().memoryBytes();
     if (placement.usesSlot()) {
       usedSlotCount += count;
+      rollUpCount += placement.kind == TaskKind.ROLL_UP ? count : 0;
     } else {
       streamCount += count;
       streamNanos += count * Math.max(MIN_STREAM_NANOS, flow.cost().windowNanos());
