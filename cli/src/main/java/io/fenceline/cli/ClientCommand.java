@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.http.ByteStream;
+import io.fenceline.client.http.Endpoint;
 import io.fenceline.core.Codec;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
@@ -16,6 +19,7 @@ import picocli.CommandLine.Spec;
  */
 public abstract class ClientCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
+  private @Nullable FencelineClient client;
 
   protected abstract void execute() throws IOException;
 
@@ -30,8 +34,24 @@ public abstract class ClientCommand implements Callable<Integer> {
     return getMain().readConfig();
   }
 
+  /** Creates the client at the first call; later calls return the same one. */
   protected final FencelineClient createClient() {
-    return new FencelineClient(readConfig());
+    if (client == null) {
+      client = new FencelineClient(readConfig());
+    }
+    return client;
+  }
+
+  protected final <Q extends Record, R extends Record> R callEndpoint(
+      Endpoint<Q, R> endpoint, Q request) {
+    return createClient().getConnection().call(endpoint, request);
+  }
+
+  /** Copies a streamed response to the destination that {@code output} names. */
+  protected final <Q extends Record> void downloadResponse(
+      Endpoint<Q, ByteStream> endpoint, Q request, OutputOptions output) throws IOException {
+    output.saveDownload(
+        createClient().getConnection().openStream(endpoint, request), getTerminal());
   }
 
   protected final Terminal getTerminal() {

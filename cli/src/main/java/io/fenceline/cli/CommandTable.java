@@ -2,9 +2,23 @@ package io.fenceline.cli;
 
 import static java.util.Map.entry;
 
+import io.fenceline.cli.cluster.ClusterStatusCommand;
+import io.fenceline.cli.datasets.DatasetCommands;
+import io.fenceline.cli.datasets.SnapshotCommands;
+import io.fenceline.cli.flows.CalendarCommands;
+import io.fenceline.cli.flows.FlowCommands;
 import io.fenceline.cli.ingest.FeedSendCommand;
 import io.fenceline.cli.ingest.GenerateCommand;
 import io.fenceline.cli.ingest.ImportCommand;
+import io.fenceline.cli.results.DriftCommand;
+import io.fenceline.cli.results.ExplainCommand;
+import io.fenceline.cli.results.GetResultsCommand;
+import io.fenceline.cli.results.HashesCommand;
+import io.fenceline.cli.results.VerifyCommand;
+import io.fenceline.cli.runs.LiveCommands;
+import io.fenceline.cli.runs.RunCommand;
+import io.fenceline.cli.runs.RunCommands;
+import io.fenceline.cli.users.UserCommands;
 import io.fenceline.node.command.ClusterCertificatesCommand;
 import io.fenceline.node.command.ClusterDownCommand;
 import io.fenceline.node.command.ClusterInitCommand;
@@ -59,7 +73,45 @@ final class CommandTable {
 
     // Operators and models
 
+    // Datasets
+    COMMANDS.put("dataset export", DatasetCommands.Export.class);
+    COMMANDS.put("dataset history", DatasetCommands.History.class);
+    COMMANDS.put("dataset list", DatasetCommands.ListDatasets.class);
+    COMMANDS.put("dataset open", DatasetCommands.Open.class);
+    COMMANDS.put("dataset read", DatasetCommands.Read.class);
+    COMMANDS.put("dataset show", DatasetCommands.Show.class);
+    COMMANDS.put("snapshot list", SnapshotCommands.ListSnapshots.class);
+    COMMANDS.put("snapshot seal", SnapshotCommands.Seal.class);
+
     // Flows, runs and results
+    COMMANDS.put("calendar add", CalendarCommands.Add.class);
+    COMMANDS.put("calendar list", CalendarCommands.ListCalendars.class);
+    COMMANDS.put("flow check", FlowCommands.Check.class);
+    COMMANDS.put("flow list", FlowCommands.ListFlows.class);
+    COMMANDS.put("flow versions", FlowCommands.ListVersions.class);
+    COMMANDS.put("live start", LiveCommands.Start.class);
+    COMMANDS.put("live stop", LiveCommands.Stop.class);
+    COMMANDS.put("results drift", DriftCommand.class);
+    COMMANDS.put("results explain", ExplainCommand.class);
+    COMMANDS.put("results get", GetResultsCommand.class);
+    COMMANDS.put("results hashes", HashesCommand.class);
+    COMMANDS.put("results verify", VerifyCommand.class);
+    COMMANDS.put("run", RunCommand.class);
+    COMMANDS.put("runs attempts", RunCommands.ListAttempts.class);
+    COMMANDS.put("runs cancel", RunCommands.Cancel.class);
+    COMMANDS.put("runs list", RunCommands.ListRuns.class);
+    COMMANDS.put("runs retry", RunCommands.Retry.class);
+    COMMANDS.put("runs show", RunCommands.Show.class);
+    COMMANDS.put("runs wait", RunCommands.Wait.class);
+
+    // Status and users
+    COMMANDS.put("cluster status", ClusterStatusCommand.class);
+    COMMANDS.put("user add", UserCommands.Add.class);
+    COMMANDS.put("user list", UserCommands.ListUsers.class);
+    COMMANDS.put("user remove", UserCommands.Remove.class);
+    COMMANDS.put("user token", UserCommands.ReplaceToken.class);
+    COMMANDS.put("user update", UserCommands.Update.class);
+    COMMANDS.put("user whoami", UserCommands.ShowCurrent.class);
 
     // Tools
     COMMANDS.put("completion", CompletionCommand.class);

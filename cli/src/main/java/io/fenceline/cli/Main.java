@@ -3,18 +3,21 @@ package io.fenceline.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.ClientConfig;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -67,7 +70,10 @@ public final class Main {
         .versionProvider(
             () -> new String[] {"fenceline " + Main.class.getPackage().getImplementationVersion()});
     CommandTable.addCommands(root, List.of(arguments));
-    return root.registerConverter(Instant.class, Main::parseTime)
+    return root.registerConverter(
+            Instant.class, text -> Times.toInstant(convertArgument(text, Times::parse)))
+        .registerConverter(ContentHash.class, text -> convertArgument(text, ContentHash::parse))
+        .registerConverter(BigDecimal.class, Main::parseNumber)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setOut(new PrintWriter(terminal.out(), true, UTF_8))
@@ -85,9 +91,17 @@ public final class Main {
     return terminal;
   }
 
-  private static Instant parseTime(String text) {
+  private static BigDecimal parseNumber(String text) {
     try {
-      return Times.toInstant(Times.parse(text));
+      return new BigDecimal(text);
+    } catch (NumberFormatException e) {
+      throw new CommandLine.TypeConversionException("'%s' is not a number".formatted(text));
+    }
+  }
+
+  private static <T> T convertArgument(String text, Function<String, T> parser) {
+    try {
+      return parser.apply(text);
     } catch (FencelineException e) {
       throw new CommandLine.TypeConversionException(e.getMessage());
     }

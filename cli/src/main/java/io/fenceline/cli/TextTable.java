@@ -2,14 +2,11 @@ package io.fenceline.cli;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Aligns rows in columns for a terminal. Null prints as a dash, and an enum in lowercase. */
+/** Aligns rows in columns for a terminal. */
 public final class TextTable {
   private final List<List<String>> rows = new ArrayList<>();
 
@@ -21,7 +18,7 @@ public final class TextTable {
   public TextTable addRow(@Nullable Object... cells) {
     var row = new ArrayList<String>();
     for (Object cell : cells) {
-      row.add(formatCell(cell));
+      row.add(TerminalText.formatValue(cell));
     }
     rows.add(row);
     return this;
@@ -43,17 +40,5 @@ public final class TextTable {
       lines.add(line.toString().stripTrailing());
     }
     return lines.toString();
-  }
-
-  private static String formatCell(@Nullable Object cell) {
-    return switch (cell) {
-      case null -> "-";
-      case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
-      case Collection<?> elements ->
-          elements.isEmpty()
-              ? "-"
-              : elements.stream().map(TextTable::formatCell).collect(Collectors.joining(","));
-      default -> TerminalText.escapeControls(cell.toString()).replace('\n', ' ');
-    };
   }
 }

@@ -43,7 +43,11 @@ public record ClientConfig(
         throw createError("gateway '%s' must start with http:// or https://".formatted(gateway));
       }
     }
-    gateways = List.copyOf(gateways);
+    gateways =
+        gateways.stream()
+            .map(url -> url.endsWith("/") ? url.substring(0, url.length() - 1) : url)
+            .distinct()
+            .toList();
   }
 
   public static ClientConfig of(

@@ -1,15 +1,53 @@
 package io.fenceline.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.cluster.ClusterApi;
+import io.fenceline.client.cluster.ClusterStatus;
+import io.fenceline.client.datasets.Dataset;
+import io.fenceline.client.datasets.DatasetApi;
+import io.fenceline.client.datasets.SnapshotApi;
+import io.fenceline.client.datasets.SnapshotSummary;
+import io.fenceline.client.flows.FlowApi;
+import io.fenceline.client.flows.FlowFiles;
+import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ImportClient;
+import io.fenceline.client.results.ResultApi;
+import io.fenceline.client.results.ResultApi.SubscribeRequest;
+import io.fenceline.client.results.Subscription;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunApi;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.client.runs.TaskAttempt;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The Java client of a cluster. Thread-safe. */
+/**
+ * The Java client of a cluster. Calls block, fail over between gateways, and throw {@link
+ * FencelineException} with the server's error code. {@link #getConnection} reaches the endpoints
+ * that have no method here. Thread-safe.
+ */
 public final class FencelineClient {
+  /** The longest wait of one poll. A poll returns as soon as the run ends. */
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
+
   private final GatewayConnection connection;
 
   public FencelineClient(ClientConfig config) {
@@ -34,5 +72,133 @@ public final class FencelineClient {
   /** Opens an exactly-once producer, which fences any other that has {@code producerId}. */
   public FeedProducer openProducer(String dataset, String producerId) {
     return new FeedProducer(connection, dataset, producerId);
+  }
+
+  public ClusterStatus getClusterStatus() {
+    return connection.call(ClusterApi.GET_STATUS, new Empty());
+  }
+
+  public List<Dataset> listDatasets() {
+    return connection.call(DatasetApi.LIST_DATASETS, new Empty()).datasets();
+  }
+
+  public Dataset getDataset(String name) {
+    return connection.call(DatasetApi.GET_DATASET, new DatasetApi.DatasetName(name));
+  }
+
+  /** Makes a dataset live: from now on its frontier follows the cluster's clock. */
+  public Dataset openDataset(String name) {
+    return connection.call(DatasetApi.OPEN_DATASET, new DatasetApi.DatasetName(name));
+  }
+
+  /** Seals {@code datasets}, or all if it is empty, by default up to their greatest known times. */
+  public SnapshotSummary sealSnapshot(List<String> datasets, @Nullable Instant frontier) {
+    return connection.call(
+        SnapshotApi.SEAL_SNAPSHOT, new SnapshotApi.SealRequest(datasets, frontier));
+  }
+
+  public FlowApi.FlowSummary checkFlow(FlowFiles flow, Map<String, Double> params) {
+    return connection.call(FlowApi.CHECK_FLOW, new FlowApi.CheckRequest(flow, params));
+  }
+
+  /** Starts a run of any mode and returns without waiting. */
+  public Run submitRun(RunRequest request) {
+    return connection.call(RunApi.SUBMIT_RUN, request.prepareSubmission(Duration.ZERO));
+  }
+
+  /** Starts a batch or replay run, and returns when it has succeeded; otherwise throws. */
+  public Run runFlow(RunRequest request) {
+    Run run = connection.call(RunApi.SUBMIT_RUN, request.prepareSubmission(PROGRESS_INTERVAL));
+    return (run.state() == Run.State.RUNNING ? awaitRun(run.runId()) : run).checkNotFailed();
+  }
+
+  /** Starts one run for each combination of the values in {@code grid}, without waiting. */
+  public List<Run> submitSweep(RunRequest request, Map<String, List<Double>> grid) {
+    return connection
+        .call(
+            RunApi.SUBMIT_SWEEP,
+            new RunApi.SweepRequest(request.prepareSubmission(Duration.ZERO), grid))
+        .runs();
+  }
+
+  public Run getRun(String runId) {
+    return connection.call(RunApi.GET_RUN, new RunApi.GetRunRequest(runId, 0));
+  }
+
+  /** Returns the run once it has succeeded, failed or been cancelled. */
+  public Run awaitRun(String runId) {
+    return awaitRun(runId, _ -> {});
+  }
+
+  /** Also passes the run to {@code progressListener} four times a second while it is running. */
+  public Run awaitRun(String runId, Consumer<Run> progressListener) {
+    while (true) {
+      Run run =
+          connection.call(
+              RunApi.GET_RUN, new RunApi.GetRunRequest(runId, PROGRESS_INTERVAL.toMillis()));
+      if (run.state() != Run.State.RUNNING) {
+        return run;
+      }
+      progressListener.accept(run);
+    }
+  }
+
+  public Run cancelRun(String runId) {
+    return connection.call(RunApi.CANCEL_RUN, new RunApi.RunReference(runId));
+  }
+
+  /** Ends a live run after its last published window. */
+  public Run stopStream(String runId) {
+    return connection.call(RunApi.STOP_STREAM, new RunApi.RunReference(runId));
+  }
+
+  /** Resumes a failed or cancelled run, without waiting. */
+  public Run retryRun(String runId) {
+    return connection.call(RunApi.RETRY_RUN, new RunApi.RunReference(runId));
+  }
+
+  public List<TaskAttempt> listAttempts(String runId) {
+    return connection.call(RunApi.LIST_ATTEMPTS, new RunApi.RunReference(runId)).attempts();
+  }
+
+  /**
+   * Streams the rows published so far by {@code source}: a run id or {@code [OWNER:]NAME@VERSION}.
+   */
+  public InputStream downloadResults(String source, TableFormat format) {
+    return connection.openStream(
+        ResultApi.DOWNLOAD_RESULTS, ResultApi.DownloadRequest.of(source, format));
+  }
+
+  /** Returns the content hash of each window published so far, by its end. */
+  public SortedMap<Instant, ContentHash> readHashes(String source) {
+    var request = new ResultApi.HashesRequest(source, null, null);
+    var hashes = new TreeMap<Instant, ContentHash>();
+    try (var lines =
+        new BufferedReader(
+            new InputStreamReader(
+                connection.openStream(ResultApi.DOWNLOAD_HASHES, request), UTF_8))) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        String[] fields = line.split(" ", 2);
+        hashes.put(Instant.parse(fields[0]), ContentHash.parse(fields[1]));
+      }
+    } catch (IOException e) {
+      throw new FencelineException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+    }
+    return hashes;
+  }
+
+  /** Iterates over the windows published so far that end in (from, to]. Null is unbounded. */
+  public Subscription readWindows(String source, @Nullable Instant from, @Nullable Instant to) {
+    return new Subscription(
+        connection, new SubscribeRequest(source, from, to, List.of(), true, null, null));
+  }
+
+  /**
+   * Follows the windows that end after {@code after}, by default from the first, until the run
+   * ends.
+   */
+  public Subscription subscribeResults(String source, @Nullable Instant after) {
+    return new Subscription(
+        connection, new SubscribeRequest(source, after, null, List.of(), false, null, null));
   }
 }

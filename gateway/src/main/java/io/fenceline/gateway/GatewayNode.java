@@ -1,22 +1,25 @@
 package io.fenceline.gateway;
 
-import io.fenceline.client.http.GatewayConnection;
-import io.fenceline.client.http.Permission;
-import io.fenceline.core.ContentHash;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.access.Tokens;
-import io.fenceline.gateway.http.Authenticator;
+import io.fenceline.gateway.access.UserRoutes;
+import io.fenceline.gateway.datasets.DatasetRoutes;
+import io.fenceline.gateway.datasets.RecordRoutes;
+import io.fenceline.gateway.datasets.RecordScanner;
+import io.fenceline.gateway.flows.CalendarRegistry;
+import io.fenceline.gateway.flows.FlowBinder;
+import io.fenceline.gateway.flows.FlowRegistry;
+import io.fenceline.gateway.flows.FlowRoutes;
 import io.fenceline.gateway.http.HttpServer;
-import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RequestDispatcher;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.ingest.IngestRoutes;
+import io.fenceline.gateway.runs.RunRoutes;
+import io.fenceline.gateway.status.StatusRoutes;
 import io.fenceline.rpc.cluster.NodeContext;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A gateway: the cluster's HTTP API. It holds nothing durable, so any gateway can serve any
@@ -27,16 +30,11 @@ public final class GatewayNode implements AutoCloseable {
   private final HttpServer server;
 
   private GatewayNode(NodeContext context, GatewayOptions options) {
-    ContentHash adminTokenHash = ContentHash.of(Tokens.readTokenFile(options.adminTokenFile()));
-    Authenticator authenticator =
-        token -> {
-          if (!ContentHash.of(token).equals(adminTokenHash)) {
-            throw new FencelineException(ErrorCode.UNAUTHENTICATED, "The token is not valid");
-          }
-          return new Principal("admin", EnumSet.allOf(Permission.class));
-        };
-
-    // Flows, runs and results
+    ClusterClients cluster = ClusterClients.create(context);
+    var users = new UserRoutes(cluster, Tokens.readTokenFile(options.adminTokenFile()));
+    routeGroups.add(users);
+    routeGroups.add(new StatusRoutes(context));
+    addAnalystRoutes(cluster);
 
     // Data input
     routeGroups.add(new IngestRoutes(context));
@@ -46,14 +44,26 @@ public final class GatewayNode implements AutoCloseable {
     // Administration
 
     var router = new Router();
-    router.add(GatewayConnection.PING, (_, request) -> request);
     routeGroups.forEach(group -> group.registerRoutes(router));
     server =
         new HttpServer(
             options.httpAddress(),
             context.getCredentials().tlsContext(),
             router,
-            new RequestDispatcher(authenticator, context.getMetrics()));
+            new RequestDispatcher(
+                users.getAuthenticator(), context.getMetrics(), context.getTimeSource()));
+  }
+
+  private void addAnalystRoutes(ClusterClients cluster) {
+    var calendars = new CalendarRegistry(cluster.catalog());
+    var binder = new FlowBinder(cluster, calendars, _ -> Optional.empty());
+    var flowRegistry = new FlowRegistry(cluster);
+    var scanner = new RecordScanner(cluster);
+    routeGroups.add(calendars);
+    routeGroups.add(new DatasetRoutes(cluster.catalog()));
+    routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
+    routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry));
+    routeGroups.add(new RunRoutes(cluster, binder, calendars, flowRegistry));
   }
 
   public static GatewayNode start(NodeContext context, GatewayOptions options) {

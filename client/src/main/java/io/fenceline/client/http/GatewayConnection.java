@@ -7,6 +7,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -84,13 +85,17 @@ public final class GatewayConnection {
    */
   public <Q extends Record> InputStream openStream(Endpoint<Q, ByteStream> endpoint, Q request) {
     EncodedRequest encoded = EncodedRequest.encode(endpoint, request);
-    return runWithFailover(
-        gateway -> exchanges.sendBytes(gateway + encoded.target(), endpoint, encoded.jsonBody()));
+    return runWithFailover(gateway ->
+        new ResponseStream(
+            exchanges.sendBytes(gateway + encoded.target(), endpoint, encoded.jsonBody()),
+            gateway,
+            () -> avoidGateway(gateway)));
   }
 
-  /** Makes the next request prefer another gateway, after a stream from the current one broke. */
-  public void selectNextGateway() {
-    gatewayIndex.updateAndGet(index -> (index + 1) % gateways.size());
+  /** Moves on to the next gateway, unless another thread has already left {@code gateway}. */
+  private void avoidGateway(String gateway) {
+    int index = gateways.indexOf(gateway);
+    gatewayIndex.compareAndSet(index, (index + 1) % gateways.size());
   }
 
   private <R> R sendBytes(Endpoint<?, R> endpoint, String target, byte[] body) {
@@ -101,9 +106,9 @@ public final class GatewayConnection {
   private <T> T runWithFailover(Attempt<T> attempt) {
     long startNanos = System.nanoTime();
     for (int attemptCount = 1; ; attemptCount++) {
-      int index = gatewayIndex.get();
+      String gateway = gateways.get(gatewayIndex.get());
       try {
-        return runAttempt(attempt, gateways.get(index));
+        return runAttempt(attempt, gateway);
       } catch (FencelineException e) {
         boolean hasTimeLeft =
             hasConnected && System.nanoTime() - startNanos < retryTimeout.toNanos();
@@ -111,7 +116,7 @@ public final class GatewayConnection {
           throw e;
         }
       }
-      gatewayIndex.compareAndSet(index, (index + 1) % gateways.size());
+      avoidGateway(gateway);
       if (attemptCount % gateways.size() == 0) {
         long limitMillis = Math.min(MAX_BACKOFF_MILLIS, 20L * attemptCount);
         Futures.sleep(
@@ -122,14 +127,16 @@ public final class GatewayConnection {
 
   private <T> T runAttempt(Attempt<T> attempt, String gateway) {
     try {
-      T response =
-          attempt.run(gateway.endsWith("/") ? gateway.substring(0, gateway.length() - 1) : gateway);
+      T response = attempt.run(gateway);
       hasConnected = true;
       return response;
     } catch (FencelineException e) {
       hasConnected = true;
       throw e;
     } catch (IOException e) {
+      if (e instanceof SocketTimeoutException) {
+        hasConnected = true;
+      }
       throw new FencelineException(
           ErrorCode.UNAVAILABLE,
           "Gateway %s is unreachable: %s".formatted(gateway, e.getMessage()),

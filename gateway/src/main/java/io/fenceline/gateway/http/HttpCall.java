@@ -10,6 +10,7 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 
 /** One HTTP request in progress. Confined to its handler's thread. */
@@ -17,9 +18,18 @@ public final class HttpCall {
   private final Context context;
   private final Principal principal;
 
-  HttpCall(Context context, Principal principal) {
+  private final Supplier<Principal> accessCheck;
+
+  /** Runs {@code accessCheck}, which returns the caller or throws. */
+  HttpCall(Context context, Supplier<Principal> accessCheck) {
     this.context = context;
-    this.principal = principal;
+    this.accessCheck = accessCheck;
+    this.principal = accessCheck.get();
+  }
+
+  /** Repeats the access check, so that an endless response ends when its token is revoked. */
+  public void recheckAccess() {
+    var _ = accessCheck.get();
   }
 
   public Principal getPrincipal() {

@@ -1,13 +1,15 @@
 package io.fenceline.gateway.http;
 
 import io.fenceline.client.http.Permission;
+import io.fenceline.client.users.Quota;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.util.Set;
 
 /** An authenticated user. */
-public record Principal(String name, Set<Permission> permissions) {
-  static final Principal ANONYMOUS = new Principal("anonymous", Set.of());
+public record Principal(String name, Set<Permission> permissions, Quota quota) {
+  static final Principal ANONYMOUS =
+      new Principal("(anonymous)", Set.of(), new Quota(null, null, null, 256));
 
   public boolean hasPermission(Permission permission) {
     return permissions.contains(permission);

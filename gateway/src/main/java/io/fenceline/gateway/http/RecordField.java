@@ -1,5 +1,6 @@
 package io.fenceline.gateway.http;
 
+import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -11,7 +12,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A record component as JSON shows it. */
-record RecordField(String name, Class<?> rawType, Type genericType, boolean isNullable) {
+record RecordField(
+    String name,
+    Class<?> rawType,
+    Type genericType,
+    boolean isNullable,
+    boolean hasNullableValues) {
   private static final ClassValue<List<RecordField>> FIELDS =
       new ClassValue<>() {
         @Override
@@ -31,7 +37,10 @@ record RecordField(String name, Class<?> rawType, Type genericType, boolean isNu
         component.getName().replaceAll("([A-Z]+)", "_$1").toLowerCase(Locale.ROOT),
         component.getType(),
         component.getGenericType(),
-        component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+        component.getAnnotatedType().isAnnotationPresent(Nullable.class),
+        component.getType() == Map.class
+            && component.getAnnotatedType() instanceof AnnotatedParameterizedType map
+            && map.getAnnotatedActualTypeArguments()[1].isAnnotationPresent(Nullable.class));
   }
 
   boolean isCollection() {

@@ -4,6 +4,7 @@ import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.TimeSource;
 import io.fenceline.rpc.cluster.NodeMetrics;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -27,7 +28,11 @@ public final class RequestDispatcher {
   private final Authenticator authenticator;
   private final NodeMetrics metrics;
 
-  public RequestDispatcher(Authenticator authenticator, NodeMetrics metrics) {
+  private final RequestLimiter limiter;
+
+  public RequestDispatcher(
+      Authenticator authenticator, NodeMetrics metrics, TimeSource timeSource) {
+    this.limiter = new RequestLimiter(timeSource);
     this.authenticator = authenticator;
     this.metrics = metrics;
   }
@@ -35,22 +40,19 @@ public final class RequestDispatcher {
   <Q extends Record> void dispatchRequest(Router.Route<Q> route, Context context) {
     Endpoint<Q, ?> endpoint = route.endpoint();
     metrics.getCounter("http_requests_total").increment();
-    var call = new HttpCall(context, Principal.ANONYMOUS);
+    var call = new HttpCall(context, () -> Principal.ANONYMOUS);
     try {
       if (endpoint.permission() != Permission.PUBLIC) {
-        call = new HttpCall(context, authenticator.authenticate(getBearerToken(context)));
-        checkPermission(call.getPrincipal(), endpoint);
+        call = new HttpCall(context, () -> authorizeCaller(context, endpoint));
       }
-      byte[] jsonBody = endpoint.hasJsonBody() ? call.readRequestBody(MAX_JSON_BYTES) : new byte[0];
-      route
-          .handler()
-          .handle(
-              call,
-              RequestBinder.bindRequest(
-                  endpoint.requestType(),
-                  context.pathParamMap(),
-                  context.queryParamMap(),
-                  jsonBody));
+      try (var _ = limiter.admitRequest(call.getPrincipal())) {
+        byte[] jsonBody =
+            endpoint.hasJsonBody() ? call.readRequestBody(MAX_JSON_BYTES) : new byte[0];
+        Q request =
+            RequestBinder.bindRequest(
+                endpoint.requestType(), context.pathParamMap(), context.queryParamMap(), jsonBody);
+        route.handler().handle(call, request);
+      }
     } catch (Throwable failure) {
       // An Error too: left to the server, it would end a streamed response as if it were complete.
       reportFailure(endpoint, call, failure);
@@ -67,7 +69,8 @@ public final class RequestDispatcher {
     return header.substring(BEARER_PREFIX.length()).strip();
   }
 
-  private static void checkPermission(Principal principal, Endpoint<?, ?> endpoint) {
+  private Principal authorizeCaller(Context context, Endpoint<?, ?> endpoint) {
+    Principal principal = authenticator.authenticate(getBearerToken(context));
     Permission permission = endpoint.permission();
     if (permission != Permission.AUTHENTICATED && !principal.hasPermission(permission)) {
       throw new FencelineException(
@@ -75,6 +78,7 @@ public final class RequestDispatcher {
           "User %s lacks permission %s, which %s requires"
               .formatted(principal.name(), permission, endpoint));
     }
+    return principal;
   }
 
   private void reportFailure(Endpoint<?, ?> endpoint, HttpCall call, Throwable failure) {

@@ -1,0 +1,92 @@
+package io.fenceline.cli;
+
+import io.fenceline.client.TableFormat;
+import io.fenceline.client.http.BodyWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The format and destination of a download. */
+public final class OutputOptions {
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description =
+          "csv, jsonl, arrow, parquet or spreadsheet. Default: the extension of --output, or csv.")
+  private @Nullable TableFormat format;
+
+  @Option(
+      names = {"-o", "--output"},
+      paramLabel = "FILE",
+      description = "Write to this file instead of stdout.")
+  private @Nullable Path outputFile;
+
+  public TableFormat getFormat() {
+    if (format == null && outputFile != null) {
+      for (TableFormat candidate : TableFormat.values()) {
+        if (outputFile.toString().toUpperCase(Locale.ROOT).endsWith("." + candidate.name())) {
+          return candidate;
+        }
+      }
+    }
+    return TableFormat.getOrDefault(format);
+  }
+
+  /** Copies and closes {@code download}. A regular file is replaced only by a complete download. */
+  public void saveDownload(InputStream download, Terminal terminal) throws IOException {
+    try (download) {
+      if (outputFile == null || isSpecialFile(outputFile)) {
+        writeIncrementally(terminal, output -> copyBytes(download, output));
+      } else {
+        replaceFile(download, outputFile);
+      }
+    }
+  }
+
+  /** Lets {@code writer} write to the destination directly, so that a reader sees each write. */
+  public void writeIncrementally(Terminal terminal, BodyWriter writer) throws IOException {
+    if (outputFile == null) {
+      writer.writeTo(terminal.out());
+      return;
+    }
+    try (OutputStream output = Files.newOutputStream(outputFile)) {
+      writer.writeTo(output);
+    }
+  }
+
+  private static boolean isSpecialFile(Path file) {
+    return Files.isSymbolicLink(file) || (Files.exists(file) && !Files.isRegularFile(file));
+  }
+
+  private static void replaceFile(InputStream download, Path file) throws IOException {
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
+    Path partialFile =
+        directory.resolve(
+            ".fenceline-%d-%d.partial".formatted(ProcessHandle.current().pid(), System.nanoTime()));
+    partialFile.toFile().deleteOnExit();
+    try {
+      try (OutputStream output =
+          Files.newOutputStream(partialFile, StandardOpenOption.CREATE_NEW)) {
+        copyBytes(download, output);
+      }
+      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
+
+  private static void copyBytes(InputStream input, OutputStream output) throws IOException {
+    byte[] buffer = new byte[256 << 10];
+    for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+      output.write(buffer, 0, count);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.fenceline.cli.cluster;
+
+import io.fenceline.cli.ClientCommand;
+import io.fenceline.cli.JsonOption;
+import io.fenceline.cli.TerminalText;
+import io.fenceline.cli.TextTable;
+import io.fenceline.client.cluster.ClusterStatus;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(description = "Show the nodes and the cluster's counters.")
+public final class ClusterStatusCommand extends ClientCommand {
+  @Mixin private JsonOption json;
+
+  @Override
+  protected void execute() throws IOException {
+    ClusterStatus status = createClient().getClusterStatus();
+    var nodes = new TextTable("ID", "ROLE", "ADDRESS", "PID", "STATE", "LEASES", "LEADS");
+    for (ClusterStatus.Node node : status.nodes()) {
+      nodes.addRow(
+          node.id(),
+          node.role(),
+          node.address(),
+          node.pid(),
+          node.state(),
+          node.leaseCount(),
+          node.ledGroups());
+    }
+    TextTable counters =
+        new TextTable("active runs", status.activeRunCount())
+            .addRow("published windows", status.publishedWindowCount())
+            .addRow("staged", TerminalText.formatBytes(status.stagedBytes()))
+            .addRow("stale token rejections", status.staleTokenRejectionCount());
+    printLine(json.formatOutput(status, nodes + "\n\n" + counters));
+    status.warnings().forEach(warning -> printStatus("warning: " + warning));
+  }
+}

@@ -1,0 +1,150 @@
+package io.fenceline.cli.datasets;
+
+import io.fenceline.cli.ClientCommand;
+import io.fenceline.cli.JsonOption;
+import io.fenceline.cli.OutputOptions;
+import io.fenceline.cli.TextTable;
+import io.fenceline.client.datasets.Dataset;
+import io.fenceline.client.datasets.DatasetApi;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.record.Schema;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code dataset} commands. */
+public final class DatasetCommands {
+  private DatasetCommands() {}
+
+  abstract static class DatasetCommand extends ClientCommand {
+    @Parameters(paramLabel = "DATASET", description = "The dataset's name.")
+    String name;
+  }
+
+  @Command(description = "List the datasets.")
+  public static final class ListDatasets extends ClientCommand {
+    @Mixin private JsonOption json;
+
+    @Override
+    protected void execute() throws IOException {
+      List<Dataset> datasets = createClient().listDatasets();
+      var table = new TextTable("NAME", "VERSIONS", "LIVE", "FRONTIER", "COLUMNS");
+      for (Dataset dataset : datasets) {
+        table.addRow(
+            dataset.name(),
+            dataset.rowCount(),
+            dataset.isLive(),
+            dataset.frontier(),
+            dataset.columns().stream().map(Schema.Column::name).toList());
+      }
+      printLine(json.formatOutput(datasets, table));
+    }
+  }
+
+  @Command(description = "Show a dataset's columns, size and frontier.")
+  public static final class Show extends DatasetCommand {
+    @Mixin private JsonOption json;
+
+    @Override
+    protected void execute() throws IOException {
+      Dataset dataset = createClient().getDataset(name);
+      TextTable properties =
+          new TextTable("dataset id", dataset.datasetId())
+              .addRow("versions", dataset.rowCount())
+              .addRow("live", dataset.isLive())
+              .addRow("frontier", dataset.frontier())
+              .addRow("first event time", dataset.minEventTime())
+              .addRow("last event time", dataset.maxEventTime())
+              .addRow("assumed known delay", dataset.assumedKnownDelay());
+      var columns = new TextTable("COLUMN", "TYPE");
+      dataset.columns().forEach(column -> columns.addRow(column.name(), column.type()));
+      printLine(json.formatOutput(dataset, properties + "\n\n" + columns));
+    }
+  }
+
+  @Command(description = "Make a dataset live: its frontier follows the cluster's clock.")
+  public static final class Open extends DatasetCommand {
+    @Override
+    protected void execute() {
+      Dataset dataset = createClient().openDataset(name);
+      printStatus("Dataset %s is live, with frontier %s".formatted(name, dataset.frontier()));
+    }
+  }
+
+  @Command(description = "Write every version in append order, so that import reads it back.")
+  public static final class Export extends DatasetCommand {
+    @Option(names = "--snapshot", paramLabel = "ID", description = "Default: the newest snapshot.")
+    private @Nullable ContentHash snapshotId;
+
+    @Mixin private OutputOptions output;
+
+    @Override
+    protected void execute() throws IOException {
+      downloadResponse(
+          DatasetApi.EXPORT_DATASET,
+          new DatasetApi.ExportRequest(name, snapshotId, output.getFormat()),
+          output);
+    }
+  }
+
+  abstract static class RecordCommand extends DatasetCommand {
+    @Option(names = "--from", paramLabel = "TIME", description = "Only event times after this.")
+    @Nullable Instant from;
+
+    @Option(
+        names = "--to",
+        paramLabel = "TIME",
+        description = "Only event times at or before this.")
+    @Nullable Instant to;
+
+    @Mixin OutputOptions output;
+  }
+
+  @Command(description = "Write the records as they were known at a time.")
+  public static final class Read extends RecordCommand {
+    @Option(
+        names = "--as-of",
+        required = true,
+        paramLabel = "TIME",
+        description = "At or before the dataset's frontier.")
+    private Instant asOf;
+
+    @Option(names = "--key", paramLabel = "KEY", description = "Only this key. Repeatable.")
+    private List<String> keys = new ArrayList<>();
+
+    @Override
+    protected void execute() throws IOException {
+      downloadResponse(
+          DatasetApi.READ_RECORDS,
+          new DatasetApi.ReadRequest(name, asOf, keys, from, to, output.getFormat()),
+          output);
+    }
+  }
+
+  @Command(description = "Write every version of a key's records, oldest first.")
+  public static final class History extends RecordCommand {
+    @Option(names = "--key", required = true, paramLabel = "KEY", description = "The records' key.")
+    private String key;
+
+    @Option(names = "--event-time", paramLabel = "TIME", description = "Only this event time.")
+    private @Nullable Instant eventTime;
+
+    @Option(names = "--record-id", paramLabel = "ID", description = "Only this record id.")
+    private @Nullable Long recordId;
+
+    @Override
+    protected void execute() throws IOException {
+      downloadResponse(
+          DatasetApi.READ_HISTORY,
+          new DatasetApi.HistoryRequest(
+              name, key, eventTime, recordId, from, to, output.getFormat()),
+          output);
+    }
+  }
+}

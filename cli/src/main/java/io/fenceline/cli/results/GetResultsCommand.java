@@ -1,0 +1,59 @@
+package io.fenceline.cli.results;
+
+import io.fenceline.cli.OutputOptions;
+import io.fenceline.cli.WindowOptions;
+import io.fenceline.client.results.EventReader;
+import io.fenceline.client.results.ResultApi;
+import io.fenceline.client.results.SubscriptionEvent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(description = "Write the published rows, ordered by window and then by key.")
+public final class GetResultsCommand extends ResultCommand {
+  @Mixin private WindowOptions windows;
+  @Mixin private OutputOptions output;
+
+  @Option(names = "--key", paramLabel = "KEY", description = "Only this key. Repeatable.")
+  private List<String> keys = new ArrayList<>();
+
+  @Option(
+      names = "--follow",
+      description = "Keep writing windows as they are published, until the run ends.")
+  private boolean follow;
+
+  @Override
+  protected void execute() throws IOException {
+    if (follow) {
+      followWindows();
+      return;
+    }
+    warnIfIncomplete();
+    downloadResponse(
+        ResultApi.DOWNLOAD_RESULTS,
+        new ResultApi.DownloadRequest(
+            source, output.getFormat(), windows.getFrom(), windows.getTo(), keys),
+        output);
+  }
+
+  private void followWindows() throws IOException {
+    var request =
+        new ResultApi.SubscribeRequest(
+            source, windows.getFrom(), windows.getTo(), keys, false, output.getFormat(), null);
+    try (var reader = new EventReader(createClient().getConnection(), request)) {
+      // A refused request must fail before the output file is truncated.
+      SubscriptionEvent start = reader.readEvent();
+      output.writeIncrementally(
+          getTerminal(),
+          destination -> {
+            for (SubscriptionEvent event = start; event != null; event = reader.readEvent()) {
+              destination.write(Objects.requireNonNull(event.data()));
+            }
+          });
+    }
+  }
+}

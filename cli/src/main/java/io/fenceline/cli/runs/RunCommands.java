@@ -1,0 +1,167 @@
+package io.fenceline.cli.runs;
+
+import io.fenceline.cli.ClientCommand;
+import io.fenceline.cli.JsonOption;
+import io.fenceline.cli.LimitOption;
+import io.fenceline.cli.TerminalText;
+import io.fenceline.cli.TextTable;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunApi;
+import io.fenceline.client.runs.TaskAttempt;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code runs} commands. */
+public final class RunCommands {
+  private RunCommands() {}
+
+  static String describeFlow(Run run) {
+    return run.params().isEmpty()
+        ? run.flowName()
+        : "%s(%s)".formatted(run.flowName(), TerminalText.formatValue(run.params()));
+  }
+
+  abstract static class RunAction extends RunReportingCommand {
+    @Parameters(paramLabel = "RUN", description = "The run's id.")
+    String runId;
+  }
+
+  abstract static class RunQuery extends ClientCommand {
+    @Parameters(paramLabel = "RUN", description = "The run's id.")
+    String runId;
+
+    @Mixin JsonOption json;
+  }
+
+  @Command(description = "List runs, newest first.")
+  public static final class ListRuns extends ClientCommand {
+    @Option(names = "--owner", paramLabel = "USER", description = "Only this user's runs.")
+    private @Nullable String owner;
+
+    @Option(
+        names = "--state",
+        paramLabel = "STATE",
+        description = "running, succeeded, failed or cancelled.")
+    private Run.@Nullable State state;
+
+    @Option(
+        names = "--before",
+        paramLabel = "TIME",
+        description = "Only runs submitted before this time.")
+    private @Nullable Instant before;
+
+    @Mixin private LimitOption limit;
+    @Mixin private JsonOption json;
+
+    @Override
+    protected void execute() throws IOException {
+      List<Run> runs =
+          callEndpoint(
+                  RunApi.LIST_RUNS,
+                  new RunApi.ListRunsRequest(owner, state, before, limit.getValue()))
+              .runs();
+      var table = new TextTable("RUN", "STATE", "MODE", "WINDOWS", "SUBMITTED", "OWNER", "FLOW");
+      for (Run run : runs) {
+        table.addRow(
+            run.runId(),
+            run.state(),
+            run.mode(),
+            run.publishedWindowCount() + "/" + run.windowCount(),
+            TerminalText.truncateToSeconds(run.submitTime()),
+            run.owner(),
+            describeFlow(run));
+      }
+      printLine(json.formatOutput(runs, table));
+    }
+  }
+
+  @Command(description = "Show a run.")
+  public static final class Show extends RunQuery {
+    @Override
+    protected void execute() throws IOException {
+      Run run = createClient().getRun(runId);
+      TextTable table =
+          new TextTable("run", run.runId())
+              .addRow("state", run.state())
+              .addRow("mode", run.mode())
+              .addRow("owner", run.owner())
+              .addRow("flow", describeFlow(run))
+              .addRow("flow id", run.flowId())
+              .addRow("snapshot", run.snapshotId())
+              .addRow("windows", run.windowCount())
+              .addRow("published", run.publishedWindowCount())
+              .addRow("computed", run.computedWindowCount())
+              .addRow("published through", run.publishedThrough())
+              .addRow("lag (ms)", run.lagMillis())
+              .addRow("submitted", run.submitTime())
+              .addRow("finished", run.finishTime());
+      if (run.error() != null) {
+        table.addRow("error", "[%s] %s".formatted(run.error().code(), run.error().message()));
+      }
+      printLine(json.formatOutput(run, table));
+    }
+  }
+
+  @Command(
+      description =
+          "List a run's task attempts, with their workers, fence tokens and rejected writes.")
+  public static final class ListAttempts extends RunQuery {
+    @Override
+    protected void execute() throws IOException {
+      List<TaskAttempt> attempts = createClient().listAttempts(runId);
+      var table =
+          new TextTable(
+              "TASK", "KIND", "TOKEN", "WORKER", "FIRST WINDOW", "OUTCOME", "REJECTED", "DETAIL");
+      for (TaskAttempt attempt : attempts) {
+        table.addRow(
+            attempt.taskId(),
+            attempt.kind(),
+            attempt.fenceToken(),
+            attempt.workerId(),
+            attempt.firstWindowEnd(),
+            attempt.outcome(),
+            attempt.rejectedWrites().stream()
+                .map(TaskAttempt.RejectedWrite::operation)
+                .distinct()
+                .toList(),
+            attempt.detail());
+      }
+      printLine(json.formatOutput(attempts, table));
+    }
+  }
+
+  @Command(description = "Wait until a run ends. Fails unless it succeeded.")
+  public static final class Wait extends RunAction {
+    @Override
+    protected void execute() throws IOException {
+      awaitAndPrintRuns(List.of(createClient().getRun(runId)));
+    }
+  }
+
+  @Command(description = "Cancel a run. Its published windows stay.")
+  public static final class Cancel extends RunAction {
+    @Override
+    protected void execute() throws IOException {
+      Run run = createClient().cancelRun(runId);
+      if (run.state() != Run.State.CANCELLED) {
+        printStatus(
+            "Run %s had already %s".formatted(runId, TerminalText.formatValue(run.state())));
+      }
+      printRun(run);
+    }
+  }
+
+  @Command(description = "Resume a failed or cancelled run, without waiting.")
+  public static final class Retry extends RunAction {
+    @Override
+    protected void execute() throws IOException {
+      printRun(createClient().retryRun(runId));
+    }
+  }
+}

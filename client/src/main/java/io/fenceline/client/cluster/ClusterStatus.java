@@ -1,0 +1,57 @@
+package io.fenceline.client.cluster;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The cluster's nodes and counters.
+ *
+ * @param stagedBytes the bytes on all stores that no commit has named yet
+ * @param staleTokenRejectionCount the commits, staged blobs and renewals rejected for a stale token
+ * @param hashMismatchCount the recomputations that disagreed with a published window: an alarm
+ * @param warnings what could not be determined, or needs an operator's attention
+ */
+public record ClusterStatus(
+    List<Node> nodes,
+    long stagedBytes,
+    long staleTokenRejectionCount,
+    long commitCount,
+    long publishedWindowCount,
+    long hashMismatchCount,
+    long activeRunCount,
+    List<String> warnings) {
+
+  /**
+   * A registered node.
+   *
+   * @param isLeader whether it leads any Raft group
+   * @param ledGroups the groups that it leads, such as {@code catalog} and {@code gate-0}
+   */
+  public record Node(
+      String id,
+      Role role,
+      String address,
+      long pid,
+      State state,
+      String dataDirectory,
+      long leaseCount,
+      boolean isLeader,
+      List<String> ledGroups,
+      String failureDomain,
+      Map<String, Long> metrics) {}
+
+  /** What a node does. */
+  public enum Role {
+    COORDINATOR,
+    STORE,
+    GATEWAY,
+    WORKER
+  }
+
+  /** A node's liveness. A draining node is up, but takes no new work. */
+  public enum State {
+    UP,
+    DRAINING,
+    DOWN
+  }
+}

@@ -1,0 +1,147 @@
+package io.fenceline.client.results;
+
+import io.fenceline.client.http.GatewayConnection;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.NoSuchElementException;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.MappingIterator;
+
+/**
+ * Reads the events of a subscription as one unbroken sequence: when a connection breaks, it resumes
+ * on another gateway after the last window that it returned. It reads only when asked, so a slow
+ * consumer buffers nothing. One thread reads; any thread may close.
+ */
+public final class EventReader implements AutoCloseable {
+  private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration RESUME_BACKOFF = Duration.ofMillis(100);
+
+  private final GatewayConnection connection;
+  private ResultApi.SubscribeRequest request;
+  private @Nullable InputStream body;
+  private @Nullable MappingIterator<SubscriptionEvent> events;
+  private boolean hasStarted;
+  private final ReentrantLock readLock = new ReentrantLock();
+  private volatile boolean isClosed;
+
+  public EventReader(GatewayConnection connection, ResultApi.SubscribeRequest request) {
+    this.connection = connection;
+    this.request = request;
+    setResumePoint(request.source(), request.after());
+  }
+
+  /** Blocks for the start, the next window or the end. Returns null after the end or a close. */
+  public @Nullable SubscriptionEvent readEvent() {
+    readLock.lock();
+    try {
+      return readWithResume();
+    } finally {
+      readLock.unlock();
+      if (isClosed) {
+        close();
+      }
+    }
+  }
+
+  /** Closes the connection. A read in another thread returns at the next heartbeat. */
+  @Override
+  public void close() {
+    isClosed = true;
+    if (readLock.tryLock()) {
+      try {
+        disconnect();
+      } finally {
+        readLock.unlock();
+      }
+    }
+  }
+
+  private @Nullable SubscriptionEvent readWithResume() {
+    long lastContactNanos = System.nanoTime();
+    for (int failureCount = 0; !isClosed; ) {
+      try {
+        SubscriptionEvent event = receiveEvent();
+        if (acceptEvent(event)) {
+          return event;
+        }
+        if (event.start() == null) {
+          lastContactNanos = System.nanoTime();
+        }
+      } catch (FencelineException e) {
+        disconnect();
+        if (!hasStarted
+            || !e.getErrorCode().isRetryable()
+            || System.nanoTime() - lastContactNanos > RESUME_TIMEOUT.toNanos()) {
+          throw e;
+        }
+        if (failureCount++ > 0) {
+          Futures.sleep(RESUME_BACKOFF);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Advances the resume point, and returns whether the consumer has yet to see {@code event}. */
+  private boolean acceptEvent(SubscriptionEvent event) {
+    if (event.error() != null) {
+      throw event.error().toException();
+    }
+    if (event.start() != null && !hasStarted) {
+      hasStarted = true;
+      setResumePoint(event.start().source(), event.start().after());
+      return true;
+    }
+    if (event.window() != null) {
+      setResumePoint(request.source(), event.window().windowEnd());
+      return true;
+    }
+    if (event.end() != null) {
+      isClosed = true;
+      return true;
+    }
+    return false;
+  }
+
+  private SubscriptionEvent receiveEvent() {
+    try {
+      if (events == null) {
+        body = connection.openStream(ResultApi.SUBSCRIBE, request);
+        events = Codec.getBinaryMapper().readerFor(SubscriptionEvent.class).readValues(body);
+      }
+      return events.nextValue();
+    } catch (JacksonException | NoSuchElementException e) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE, "The subscription's connection broke: " + e.getMessage(), e);
+    }
+  }
+
+  private void setResumePoint(String source, @Nullable Instant after) {
+    request =
+        new ResultApi.SubscribeRequest(
+            source,
+            after,
+            request.to(),
+            request.key(),
+            request.stopAtCursor(),
+            request.rowFormat(),
+            ResultApi.EventEncoding.CBOR);
+  }
+
+  private void disconnect() {
+    try (InputStream _ = body) {
+      body = null;
+      events = null;
+    } catch (IOException _) {
+      // The connection is already broken.
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.fenceline.client.results;
+
+import io.fenceline.client.flows.FlowFiles;
+import io.fenceline.core.ContentHash;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one key's values in one window came from.
+ *
+ * @param values the published values; all null if the window has no row for the key
+ * @param runId the run that published the window, which can be earlier than the one asked about
+ * @param silentProducers the feed producers that were silent at the as-of time
+ * @param usesOtherKeys whether the flow also reads other keys' records, which are not listed
+ */
+public record Explanation(
+    Instant windowEnd,
+    Instant asOf,
+    String key,
+    Map<String, @Nullable Double> values,
+    ContentHash contentHash,
+    ContentHash flowId,
+    FlowFiles flow,
+    Map<String, Double> params,
+    String runId,
+    ContentHash snapshotId,
+    String workerId,
+    long fenceToken,
+    Instant commitTime,
+    List<String> silentProducers,
+    boolean usesOtherKeys,
+    List<InputUsage> inputs) {
+
+  /**
+   * The key's records in one input with event times in (from, to], the window's lookback. The lists
+   * hold the newest records, up to the request's limit; the counts are complete.
+   *
+   * @param visibleVersions the version of each record that was current at the as-of time
+   * @param laterVersions the revisions, cancellations and late records known after the as-of time
+   */
+  public record InputUsage(
+      String dataset,
+      @Nullable Duration assumedKnownDelay,
+      Instant from,
+      Instant to,
+      long visibleVersionCount,
+      List<InputVersion> visibleVersions,
+      long laterVersionCount,
+      List<InputVersion> laterVersions) {}
+
+  /** One version of a record. */
+  public record InputVersion(
+      Instant eventTime,
+      long recordId,
+      Instant knownTime,
+      boolean deleted,
+      Map<String, @Nullable Object> values) {}
+}

@@ -1,0 +1,111 @@
+package io.fenceline.client.results;
+
+import io.fenceline.client.TableFormat;
+import io.fenceline.client.http.ByteStream;
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.Permission;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The endpoints that read published windows. A {@code source} is a run id, or a flow as {@code
+ * [OWNER:]NAME@VERSION}. {@code from} and {@code to} select the windows that end in (from, to].
+ */
+public final class ResultApi {
+  public static final String CBOR_MEDIA_TYPE = "application/cbor-seq";
+
+  public record DownloadRequest(
+      String source,
+      @Nullable TableFormat format,
+      @Nullable Instant from,
+      @Nullable Instant to,
+      List<String> key) {
+    public static DownloadRequest of(String source, TableFormat format) {
+      return new DownloadRequest(source, format, null, null, List.of());
+    }
+  }
+
+  public record HashesRequest(String source, @Nullable Instant from, @Nullable Instant to) {}
+
+  /** How the {@link SubscriptionEvent}s of a response are encoded. */
+  public enum EventEncoding {
+    JSONL,
+    CBOR
+  }
+
+  /**
+   * Asks for the windows that end in (after, to].
+   *
+   * @param stopAtCursor whether to end after the windows published so far, instead of with the run
+   * @param rowFormat sends rows as bytes in this format, instead of as keys and values
+   */
+  public record SubscribeRequest(
+      String source,
+      @Nullable Instant after,
+      @Nullable Instant to,
+      List<String> key,
+      boolean stopAtCursor,
+      @Nullable TableFormat rowFormat,
+      @Nullable EventEncoding encoding) {}
+
+  /** A summary flow's row has no {@code key}. {@code limit} bounds each list of versions. */
+  public record ExplainRequest(
+      String source,
+      Instant windowEnd,
+      @Nullable String key,
+      @Nullable String column,
+      @Nullable Integer limit) {}
+
+  public record DriftRequest(
+      String source, @Nullable Instant from, @Nullable Instant to, @Nullable Integer limit) {}
+
+  public static final Endpoint<DownloadRequest, ByteStream> DOWNLOAD_RESULTS =
+      Endpoint.get(
+              "/v1/results/{source}",
+              Permission.READ,
+              "Download the published rows",
+              DownloadRequest.class,
+              ByteStream.class)
+          .withResponseMediaTypes(TableFormat.listMediaTypes());
+
+  public static final Endpoint<HashesRequest, ByteStream> DOWNLOAD_HASHES =
+      Endpoint.get(
+              "/v1/results/{source}/hashes",
+              Permission.READ,
+              "Download each published window's end and content hash",
+              HashesRequest.class,
+              ByteStream.class)
+          .withResponseMediaTypes("text/plain");
+
+  public static final Endpoint<SubscribeRequest, ByteStream> SUBSCRIBE =
+      Endpoint.get(
+              "/v1/results/{source}/subscription",
+              Permission.READ,
+              "Receive windows in order as they are published",
+              SubscribeRequest.class,
+              ByteStream.class)
+          .withResponseMediaTypes(TableFormat.JSONL.getMediaType(), CBOR_MEDIA_TYPE)
+          .withReadTimeout(Duration.ofSeconds(3));
+
+  public static final Endpoint<ExplainRequest, Explanation> EXPLAIN_VALUE =
+      Endpoint.get(
+              "/v1/results/{source}/explain",
+              Permission.READ,
+              "Explain where a published value came from",
+              ExplainRequest.class,
+              Explanation.class)
+          .withReadTimeout(Duration.ofMinutes(5));
+
+  public static final Endpoint<DriftRequest, DriftReport> MEASURE_DRIFT =
+      Endpoint.get(
+              "/v1/results/{source}/drift",
+              Permission.RUN,
+              "Compare published values with hindsight, publishing nothing",
+              DriftRequest.class,
+              DriftReport.class)
+          .withReadTimeout(Duration.ofMinutes(5));
+
+  private ResultApi() {}
+}

@@ -1,0 +1,70 @@
+package io.fenceline.client.runs;
+
+import io.fenceline.client.http.ErrorResponse;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run's state at one moment.
+ *
+ * @param snapshotId null for a live run
+ * @param windowCount for a live run that has not been stopped, the windows so far
+ * @param publishedWindowCount the finished windows, including those that earlier runs published
+ * @param computedWindowCount the windows that this run computed itself
+ * @param publishedThrough the end of the last window before the first unfinished one
+ * @param lagMillis for a running live run, how long its next window is overdue
+ * @param error why the run failed
+ */
+public record Run(
+    String runId,
+    ContentHash flowId,
+    @Nullable ContentHash snapshotId,
+    Mode mode,
+    State state,
+    long windowCount,
+    long publishedWindowCount,
+    long computedWindowCount,
+    String owner,
+    String flowName,
+    Map<String, Double> params,
+    @Nullable Instant publishedThrough,
+    @Nullable Long lagMillis,
+    Instant submitTime,
+    @Nullable Instant finishTime,
+    @Nullable ErrorResponse error) {
+
+  /** The driver that evaluates the windows. All three publish identical bytes. */
+  public enum Mode {
+    BATCH,
+    REPLAY,
+    LIVE
+  }
+
+  /** A stopped live run has succeeded. A failed or cancelled run can be retried. */
+  public enum State {
+    RUNNING,
+    SUCCEEDED,
+    FAILED,
+    CANCELLED
+  }
+
+  /** Returns this run, or throws its error if it failed or was cancelled. */
+  public Run checkNotFailed() {
+    if (state == State.CANCELLED) {
+      throw new FencelineException(ErrorCode.CANCELLED, "Run %s was cancelled".formatted(runId));
+    }
+    if (state == State.FAILED) {
+      FencelineException cause = Objects.requireNonNull(error).toException();
+      throw new FencelineException(
+          ErrorCode.RUN_FAILED,
+          "Run %s failed with %s: %s".formatted(runId, cause.getErrorCode(), cause.getMessage()),
+          cause);
+    }
+    return this;
+  }
+}

@@ -1,0 +1,115 @@
+package io.fenceline.client.runs;
+
+import io.fenceline.client.flows.FlowFiles;
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.Permission;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints that submit, inspect and control runs. */
+public final class RunApi {
+  public static final int MAX_SWEEP_RUN_COUNT = 1_000;
+
+  /** Asks for one run of each combination of the values in {@code grid}, on one snapshot. */
+  public record SweepRequest(RunRequest run, Map<String, List<Double>> grid) {}
+
+  public record RunReference(String runId) {}
+
+  /** The response waits up to {@code waitMillis}, at most 30,000, for the run to end. */
+  public record GetRunRequest(String runId, long waitMillis) {}
+
+  /** Selects the newest {@code limit} runs submitted before {@code before}. */
+  public record ListRunsRequest(
+      @Nullable String owner,
+      Run.@Nullable State state,
+      @Nullable Instant before,
+      @Nullable Integer limit) {}
+
+  /** Selects the run's finished windows that end in (from, to]. */
+  public record VerifyRequest(
+      String runId,
+      @Nullable Instant from,
+      @Nullable Instant to,
+      @Nullable String idempotencyKey) {}
+
+  public record RunList(List<Run> runs) {}
+
+  public record RunFlow(
+      FlowFiles flow, Map<String, Double> params, List<String> inputs, List<String> columns) {}
+
+  public record AttemptList(List<TaskAttempt> attempts) {}
+
+  public static final Endpoint<RunRequest, Run> SUBMIT_RUN =
+      Endpoint.post(
+          "/v1/runs",
+          Permission.RUN,
+          "Start a batch, replay or live run",
+          RunRequest.class,
+          Run.class);
+
+  public static final Endpoint<SweepRequest, RunList> SUBMIT_SWEEP =
+      Endpoint.post(
+          "/v1/sweeps",
+          Permission.RUN,
+          "Start a run for each combination of parameters",
+          SweepRequest.class,
+          RunList.class);
+
+  public static final Endpoint<ListRunsRequest, RunList> LIST_RUNS =
+      Endpoint.get(
+          "/v1/runs",
+          Permission.READ,
+          "List runs, newest first",
+          ListRunsRequest.class,
+          RunList.class);
+
+  public static final Endpoint<GetRunRequest, Run> GET_RUN =
+      Endpoint.get(
+          "/v1/runs/{run_id}",
+          Permission.READ,
+          "Get a run, or wait for its end",
+          GetRunRequest.class,
+          Run.class);
+
+  public static final Endpoint<RunReference, RunFlow> GET_FLOW =
+      Endpoint.get(
+          "/v1/runs/{run_id}/flow",
+          Permission.READ,
+          "Get a run's source and columns",
+          RunReference.class,
+          RunFlow.class);
+
+  public static final Endpoint<RunReference, AttemptList> LIST_ATTEMPTS =
+      Endpoint.get(
+          "/v1/runs/{run_id}/attempts",
+          Permission.READ,
+          "List a run's task attempts, with leases and rejected writes",
+          RunReference.class,
+          AttemptList.class);
+
+  public static final Endpoint<RunReference, Run> CANCEL_RUN =
+      createAction("cancel", "Cancel a run (owner or admin)");
+
+  public static final Endpoint<RunReference, Run> STOP_STREAM =
+      createAction("stop", "Stop a live run (owner or admin)");
+
+  public static final Endpoint<RunReference, Run> RETRY_RUN =
+      createAction("retry", "Resume a failed or cancelled run (owner or admin)");
+
+  public static final Endpoint<VerifyRequest, Run> VERIFY_RUN =
+      Endpoint.post(
+          "/v1/runs/{run_id}/verify",
+          Permission.RUN,
+          "Start a run that recomputes this run's windows and compares their hashes",
+          VerifyRequest.class,
+          Run.class);
+
+  private RunApi() {}
+
+  private static Endpoint<RunReference, Run> createAction(String name, String summary) {
+    return Endpoint.post(
+        "/v1/runs/{run_id}/" + name, Permission.RUN, summary, RunReference.class, Run.class);
+  }
+}

@@ -1,0 +1,32 @@
+package io.fenceline.client.runs;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's lease on one task of a run.
+ *
+ * @param kind {@code range}, {@code stream} or {@code roll_up}
+ * @param lastWindowEnd null for a stream without an end
+ * @param startTime null if the grant is older than the retained history
+ * @param outcome {@code running}, {@code completed}, {@code expired}, {@code revoked}, {@code
+ *     failed} or {@code cancelled}
+ * @param rejectedWrites what the worker tried as a zombie, after it had lost the lease
+ */
+public record TaskAttempt(
+    long taskId,
+    String kind,
+    String workerId,
+    long fenceToken,
+    @Nullable Instant firstWindowEnd,
+    @Nullable Instant lastWindowEnd,
+    @Nullable Instant startTime,
+    @Nullable Instant endTime,
+    String outcome,
+    String detail,
+    List<RejectedWrite> rejectedWrites) {
+
+  /** A rejected {@code commit}, {@code stage} or {@code renewal}. */
+  public record RejectedWrite(Instant time, String operation) {}
+}

@@ -1,0 +1,20 @@
+package io.fenceline.client.users;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user's limits. In a request, null keeps the current value, or the default for a new user.
+ *
+ * @param maxActiveRuns running runs of any mode, in the whole cluster
+ * @param maxLiveStreams running live runs, in the whole cluster
+ * @param maxRequestsPerSecond on each gateway
+ * @param maxConcurrentRequests on each gateway, including subscriptions
+ */
+public record Quota(
+    @Nullable Integer maxActiveRuns,
+    @Nullable Integer maxLiveStreams,
+    @Nullable Integer maxRequestsPerSecond,
+    @Nullable Integer maxConcurrentRequests) {
+  /** No limits, as the built-in admin has. In a request: no change. */
+  public static final Quota UNSET = new Quota(null, null, null, null);
+}

@@ -1,0 +1,45 @@
+package io.fenceline.gateway;
+
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.RegistryEntry;
+import java.nio.ByteBuffer;
+
+/** Encodes what a gateway stores in the catalog and the gate. See docs/formats/gateway.md. */
+public final class VersionedRecords {
+  private static final byte FORMAT_VERSION = 1;
+
+  private VersionedRecords() {}
+
+  /** Creates a registry entry, and returns false if its key exists. */
+  public static boolean putIfAbsent(
+      CatalogClient catalog, String namespace, String key, Record value) {
+    try {
+      catalog.putEntry(namespace, key, encode(value), RegistryEntry.ABSENT);
+      return true;
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  public static byte[] encode(Record value) {
+    byte[] body = Codec.encode(value);
+    return ByteBuffer.allocate(1 + body.length).put(FORMAT_VERSION).put(body).array();
+  }
+
+  public static <T extends Record> T decode(byte[] bytes, Class<T> type) {
+    int version = bytes.length == 0 ? 0 : bytes[0];
+    if (version != FORMAT_VERSION) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "%s has format version %d; this release reads %d"
+              .formatted(type.getSimpleName(), version, FORMAT_VERSION));
+    }
+    return Codec.getBinaryMapper().readValue(bytes, 1, bytes.length - 1, type);
+  }
+}

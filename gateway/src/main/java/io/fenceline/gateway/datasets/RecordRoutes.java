@@ -1,0 +1,130 @@
+package io.fenceline.gateway.datasets;
+
+import io.fenceline.client.datasets.DatasetApi;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.segment.query.RecordQuery;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a dataset's records: exports, as-of reads and version histories. */
+public final class RecordRoutes implements RouteGroup {
+  private final CatalogClient catalog;
+  private final RecordScanner scanner;
+
+  public RecordRoutes(CatalogClient catalog, RecordScanner scanner) {
+    this.catalog = catalog;
+    this.scanner = scanner;
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.addStream(DatasetApi.EXPORT_DATASET, this::exportDataset);
+    router.addStream(DatasetApi.READ_RECORDS, this::readRecords);
+    router.addStream(DatasetApi.READ_HISTORY, this::readHistory);
+  }
+
+  private void exportDataset(HttpCall call, DatasetApi.ExportRequest request) throws IOException {
+    DatasetInfo dataset =
+        DatasetRoutes.getSealedDataset(
+            catalog.call(new CatalogQuery.GetSnapshot(request.snapshotId())), request.dataset());
+    RecordTables.sendTable(
+        call,
+        request.format(),
+        dataset.schema(),
+        table -> scanner.readInAppendOrder(dataset, table));
+  }
+
+  private void readRecords(HttpCall call, DatasetApi.ReadRequest request) throws IOException {
+    long asOfTime = Times.toNanos(request.asOf());
+    RecordQuery query = createQuery(request.key(), request.from(), request.to(), asOfTime);
+    DatasetInfo dataset = getDatasetSealedThrough(request.dataset(), asOfTime);
+    RecordTables.sendTable(
+        call, request.format(), dataset.schema(), table -> scanner.readView(dataset, query, table));
+  }
+
+  private void readHistory(HttpCall call, DatasetApi.HistoryRequest request) throws IOException {
+    Instant eventTime = request.eventTime();
+    Arguments.checkArgument(
+        eventTime == null || (request.from() == null && request.to() == null),
+        "event_time cannot be combined with from or to");
+    RecordQuery query =
+        createQuery(
+            List.of(request.key()),
+            eventTime == null ? request.from() : eventTime.minusNanos(1),
+            eventTime == null ? request.to() : eventTime,
+            Long.MAX_VALUE);
+    DatasetInfo dataset = catalog.call(new CatalogQuery.GetDataset(request.dataset()));
+    RecordTables.sendTable(
+        call,
+        request.format(),
+        dataset.schema(),
+        table ->
+            scanner.readVersions(
+                dataset, query, batch -> table.accept(selectRecordId(batch, request.recordId()))));
+  }
+
+  private static RecordQuery createQuery(
+      List<String> keys, @Nullable Instant from, @Nullable Instant to, long asOfTime) {
+    Arguments.checkTimeOrder(from, to);
+    return new RecordQuery(
+        keys.isEmpty() ? null : keys,
+        Arguments.toNanos(from, Long.MIN_VALUE),
+        Arguments.toNanos(to, Long.MAX_VALUE),
+        asOfTime);
+  }
+
+  private static RecordBatch selectRecordId(RecordBatch batch, @Nullable Long recordId) {
+    if (recordId == null) {
+      return batch;
+    }
+    var selected = new RecordBatchBuilder(batch.schema());
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (batch.recordIds()[row] == recordId) {
+        selected.addRows(batch, row, row + 1);
+      }
+    }
+    return selected.build();
+  }
+
+  /** Refuses a time beyond the frontier, whose view could still change. */
+  private DatasetInfo getDatasetSealedThrough(String name, long asOfTime) {
+    DatasetInfo dataset = catalog.call(new CatalogQuery.GetDataset(name));
+    if (dataset.isLive() && dataset.frontier() < asOfTime) {
+      dataset =
+          catalog
+              .tailManifest(
+                  dataset.datasetId(),
+                  dataset.statistics().rowCount(),
+                  asOfTime,
+                  false,
+                  Duration.ofSeconds(1))
+              .dataset();
+    }
+    if (dataset.frontier() < asOfTime) {
+      throw new FencelineException(
+          ErrorCode.BEYOND_FRONTIER,
+          "as_of=%s is beyond the frontier of dataset '%s' (%s); move it with 'fenceline snapshot seal --frontier'"
+              .formatted(
+                  Times.format(asOfTime),
+                  name,
+                  dataset.frontier() == DatasetInfo.NO_FRONTIER
+                      ? "never sealed"
+                      : Times.format(dataset.frontier())));
+    }
+    return dataset;
+  }
+}

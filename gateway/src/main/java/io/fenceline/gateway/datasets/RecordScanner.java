@@ -1,0 +1,109 @@
+package io.fenceline.gateway.datasets;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.segment.ScratchMemory;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.query.DatasetReader;
+import io.fenceline.core.segment.query.RecordQuery;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.http.CapacityLimit;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Reads a dataset's record versions from the stores, across compactions. Thread-safe. */
+public final class RecordScanner {
+  private static final int MAX_CONCURRENT_SCAN_COUNT = 4;
+  private static final int MAX_MANIFEST_COUNT = 10;
+
+  private final ClusterClients cluster;
+  private final CapacityLimit scanLimit =
+      new CapacityLimit("dataset scans", MAX_CONCURRENT_SCAN_COUNT);
+
+  public RecordScanner(ClusterClients cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Reads the selected versions, by key, event time, record id and known time. */
+  public void readVersions(DatasetInfo dataset, RecordQuery query, Consumer<RecordBatch> consumer) {
+    scanSegments(
+        dataset, segments -> createReader(dataset, segments).readVersions(query, consumer));
+  }
+
+  /** Reads the view at the query's as-of time, by key, event time and record id. */
+  public void readView(DatasetInfo dataset, RecordQuery query, Consumer<RecordBatch> consumer) {
+    scanSegments(dataset, segments -> createReader(dataset, segments).readView(query, consumer));
+  }
+
+  /** Reads the versions that {@code dataset} counts, in append order. */
+  void readInAppendOrder(DatasetInfo dataset, Consumer<RecordBatch> consumer) {
+    long endOrdinal = dataset.statistics().rowCount();
+    var nextOrdinal = new AtomicLong();
+    Consumer<RecordBatch> resumingConsumer =
+        batch -> {
+          int fromRow = countRowsBelow(batch, nextOrdinal.get());
+          int toRow = countRowsBelow(batch, endOrdinal);
+          if (fromRow < toRow) {
+            boolean isWhole = toRow - fromRow == batch.rowCount();
+            consumer.accept(
+                isWhole
+                    ? batch
+                    : new RecordBatchBuilder(batch.schema())
+                        .addRows(batch, fromRow, toRow)
+                        .build());
+            nextOrdinal.set(batch.ordinals()[toRow - 1] + 1);
+          }
+        };
+    Predicate<SegmentRef> isUnread =
+        segment ->
+            segment.statistics().maxOrdinal() >= nextOrdinal.get()
+                && segment.statistics().minOrdinal() < endOrdinal;
+    scanSegments(
+        dataset,
+        segments ->
+            createReader(dataset, segments.stream().filter(isUnread).toList())
+                .readInAppendOrder(Long.MAX_VALUE, resumingConsumer));
+  }
+
+  private static int countRowsBelow(RecordBatch batch, long ordinal) {
+    int index = Arrays.binarySearch(batch.ordinals(), 0, batch.rowCount(), ordinal);
+    return index >= 0 ? index : -index - 1;
+  }
+
+  /**
+   * Repeats {@code scan} on a new manifest if compaction has retired a segment. A scan in key order
+   * loads every segment before its first row, so it repeats no row.
+   */
+  private void scanSegments(DatasetInfo dataset, Consumer<List<SegmentRef>> scan) {
+    scanLimit.acquireCapacity(1);
+    try {
+      for (int manifestCount = 1; ; manifestCount++) {
+        try {
+          scan.accept(cluster.catalog().getManifest(dataset.datasetId()).segments());
+          return;
+        } catch (FencelineException e) {
+          if (e.getErrorCode() != ErrorCode.BLOB_NOT_FOUND || manifestCount == MAX_MANIFEST_COUNT) {
+            throw e;
+          }
+        }
+      }
+    } finally {
+      scanLimit.releaseCapacity(1);
+    }
+  }
+
+  private DatasetReader createReader(DatasetInfo dataset, List<SegmentRef> segments) {
+    return new DatasetReader(
+        dataset.schema(),
+        segments,
+        segment -> Segment.open(cluster.blobs().read(segment.blob()), segment.statistics()),
+        new ScratchMemory(cluster.node().getDataDirectory()));
+  }
+}

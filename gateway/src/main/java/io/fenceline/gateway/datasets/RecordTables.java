@@ -1,0 +1,76 @@
+package io.fenceline.gateway.datasets;
+
+import io.fenceline.client.TableFormat;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.record.ValueColumn;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.table.TableBatch;
+import io.fenceline.gateway.table.TableColumn;
+import io.fenceline.gateway.table.TableWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends record versions as a table with the column names that an import expects. */
+final class RecordTables {
+  private static final List<TableColumn> FIXED_COLUMNS =
+      List.of(
+          new TableColumn("symbol", TableColumn.Kind.STRING),
+          new TableColumn("event_time", TableColumn.Kind.TIMESTAMP),
+          new TableColumn("known_time", TableColumn.Kind.TIMESTAMP),
+          new TableColumn("record_id", TableColumn.Kind.INT64),
+          new TableColumn("deleted", TableColumn.Kind.BOOLEAN));
+
+  /** Passes batches of versions to a consumer. */
+  interface BatchSource {
+    void readBatches(Consumer<RecordBatch> consumer);
+  }
+
+  private RecordTables() {}
+
+  static void sendTable(
+      HttpCall call, @Nullable TableFormat format, Schema schema, BatchSource source)
+      throws IOException {
+    List<TableColumn> columns =
+        Stream.concat(FIXED_COLUMNS.stream(), schema.columns().stream().map(TableColumn::of))
+            .toList();
+    try (TableWriter writer = TableWriter.openResponse(call, format, columns)) {
+      source.readBatches(batch -> {
+        try {
+          writer.writeBatch(toTableBatch(batch));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      });
+      writer.finishTable();
+    }
+  }
+
+  private static TableBatch toTableBatch(RecordBatch batch) {
+    var columns = new ArrayList<ValueColumn>();
+    columns.add(
+        new ValueColumn(
+            ColumnType.STRING,
+            Arrays.stream(batch.keyCodes()).asLongStream().toArray(),
+            null,
+            batch.keys()));
+    for (long[] values : List.of(batch.eventTimes(), batch.knownTimes(), batch.recordIds())) {
+      columns.add(new ValueColumn(ColumnType.INT64, values, null));
+    }
+    long[] deleted =
+        IntStream.range(0, batch.rowCount())
+            .mapToLong(row -> batch.deleted()[row] ? 1 : 0)
+            .toArray();
+    columns.add(new ValueColumn(ColumnType.BOOLEAN, deleted, null));
+    columns.addAll(batch.columns());
+    return new TableBatch(batch.rowCount(), columns);
+  }
+}

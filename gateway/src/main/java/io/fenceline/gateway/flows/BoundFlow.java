@@ -1,0 +1,83 @@
+package io.fenceline.gateway.flows;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.BuiltInCalendars;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.DatasetStatistics;
+import io.fenceline.rpc.gate.CostEstimate;
+import io.fenceline.rpc.gate.FlowDescriptor;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A compiled flow with the state of its inputs, from which its cost is estimated.
+ *
+ * @param datasets the datasets against which it was compiled, by name
+ * @param keyCount an estimate of the number of keys that it evaluates
+ */
+public record BoundFlow(
+    FlowDefinition definition, Plan plan, Map<String, DatasetInfo> datasets, long keyCount) {
+  private static final long SCAN_NANOS_PER_RECORD = 15;
+
+  public DatasetInfo getDataset(Input input) {
+    return Objects.requireNonNull(datasets.get(input.name()));
+  }
+
+  public List<DatasetInfo> listInputDatasets() {
+    return plan.getInputs().stream().map(this::getDataset).toList();
+  }
+
+  public FlowDescriptor createDescriptor() {
+
+    Schedule schedule = plan.getSchedule();
+    long evaluationNanos = plan.estimateWindowCost(keyCount);
+    long scanNanos =
+        listInputDatasets().stream()
+            .mapToLong(dataset -> estimateScanNanos(dataset.statistics()))
+            .sum();
+    // Tasks share the bars of their lookbacks, so a task's setup only evaluates them.
+    long setupNanos =
+        (long)
+            ((double) evaluationNanos
+                * plan.getLookbackBars()
+                * schedule.getBarDuration()
+                / schedule.getWindowDuration());
+    var cost =
+        new CostEstimate(
+            setupNanos, evaluationNanos + scanNanos, plan.estimateMemoryBytes(keyCount));
+    return new FlowDescriptor(
+        plan.getFlowId(), definition.encode(), Plan.KERNEL_VERSION, computeInputKey(), cost);
+  }
+
+  private long estimateScanNanos(DatasetStatistics statistics) {
+    if (statistics.rowCount() == 0) {
+      return 0;
+    }
+    Schedule schedule = plan.getSchedule();
+    long windowCount =
+        schedule.findWindowAtOrBefore(statistics.maxEventTime())
+            - schedule.findWindowAtOrBefore(statistics.minEventTime())
+            + 1;
+    return statistics.rowCount() * SCAN_NANOS_PER_RECORD / windowCount;
+  }
+
+  /** Omits key filters, so that narrow streams of one feed share a worker. */
+  private ContentHash computeInputKey() {
+    Schedule schedule = plan.getSchedule();
+    List<ContentHash> datasetIds =
+        plan.getInputs().stream().map(Input::datasetId).sorted().toList();
+    return ContentHash.of(datasetIds + " " + schedule.getBarDuration() + " " + getCalendarName());
+  }
+
+  public @Nullable String getCalendarName() {
+    return plan.getSchedule().getCalendar() == null
+        ? null
+        : definition.calendars().keySet().stream().findFirst().orElse(BuiltInCalendars.XNYS);
+  }
+}

@@ -1,0 +1,95 @@
+package io.fenceline.gateway.flows;
+
+import io.fenceline.client.flows.FlowFiles;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.flow.CompiledFlow;
+import io.fenceline.flow.DatasetBinding;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowEnvironment;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Compiles submitted flows against the catalog. Thread-safe. */
+public final class FlowBinder {
+  private final KeyCountEstimator keyCounts;
+  private final CalendarRegistry calendars;
+  private final Function<String, Optional<byte[]>> pluginFinder;
+
+  /** {@code pluginFinder} returns the content of the operator jar with a given name. */
+  public FlowBinder(
+      ClusterClients cluster,
+      CalendarRegistry calendars,
+      Function<String, Optional<byte[]>> pluginFinder) {
+    this.keyCounts = new KeyCountEstimator(cluster);
+    this.calendars = calendars;
+    this.pluginFinder = pluginFinder;
+  }
+
+  /**
+   * Compiles a flow whose inputs are among {@code datasets}.
+   *
+   * @param onMissingDataset can throw a better error than the compiler's for a name not among them
+   */
+  public BoundFlow compileFlow(
+      FlowFiles files,
+      Map<String, Double> params,
+      List<DatasetInfo> datasets,
+      Consumer<String> onMissingDataset) {
+    params.forEach((name, value) ->
+        Arguments.checkArgument(
+            Double.isFinite(value), "Param " + name + "=" + value + " must be finite"));
+    Map<String, DatasetInfo> datasetsByName =
+        datasets.stream().collect(Collectors.toMap(DatasetInfo::name, dataset -> dataset));
+    var environment =
+        new FlowEnvironment() {
+          @Override
+          public Optional<DatasetBinding> findDataset(String name) {
+            DatasetInfo dataset = datasetsByName.get(name);
+            if (dataset == null) {
+              onMissingDataset.accept(name);
+              return Optional.empty();
+            }
+            return Optional.of(new DatasetBinding(dataset.datasetId(), dataset.schema()));
+          }
+
+          @Override
+          public Optional<Calendar> findCalendar(String name) {
+            return calendars.findCalendar(name);
+          }
+
+          @Override
+          public Optional<byte[]> findPlugin(String name) {
+            return pluginFinder.apply(name);
+          }
+
+          @Override
+          public Set<String> listDatasetNames() {
+            return datasetsByName.keySet();
+          }
+        };
+    var source =
+        new FlowSource(
+            Objects.requireNonNullElse(files.fileName(), "flow"), files.text(), files.includes());
+    CompiledFlow compiled = FlowCompiler.compile(source, params, environment);
+    int keyCount = 1;
+    for (Input input : compiled.plan().getInputs()) {
+      DatasetInfo dataset = Objects.requireNonNull(datasetsByName.get(input.name()));
+      keyCount =
+          Math.max(
+              keyCount,
+              input.keys() == null ? keyCounts.estimateKeyCount(dataset) : input.keys().size());
+    }
+    return new BoundFlow(compiled.definition(), compiled.plan(), datasetsByName, keyCount);
+  }
+}

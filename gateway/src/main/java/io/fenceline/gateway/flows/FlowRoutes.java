@@ -1,0 +1,67 @@
+package io.fenceline.gateway.flows;
+
+import io.fenceline.client.flows.FlowApi;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import java.time.Duration;
+import java.util.Objects;
+
+/** Checks flows, and lists their names and versions. */
+public final class FlowRoutes implements RouteGroup {
+  private final CatalogClient catalog;
+  private final FlowBinder binder;
+  private final FlowRegistry registry;
+
+  public FlowRoutes(CatalogClient catalog, FlowBinder binder, FlowRegistry registry) {
+    this.catalog = catalog;
+    this.binder = binder;
+    this.registry = registry;
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.add(FlowApi.CHECK_FLOW, (_, request) -> checkFlow(request));
+    router.add(
+        FlowApi.LIST_FLOWS,
+        (_, request) -> new FlowApi.FlowList(registry.listFlows(request.owner())));
+    router.add(FlowApi.LIST_VERSIONS, (_, request) -> listVersions(request));
+  }
+
+  private FlowApi.FlowSummary checkFlow(FlowApi.CheckRequest request) {
+    BoundFlow flow =
+        binder.compileFlow(
+            request.flow(),
+            request.params(),
+            catalog.call(new CatalogQuery.ListDatasets()),
+            _ -> {});
+    Plan plan = flow.plan();
+    Schedule schedule = plan.getSchedule();
+    long keyCount = flow.keyCount();
+    return new FlowApi.FlowSummary(
+        plan.getName(),
+        plan.getFlowId(),
+        plan.getInputs().stream().map(Input::name).toList(),
+        plan.getParameters(),
+        plan.getOutputNames(),
+        Duration.ofNanos(schedule.getBarDuration()),
+        Duration.ofNanos(schedule.getWindowDuration()),
+        Duration.ofNanos(schedule.getDelay()),
+        plan.getLookbackBars(),
+        keyCount,
+        plan.estimateMemoryBytes(keyCount));
+  }
+
+  private FlowApi.FlowVersionList listVersions(FlowApi.ListVersionsRequest request) {
+    return new FlowApi.FlowVersionList(
+        registry.listVersions(
+            new FlowApi.NamedFlow(request.owner(), request.name()),
+            Objects.requireNonNullElse(request.before(), Long.MAX_VALUE),
+            Arguments.resolveLimit(request.limit())));
+  }
+}

@@ -1,0 +1,54 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.flows.CalendarRegistry;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a gateway stores with a run: enough to describe it and to read its results without compiling
+ * its flow again.
+ *
+ * @param requestHash identifies the request before its defaults were resolved, to recognize a
+ *     repeat
+ */
+public record RunMetadata(
+    String flowName,
+    Map<String, Double> params,
+    List<String> columns,
+    @Nullable String calendarName,
+    long barDuration,
+    long windowDuration,
+    long delay,
+    ContentHash requestHash) {
+
+  static RunMetadata of(BoundFlow flow, ContentHash requestHash) {
+    Plan plan = flow.plan();
+    Schedule schedule = plan.getSchedule();
+    return new RunMetadata(
+        plan.getName(),
+        plan.getParameters(),
+        plan.getOutputNames(),
+        flow.getCalendarName(),
+        schedule.getBarDuration(),
+        schedule.getWindowDuration(),
+        schedule.getDelay(),
+        requestHash);
+  }
+
+  public static RunMetadata decode(byte[] bytes) {
+    return VersionedRecords.decode(bytes, RunMetadata.class);
+  }
+
+  public Schedule createSchedule(CalendarRegistry calendars) {
+    Calendar calendar =
+        calendarName == null ? null : calendars.findCalendar(calendarName).orElseThrow();
+    return new Schedule(calendar, barDuration, windowDuration, delay);
+  }
+}

@@ -1,0 +1,211 @@
+package io.fenceline.gateway.runs;
+
+import static io.fenceline.gateway.http.Arguments.checkArgument;
+
+import io.fenceline.client.http.IdempotencyKeys;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunApi;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.gateway.datasets.DatasetRoutes;
+import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.flows.FlowBinder;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.Snapshot;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and compiles requests into what the gate runs. It starts nothing. Thread-safe. */
+final class RunPlanner {
+  private static final long MAX_SWEEP_DEFINITION_BYTES = 64 << 20;
+
+  private final ClusterClients cluster;
+  private final FlowBinder binder;
+
+  RunPlanner(ClusterClients cluster, FlowBinder binder) {
+    this.cluster = cluster;
+    this.binder = binder;
+  }
+
+  /** Plans one run for each combination of {@code grid}; an empty grid has one combination. */
+  List<RunSpec> planRuns(String owner, RunRequest request, Map<String, List<Double>> grid) {
+    checkOptions(request);
+    Snapshot snapshot =
+        request.mode() == Run.Mode.LIVE
+            ? null
+            : cluster.catalog().call(new CatalogQuery.GetSnapshot(request.snapshotId()));
+    List<DatasetInfo> datasets =
+        snapshot == null
+            ? cluster.catalog().call(new CatalogQuery.ListDatasets())
+            : snapshot.datasets();
+    String idempotencyKey = IdempotencyKeys.getOrGenerate(request.idempotencyKey());
+    var specs = new ArrayList<RunSpec>();
+    List<Map<String, Double>> combinations = expandGrid(request.params(), grid);
+    for (Map<String, Double> params : combinations) {
+      BoundFlow flow =
+          binder.compileFlow(
+              request.flow(), params, datasets, name -> checkUnsealedDataset(snapshot, name));
+      RunId runId =
+          cluster
+              .gate()
+              .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + specs.size());
+      specs.add(createSpec(runId, owner, flow, snapshot, request));
+      checkArgument(
+          (long) specs.getLast().flow().definition().length * combinations.size()
+              <= MAX_SWEEP_DEFINITION_BYTES,
+          "The sweep's flow definitions exceed " + MAX_SWEEP_DEFINITION_BYTES + " bytes; split it");
+    }
+    return specs;
+  }
+
+  private RunSpec createSpec(
+      RunId runId, String owner, BoundFlow flow, @Nullable Snapshot snapshot, RunRequest request) {
+    Schedule schedule = flow.plan().getSchedule();
+    checkArgument(
+        !flow.plan().getInputs().isEmpty(),
+        "A flow needs an input, whose frontier decides which windows can run");
+    WindowRange windows =
+        snapshot == null
+            ? WindowResolver.resolveLiveWindows(
+                schedule, flow.listInputDatasets(), request.from(), cluster.getWallNanos())
+            : WindowResolver.resolveSealedWindows(
+                schedule, flow.listInputDatasets(), request.from(), request.to());
+    RunMode mode = request.mode() == null ? RunMode.BATCH : RunMode.valueOf(request.mode().name());
+    ContentHash requestHash =
+        ContentHash.of(
+            Codec.toJson(
+                Arrays.asList(
+                    request.snapshotId(),
+                    request.from(),
+                    request.to(),
+                    mode,
+                    request.recompute(),
+                    request.speed())));
+    return new RunSpec(
+        runId,
+        owner,
+        flow.createDescriptor(),
+        snapshot == null ? null : snapshot.snapshotId(),
+        mode,
+        windows,
+        request.recompute(),
+        Objects.requireNonNullElse(request.speed(), 0.0),
+        VersionedRecords.encode(RunMetadata.of(flow, requestHash)));
+  }
+
+  /** Plans a batch run that recomputes those of {@code windows} that {@code run} has finished. */
+  RunSpec planVerification(
+      String owner, RunStatus run, WindowRange windows, String idempotencyKey) {
+    RunSpec original = cluster.gate().getRunSpec(run.runId());
+    ContentHash snapshotId = original.snapshotId();
+    if (snapshotId == null) {
+      snapshotId = sealLiveInputs(FlowDefinition.decode(original.flow().definition())).snapshotId();
+    }
+    RunId runId =
+        cluster
+            .gate()
+            .createRunId(
+                run.flowId(),
+                owner,
+                String.join("/", idempotencyKey, run.runId().text(), windows.toString()));
+    WindowRange finishedWindows =
+        new WindowRange(run.windows().start(), run.cursor()).intersect(windows);
+    return new RunSpec(
+        runId,
+        owner,
+        original.flow(),
+        snapshotId,
+        RunMode.BATCH,
+        finishedWindows,
+        true,
+        0,
+        original.metadata());
+  }
+
+  /** Sealing a live dataset leaves its frontier as it is; sealing any other could move it. */
+  private Snapshot sealLiveInputs(FlowDefinition definition) {
+    definition
+        .datasets()
+        .forEach((name, binding) -> {
+          if (!cluster
+              .catalog()
+              .call(new CatalogQuery.GetDataset(name))
+              .datasetId()
+              .equals(binding.datasetId())) {
+            throw new FencelineException(
+                ErrorCode.INVALID_STATE,
+                "A backfill has replaced the generation of dataset '%s' that the live run read"
+                    .formatted(name));
+          }
+        });
+    return cluster
+        .catalog()
+        .call(new CatalogCommand.SealSnapshot(List.copyOf(definition.datasets().keySet()), null));
+  }
+
+  /** Tells a dataset that exists but is not in the snapshot from a misspelled name. */
+  private void checkUnsealedDataset(@Nullable Snapshot snapshot, String name) {
+    if (snapshot != null && cluster.catalog().find(new CatalogQuery.GetDataset(name)).isPresent()) {
+      DatasetRoutes.getSealedDataset(snapshot, name);
+    }
+  }
+
+  private static void checkOptions(RunRequest request) {
+    Double speed = request.speed();
+    checkArgument(speed == null || request.mode() == Run.Mode.REPLAY, "speed requires mode=replay");
+    checkArgument(
+        speed == null || (speed > 0 && Double.isFinite(speed)),
+        "speed=" + speed + " must be positive and finite");
+    checkArgument(
+        request.mode() != Run.Mode.LIVE
+            || (request.snapshotId() == null && request.to() == null && !request.recompute()),
+        "A live run takes no snapshot_id, to or recompute");
+  }
+
+  /** Returns the combinations in row-major order: the last parameter varies fastest. */
+  static List<Map<String, Double>> expandGrid(
+      Map<String, Double> fixedParams, Map<String, List<Double>> grid) {
+    List<Map<String, Double>> combinations = List.of(fixedParams);
+    for (Map.Entry<String, List<Double>> axis : grid.entrySet()) {
+      String name = axis.getKey();
+      checkArgument(!fixedParams.containsKey(name), "Param " + name + " is both fixed and swept");
+      checkArgument(
+          axis.getValue().stream().allMatch(Objects::nonNull),
+          "The values of " + name + " must not be null");
+      Arguments.checkRange(
+          "The sweep's run count",
+          (long) combinations.size() * axis.getValue().size(),
+          1,
+          RunApi.MAX_SWEEP_RUN_COUNT);
+      var extended = new ArrayList<Map<String, Double>>();
+      for (Map<String, Double> combination : combinations) {
+        for (double value : axis.getValue()) {
+          extended.add(new HashMap<>(combination));
+          extended.getLast().put(name, value);
+        }
+      }
+      combinations = extended;
+    }
+    return combinations;
+  }
+}

@@ -1,0 +1,206 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.client.flows.FlowFiles;
+import io.fenceline.client.http.ErrorResponse;
+import io.fenceline.client.http.IdempotencyKeys;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunApi;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.flows.CalendarRegistry;
+import io.fenceline.gateway.flows.FlowBinder;
+import io.fenceline.gateway.flows.FlowRegistry;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.Principal;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.rpc.gate.GateQuery;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.RunState;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Submits, describes and controls runs. */
+public final class RunRoutes implements RouteGroup {
+  private final ClusterClients cluster;
+  private final GateClient gate;
+  private final CalendarRegistry calendars;
+  private final FlowRegistry flowRegistry;
+  private final RunPlanner planner;
+  private final RunSubmitter submitter;
+
+  public RunRoutes(
+      ClusterClients cluster,
+      FlowBinder binder,
+      CalendarRegistry calendars,
+      FlowRegistry flowRegistry) {
+    this.cluster = cluster;
+    this.calendars = calendars;
+    this.flowRegistry = flowRegistry;
+    gate = cluster.gate();
+    planner = new RunPlanner(cluster, binder);
+    submitter = new RunSubmitter(gate);
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.add(
+        RunApi.SUBMIT_RUN,
+        (call, request) -> describeRun(submitAndAwaitRun(call.getPrincipal(), request)));
+    router.add(
+        RunApi.SUBMIT_SWEEP,
+        (call, request) ->
+            describeRuns(submitRuns(call.getPrincipal(), request.run(), request.grid())));
+    router.add(RunApi.LIST_RUNS, (_, request) -> describeRuns(listRuns(request)));
+    router.add(
+        RunApi.GET_RUN,
+        (_, request) ->
+            describeRun(
+                gate.awaitRun(RunId.parse(request.runId()), resolveWait(request.waitMillis()))));
+    router.add(
+        RunApi.GET_FLOW,
+        (_, request) -> describeFlow(gate.getRunSpec(RunId.parse(request.runId()))));
+    router.add(RunApi.LIST_ATTEMPTS, (_, request) -> listAttempts(RunId.parse(request.runId())));
+    router.add(
+        RunApi.CANCEL_RUN,
+        (call, request) -> describeRun(gate.cancelRun(getOwnRun(call, request).runId())));
+    router.add(
+        RunApi.STOP_STREAM,
+        (call, request) -> describeRun(gate.stopStream(getOwnRun(call, request).runId())));
+    router.add(
+        RunApi.RETRY_RUN,
+        (call, request) ->
+            describeRun(retryRun(call.getPrincipal(), getOwnRun(call, request).runId())));
+    router.add(
+        RunApi.VERIFY_RUN, (call, request) -> describeRun(verifyRun(call.getPrincipal(), request)));
+  }
+
+  public static RunApi.RunFlow describeFlow(RunSpec spec) {
+    FlowDefinition definition = FlowDefinition.decode(spec.flow().definition());
+    FlowSource source = definition.source();
+    RunMetadata metadata = RunMetadata.decode(spec.metadata());
+    return new RunApi.RunFlow(
+        new FlowFiles(source.text(), source.fileName(), source.includes()),
+        metadata.params(),
+        List.copyOf(definition.datasets().keySet()),
+        metadata.columns());
+  }
+
+  private RunStatus submitAndAwaitRun(Principal user, RunRequest request) {
+    Duration wait = resolveWait(request.waitMillis());
+    RunStatus run = submitRuns(user, request, Map.of()).getFirst();
+    return wait.isZero() || run.state() != RunState.RUNNING
+        ? run
+        : gate.awaitRun(run.runId(), wait);
+  }
+
+  /** Starts no run unless all are valid. Versions are registered while the workers compute. */
+  private List<RunStatus> submitRuns(
+      Principal user, RunRequest request, Map<String, List<Double>> grid) {
+    List<RunSpec> specs = planner.planRuns(user.name(), request, grid);
+    submitter.checkAdmission(user, specs);
+    List<RunStatus> runs = specs.stream().map(submitter::submitRun).toList();
+    for (RunStatus run : runs) {
+      RunMetadata metadata = RunMetadata.decode(run.metadata());
+      flowRegistry.registerRun(metadata.flowName(), metadata.params(), run);
+    }
+    return runs;
+  }
+
+  private RunStatus retryRun(Principal user, RunId runId) {
+    submitter.checkAdmission(user, List.of(gate.getRunSpec(runId)));
+    return gate.retryRun(runId);
+  }
+
+  private RunStatus verifyRun(Principal user, RunApi.VerifyRequest request) {
+    RunStatus run = gate.getRun(RunId.parse(request.runId()));
+    WindowRange windows =
+        WindowResolver.selectWindows(getSchedule(run), request.from(), request.to());
+    RunSpec spec =
+        planner.planVerification(
+            user.name(), run, windows, IdempotencyKeys.getOrGenerate(request.idempotencyKey()));
+    submitter.checkAdmission(user, List.of(spec));
+    return submitter.submitRun(spec);
+  }
+
+  private List<RunStatus> listRuns(RunApi.ListRunsRequest request) {
+    RunState state = request.state() == null ? null : RunState.valueOf(request.state().name());
+    return gate.listRuns(
+        request.owner(),
+        state,
+        Arguments.toNanos(request.before(), Long.MAX_VALUE),
+        Arguments.resolveLimit(request.limit()));
+  }
+
+  private RunApi.AttemptList listAttempts(RunId runId) {
+    Schedule schedule = getSchedule(gate.getRun(runId));
+    return new RunApi.AttemptList(AttemptTimeline.listAttempts(gate.listEvents(runId), schedule));
+  }
+
+  private RunStatus getOwnRun(HttpCall call, RunApi.RunReference request) {
+    RunStatus run = gate.getRun(RunId.parse(request.runId()));
+    call.getPrincipal().checkOwnerOrAdmin(run.owner(), "Run " + run.runId());
+    return run;
+  }
+
+  private Schedule getSchedule(RunStatus run) {
+    return RunMetadata.decode(run.metadata()).createSchedule(calendars);
+  }
+
+  private static Duration resolveWait(long waitMillis) {
+    Arguments.checkRange("wait_millis", waitMillis, 0, GateQuery.MAX_WAIT.toMillis());
+    return Duration.ofMillis(waitMillis);
+  }
+
+  private RunApi.RunList describeRuns(List<RunStatus> runs) {
+    return new RunApi.RunList(runs.stream().map(this::describeRun).toList());
+  }
+
+  private Run describeRun(RunStatus run) {
+    RunMetadata metadata = RunMetadata.decode(run.metadata());
+    Schedule schedule = metadata.createSchedule(calendars);
+    RunFailure failure = run.failure();
+    return new Run(
+        run.runId().text(),
+        run.flowId(),
+        run.snapshotId(),
+        Run.Mode.valueOf(run.mode().name()),
+        Run.State.valueOf(run.state().name()),
+        run.getWindowCount(),
+        run.publishedWindowCount(),
+        run.computedWindowCount(),
+        run.owner(),
+        metadata.flowName(),
+        metadata.params(),
+        run.cursor() > run.windows().start()
+            ? WindowResolver.findWindowEnd(schedule, run.cursor() - 1)
+            : null,
+        measureLagMillis(run, schedule),
+        Times.toInstant(run.submitTime()),
+        run.finishTime() == null ? null : Times.toInstant(run.finishTime()),
+        failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
+  }
+
+  private @Nullable Long measureLagMillis(RunStatus run, Schedule schedule) {
+    if (run.mode() != RunMode.LIVE
+        || run.state() != RunState.RUNNING
+        || run.cursor() > schedule.getLastWindow()) {
+      return null;
+    }
+    return Math.max(0, cluster.getWallNanos() - schedule.getAsOfTime(run.cursor()))
+        / Times.MILLISECOND;
+  }
+}

@@ -1,0 +1,123 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.model.ModelDataset;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.gate.WindowRange;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the times of a request into window indexes, and refuses those that cannot be computed. */
+public final class WindowResolver {
+  static final long MAX_WINDOW_COUNT = 50_000_000;
+
+  private WindowResolver() {}
+
+  /**
+   * Returns the windows of a batch or replay run. By default: from the first event to the frontier.
+   */
+  static WindowRange resolveSealedWindows(
+      Schedule schedule, List<DatasetInfo> inputs, @Nullable Instant from, @Nullable Instant to) {
+    requireCovered(schedule, "from", from);
+    requireCovered(schedule, "to", to);
+    WindowRange requested = selectWindows(schedule, from, to);
+    DatasetInfo limitingInput =
+        inputs.stream().min(Comparator.comparingLong(DatasetInfo::frontier)).orElseThrow();
+    long sealedEnd = schedule.findLastSealedWindow(limitingInput.frontier()) + 1;
+    if (to != null && requested.end() > sealedEnd) {
+      throw createFrontierError(
+          "to=%s includes a window with as-of time %s, which"
+              .formatted(
+                  to,
+                  Times.format(
+                      schedule.getAsOfTime(
+                          Math.min(requested.end() - 1, schedule.getLastWindow())))),
+          limitingInput);
+    }
+    if (from != null && to == null && Times.toNanos(from) > limitingInput.frontier()) {
+      throw createFrontierError("from=" + from, limitingInput);
+    }
+    long end = Math.min(requested.end(), sealedEnd);
+    long start =
+        Math.min(end, from == null ? findFirstWindow(schedule, inputs) : requested.start());
+    checkWindowCount(end - start);
+    return new WindowRange(start, end);
+  }
+
+  /** Returns the windows of a live run. By default it starts with the first that ends after now. */
+  static WindowRange resolveLiveWindows(
+      Schedule schedule, List<DatasetInfo> inputs, @Nullable Instant from, long now) {
+    for (DatasetInfo input : inputs) {
+      if (!input.isLive()) {
+        throw new FencelineException(
+            ErrorCode.DATASET_NOT_LIVE,
+            "Input '%s' is not live; make it live with 'fenceline dataset open %s'"
+                .formatted(input.name(), input.name()));
+      }
+    }
+    requireCovered(schedule, "from", from);
+    schedule.requireCovered("now", now);
+    long start = schedule.findWindowAtOrBefore(Arguments.toNanos(from, now)) + 1;
+    checkWindowCount(schedule.findWindowAtOrBefore(now) - start);
+    return WindowRange.startingAt(start);
+  }
+
+  /** Returns the windows that end in (from, to]. Null is unbounded. */
+  public static WindowRange selectWindows(
+      Schedule schedule, @Nullable Instant from, @Nullable Instant to) {
+    Arguments.checkTimeOrder(from, to);
+    return new WindowRange(
+        from == null
+            ? WindowRange.ALL.start()
+            : schedule.findWindowAtOrBefore(Times.toNanos(from)) + 1,
+        to == null ? WindowRange.ALL.end() : schedule.findWindowAtOrBefore(Times.toNanos(to)) + 1);
+  }
+
+  /** Returns the end of a window, or null if the schedule has no such window. */
+  public static @Nullable Instant findWindowEnd(Schedule schedule, long window) {
+    return window < schedule.getFirstWindow() || window > schedule.getLastWindow()
+        ? null
+        : Times.toInstant(schedule.getWindowEnd(window));
+  }
+
+  /**
+   * A model's versions all have one nominal event time, which says nothing about the data's start.
+   */
+  private static long findFirstWindow(Schedule schedule, List<DatasetInfo> inputs) {
+    long firstEventTime =
+        inputs.stream()
+            .filter(input -> !input.schema().equals(ModelDataset.SCHEMA))
+            .mapToLong(input -> input.statistics().minEventTime())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return schedule.findWindowAtOrBefore(Schedule.subtractSaturating(firstEventTime, 1)) + 1;
+  }
+
+  private static void requireCovered(Schedule schedule, String name, @Nullable Instant time) {
+    if (time != null) {
+      schedule.requireCovered(name, Times.toNanos(time));
+    }
+  }
+
+  private static void checkWindowCount(long windowCount) {
+    if (windowCount > MAX_WINDOW_COUNT) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The run has %d windows; the limit is %d. Narrow it with from and to"
+              .formatted(windowCount, MAX_WINDOW_COUNT));
+    }
+  }
+
+  private static FencelineException createFrontierError(String subject, DatasetInfo input) {
+    return new FencelineException(
+        ErrorCode.BEYOND_FRONTIER,
+        "%s is beyond the frontier %s of dataset '%s'. Choose an earlier time, or move the frontier with 'fenceline snapshot seal --frontier'"
+            .formatted(subject, Times.format(input.frontier()), input.name()));
+  }
+}

@@ -1,0 +1,86 @@
+package io.fenceline.gateway.status;
+
+import io.fenceline.client.cluster.ClusterStatus;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.GateStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Renders the cluster's metrics in the Prometheus text format. A name ending in _total is a
+ * counter.
+ */
+final class PrometheusText {
+  private final Map<String, List<String>> samplesByName = new TreeMap<>();
+
+  private PrometheusText() {}
+
+  static String renderMetrics(StatusCollector.Report report) {
+    var text = new PrometheusText();
+    text.addSample("warnings", "", report.status().warnings().size());
+    text.addSample("staged_bytes", "", report.status().stagedBytes());
+    report.status().nodes().forEach(text::addNode);
+    // A sum over only some shards would look like a counter's reset.
+    if (report.completeStatistics() != null) {
+      text.addGate(report.completeStatistics());
+      text.addSample("active_runs", "", report.status().activeRunCount());
+    }
+    return text.toString();
+  }
+
+  private void addNode(ClusterStatus.Node node) {
+    String labels =
+        formatLabel("node", node.id())
+            + ","
+            + formatLabel("role", node.role().name().toLowerCase(Locale.ROOT));
+    boolean isUp = node.state() != ClusterStatus.State.DOWN;
+    var metrics = new TreeMap<>(isUp ? node.metrics() : Map.<String, Long>of());
+    metrics.put("up", isUp ? 1L : 0L);
+    metrics.put("leases", node.leaseCount());
+    metrics.forEach((name, value) -> addSample("node_" + name, labels, value));
+  }
+
+  private void addGate(GateStatistics gate) {
+    addSample("commits_total", "", gate.commitCount());
+    addSample("published_windows_total", "", gate.publishedWindowCount());
+    addSample("verified_windows_total", "", gate.verifiedWindowCount());
+    addSample("hash_mismatches_total", "", gate.hashMismatchCount());
+    addSample("stale_token_rejections_total", "", gate.getStaleTokenRejectionCount());
+    addSample("max_recovery_seconds", "", (double) gate.maxRecoveryNanos() / Times.SECOND);
+    for (AttemptEvent.Type type : AttemptEvent.Type.values()) {
+      addSample(
+          "attempt_events_total",
+          formatLabel("type", type.name().toLowerCase(Locale.ROOT)),
+          gate.getEventCount(type));
+    }
+  }
+
+  private void addSample(String name, String labels, Number value) {
+    samplesByName
+        .computeIfAbsent("fenceline_" + name, _ -> new ArrayList<>())
+        .add((labels.isEmpty() ? "" : "{" + labels + "}") + " " + value);
+  }
+
+  private static String formatLabel(String name, String value) {
+    return name
+        + "=\""
+        + value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n")
+        + "\"";
+  }
+
+  @Override
+  public String toString() {
+    var text = new StringBuilder();
+    samplesByName.forEach((name, samples) -> {
+      text.append("# TYPE ")
+          .append(name)
+          .append(name.endsWith("_total") ? " counter\n" : " gauge\n");
+      samples.forEach(sample -> text.append(name).append(sample).append('\n'));
+    });
+    return text.toString();
+  }
+}

@@ -1,0 +1,176 @@
+package io.fenceline.gateway.status;
+
+import io.fenceline.client.cluster.ClusterStatus;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.cluster.GroupRequest;
+import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
+import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
+import io.fenceline.rpc.cluster.MembershipProtocol.Leadership;
+import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.gate.GateQuery;
+import io.fenceline.rpc.gate.GateStatistics;
+import io.fenceline.rpc.transport.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers the cluster's status. It is needed most during an outage, so a part that does not answer
+ * becomes a warning instead of a failure. Thread-safe.
+ */
+final class StatusCollector {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration NODE_REPLY_TIMEOUT = Duration.ofMillis(500);
+
+  private final NodeContext context;
+  private volatile List<NodeStatus> lastKnownNodes = List.of();
+
+  StatusCollector(NodeContext context) {
+    this.context = context;
+  }
+
+  /** The status, and the gate's counters if every shard answered. */
+  record Report(ClusterStatus status, @Nullable GateStatistics completeStatistics) {}
+
+  Report collectReport() {
+    var warnings = new ArrayList<String>();
+    var shardReplies = new LinkedHashMap<GroupId, Future<Optional<GateStatistics>>>();
+    for (int shard = 0; shard < context.getConfig().gateShardCount(); shard++) {
+      GroupId groupId = GroupId.ofGateShard(shard);
+      shardReplies.put(groupId, askGroup(new GateQuery.GetGateStatistics(groupId)));
+    }
+    List<NodeStatus> nodes = listNodes(warnings);
+    var gate = new GateStatistics(0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of());
+    for (var reply : shardReplies.entrySet()) {
+      Optional<GateStatistics> shard = Futures.await(reply.getValue());
+      if (shard.isEmpty()) {
+        warnings.add("Group %s did not answer; the counters omit it".formatted(reply.getKey()));
+      }
+      gate = shard.map(gate::merge).orElse(gate);
+    }
+    GateStatistics completeStatistics = warnings.isEmpty() ? gate : null;
+    if (gate.hashMismatchCount() > 0) {
+      warnings.add(
+          "%d recomputations disagreed with published windows".formatted(gate.hashMismatchCount()));
+    }
+    return new Report(buildStatus(describeNodes(nodes, gate), gate, warnings), completeStatistics);
+  }
+
+  private static ClusterStatus buildStatus(
+      List<ClusterStatus.Node> nodes, GateStatistics gate, List<String> warnings) {
+    long stagedBytes =
+        nodes.stream()
+            .filter(node ->
+                node.role() == ClusterStatus.Role.STORE && node.state() != ClusterStatus.State.DOWN)
+            .mapToLong(node -> node.metrics().getOrDefault("staged_bytes", 0L))
+            .sum();
+    long activeRunCount =
+        gate.activeRunCountByOwner().values().stream().mapToLong(Long::longValue).sum();
+    return new ClusterStatus(
+        nodes,
+        stagedBytes,
+        gate.getStaleTokenRejectionCount(),
+        gate.commitCount(),
+        gate.publishedWindowCount(),
+        gate.hashMismatchCount(),
+        activeRunCount,
+        warnings);
+  }
+
+  private List<NodeStatus> listNodes(List<String> warnings) {
+    Optional<List<NodeStatus>> nodes = Futures.await(askGroup(new ListNodes(null)));
+    if (nodes.isPresent()) {
+      lastKnownNodes = nodes.get();
+    } else if (lastKnownNodes.isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE,
+          "The catalog did not answer: it needs a majority of the coordinators");
+    } else {
+      warnings.add("The catalog did not answer; the nodes' states are the last known ones");
+    }
+    return lastKnownNodes;
+  }
+
+  /** Asks coordinators and stores directly, because their heartbeats are seconds old. */
+  private List<ClusterStatus.Node> describeNodes(List<NodeStatus> nodes, GateStatistics gate) {
+    var replies = new ArrayList<Future<ClusterStatus.Node>>();
+    for (NodeStatus node : nodes) {
+      long leaseCount = gate.leaseCountByWorker().getOrDefault(node.node().nodeId(), 0L);
+      replies.add(
+          askNode(node, NodeRole.COORDINATOR, new GetLeadership())
+              .thenCombine(
+                  askNode(node, NodeRole.STORE, new GetMetrics()),
+                  (leadership, metrics) ->
+                      describeNode(
+                          node,
+                          leaseCount,
+                          leadership.map(Leadership::ledGroupIds).orElse(List.of()),
+                          metrics.orElse(node.metrics()))));
+    }
+    return replies.stream()
+        .map(Futures::await)
+        .sorted(
+            Comparator.comparing(ClusterStatus.Node::role)
+                .thenComparingInt(node -> node.id().length())
+                .thenComparing(ClusterStatus.Node::id))
+        .toList();
+  }
+
+  private static ClusterStatus.Node describeNode(
+      NodeStatus status, long leaseCount, List<GroupId> ledGroups, Map<String, Long> metrics) {
+    NodeInfo node = status.node();
+    ClusterStatus.State upState =
+        status.isDraining() ? ClusterStatus.State.DRAINING : ClusterStatus.State.UP;
+    return new ClusterStatus.Node(
+        node.nodeId().name(),
+        ClusterStatus.Role.valueOf(node.role().name()),
+        node.address().toString(),
+        node.pid(),
+        status.isUp() ? upState : ClusterStatus.State.DOWN,
+        node.dataDirectory(),
+        leaseCount,
+        !ledGroups.isEmpty(),
+        ledGroups.stream().map(GroupId::toString).toList(),
+        node.failureDomain(),
+        metrics);
+  }
+
+  private <R> CompletableFuture<Optional<R>> askGroup(GroupRequest<R> request) {
+    return limitWait(
+        CompletableFuture.supplyAsync(
+            () -> context.getGroupClient().call(request, REPLY_TIMEOUT),
+            Thread::startVirtualThread),
+        REPLY_TIMEOUT);
+  }
+
+  private <R> CompletableFuture<Optional<R>> askNode(
+      NodeStatus status, NodeRole role, Request<R> request) {
+    return status.isUp() && status.node().role() == role
+        ? limitWait(
+            context.getTransport().send(status.node().address(), request), NODE_REPLY_TIMEOUT)
+        : CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  private static <R> CompletableFuture<Optional<R>> limitWait(
+      CompletableFuture<R> reply, Duration timeout) {
+    return reply
+        .thenApply(Optional::of)
+        .exceptionally(_ -> Optional.empty())
+        .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,84 @@
+package io.fenceline.gateway.status;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.fenceline.client.cluster.ClusterApi;
+import io.fenceline.client.cluster.ClusterStatus;
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.GatewayConnection;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.OpenApiDocument;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import io.fenceline.rpc.cluster.NodeContext;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Serves the cluster's status, metrics and health checks. */
+public final class StatusRoutes implements RouteGroup {
+  private final NodeContext context;
+  private final StatusCollector collector;
+
+  /** The readiness check needs no credential, so its cost to the cluster is bounded by a cache. */
+  private final LoadingCache<Empty, Boolean> readiness;
+
+  public StatusRoutes(NodeContext context) {
+    this.context = context;
+    collector = new StatusCollector(context);
+    readiness = Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build(_ -> isReady());
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.add(GatewayConnection.PING, (_, request) -> request);
+    router.add(ClusterApi.CHECK_LIVENESS, (_, request) -> request);
+    router.add(ClusterApi.CHECK_READINESS, (_, request) -> checkReadiness(request));
+    router.add(ClusterApi.GET_STATUS, (_, _) -> collector.collectReport().status());
+    router.addStream(
+        ClusterApi.GET_METRICS,
+        (call, _) ->
+            sendText(
+                call,
+                "text/plain; version=0.0.4; charset=utf-8",
+                PrometheusText.renderMetrics(collector.collectReport())));
+    router.addStream(
+        ClusterApi.GET_OPEN_API,
+        (call, _) ->
+            sendText(
+                call,
+                Endpoint.JSON_MEDIA_TYPE,
+                OpenApiDocument.describeEndpoints(router.listEndpoints()).toPrettyString()));
+  }
+
+  private static void sendText(HttpCall call, String mediaType, String text) throws IOException {
+    call.openResponseBody(mediaType).write(text.getBytes(UTF_8));
+  }
+
+  private Empty checkReadiness(Empty request) {
+    if (!readiness.get(request)) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE, "The gateway is not ready; see 'fenceline cluster status'");
+    }
+    return request;
+  }
+
+  private boolean isReady() {
+    try {
+      StatusCollector.Report report = collector.collectReport();
+      long storeCount =
+          report.status().nodes().stream()
+              .filter(node ->
+                  node.role() == ClusterStatus.Role.STORE && node.state() == ClusterStatus.State.UP)
+              .count();
+      return report.completeStatistics() != null
+          && storeCount >= context.getConfig().getMinCopyCount();
+    } catch (FencelineException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.fenceline.gateway.table;
+
+import io.fenceline.core.record.ValueColumn;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.ColumnWriteStore;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
+import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Types;
+import org.xerial.snappy.Snappy;
+
+/** Writes Parquet with Snappy compression. It buffers one row group. */
+final class ParquetTableWriter implements TableWriter {
+  private static final long ROW_GROUP_BYTES = 16 << 20;
+
+  private final MessageType schema;
+  private final ParquetProperties properties;
+  private final ParquetFileWriter file;
+  private ColumnChunkPageWriteStore pages;
+  private ColumnWriteStore rowGroup;
+  private long groupRowCount;
+
+  private static final class SnappyCompressor implements BytesInputCompressor {
+    @Override
+    public BytesInput compress(BytesInput page) throws IOException {
+      return BytesInput.from(Snappy.compress(page.toInputStream().readAllBytes()));
+    }
+
+    @Override
+    public CompressionCodecName getCodecName() {
+      return CompressionCodecName.SNAPPY;
+    }
+
+    @Override
+    public void release() {}
+  }
+
+  ParquetTableWriter(List<TableColumn> columns, OutputStream output) throws IOException {
+    schema =
+        new MessageType("table", columns.stream().map(ParquetTableWriter::toParquetType).toList());
+    ParquetProperties.Builder builder = ParquetProperties.builder();
+    columns.forEach(column ->
+        builder.withDictionaryEncoding(column.name(), column.kind() != TableColumn.Kind.FLOAT64));
+    properties = builder.build();
+    file =
+        new ParquetFileWriter(
+            new StreamOutputFile(output),
+            schema,
+            ParquetFileWriter.Mode.CREATE,
+            ROW_GROUP_BYTES,
+            0,
+            null,
+            properties);
+    file.start();
+    startRowGroup();
+  }
+
+  @Override
+  public void writeBatch(TableBatch batch) throws IOException {
+    List<ColumnWriter> writers =
+        schema.getColumns().stream().map(rowGroup::getColumnWriter).toList();
+    for (int row = 0; row < batch.rowCount(); row++) {
+      for (int index = 0; index < writers.size(); index++) {
+        writeCell(writers.get(index), batch.columns().get(index), row);
+      }
+      rowGroup.endRecord();
+    }
+    groupRowCount += batch.rowCount();
+    if (rowGroup.getBufferedSize() >= ROW_GROUP_BYTES) {
+      finishRowGroup();
+      startRowGroup();
+    }
+  }
+
+  @Override
+  public void finishTable() throws IOException {
+    if (groupRowCount > 0) {
+      finishRowGroup();
+    }
+    file.end(Map.of());
+  }
+
+  private void startRowGroup() {
+    pages =
+        new ColumnChunkPageWriteStore(
+            new SnappyCompressor(),
+            schema,
+            properties.getAllocator(),
+            properties.getColumnIndexTruncateLength());
+    rowGroup = properties.newColumnWriteStore(schema, pages);
+    groupRowCount = 0;
+  }
+
+  private void finishRowGroup() throws IOException {
+    file.startBlock(groupRowCount);
+    rowGroup.flush();
+    pages.flushToFileWriter(file);
+    file.endBlock();
+  }
+
+  private static void writeCell(ColumnWriter writer, ValueColumn cells, int row) {
+    if (cells.isNull(row)) {
+      writer.writeNull(0, 0);
+      return;
+    }
+    long value = cells.values()[row];
+    switch (cells.type()) {
+      case FLOAT64 -> writer.write(Double.longBitsToDouble(value), 0, 1);
+      case INT64 -> writer.write(value, 0, 1);
+      case BOOLEAN -> writer.write(value != 0, 0, 1);
+      case STRING -> writer.write(Binary.fromString(cells.dictionary()[(int) value]), 0, 1);
+    }
+  }
+
+  private static Type toParquetType(TableColumn column) {
+    var builder =
+        switch (column.kind()) {
+          case TIMESTAMP ->
+              Types.optional(PrimitiveTypeName.INT64)
+                  .as(
+                      LogicalTypeAnnotation.timestampType(
+                          true, LogicalTypeAnnotation.TimeUnit.NANOS));
+          case FLOAT64 -> Types.optional(PrimitiveTypeName.DOUBLE);
+          case INT64 -> Types.optional(PrimitiveTypeName.INT64);
+          case BOOLEAN -> Types.optional(PrimitiveTypeName.BOOLEAN);
+          case STRING ->
+              Types.optional(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
+        };
+    return builder.named(column.name());
+  }
+}

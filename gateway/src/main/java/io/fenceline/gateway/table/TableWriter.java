@@ -1,0 +1,42 @@
+package io.fenceline.gateway.table;
+
+import io.fenceline.client.TableFormat;
+import io.fenceline.gateway.http.HttpCall;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a table. The header is written at creation and, except in Parquet, each batch at once.
+ * {@link #close} only frees memory, so a table that was not finished has no trailer. Not
+ * thread-safe.
+ */
+public interface TableWriter extends AutoCloseable {
+  static TableWriter create(TableFormat format, List<TableColumn> columns, OutputStream output)
+      throws IOException {
+    return switch (format) {
+      case CSV, SPREADSHEET ->
+          new CsvTableWriter(columns, output, format == TableFormat.SPREADSHEET);
+      case JSONL -> new JsonLinesTableWriter(columns, output);
+      case ARROW -> new ArrowTableWriter(columns, output);
+      case PARQUET -> new ParquetTableWriter(columns, output);
+    };
+  }
+
+  /** Starts the response of {@code call}, by default as CSV. */
+  static TableWriter openResponse(
+      HttpCall call, @Nullable TableFormat requestedFormat, List<TableColumn> columns)
+      throws IOException {
+    TableFormat format = TableFormat.getOrDefault(requestedFormat);
+    return create(format, columns, call.openResponseBody(format.getMediaType()));
+  }
+
+  void writeBatch(TableBatch batch) throws IOException;
+
+  /** Writes the trailer. */
+  default void finishTable() throws IOException {}
+
+  @Override
+  default void close() {}
+}
