@@ -9,9 +9,9 @@ import java.util.function.Function;
  * The part of a group's replica that is independent of the consensus protocol: its state machine,
  * logged clocks and listeners. Raft and the simulation drive it alike.
  *
- * <p>Invariant: elapsed time continues from the last entry applied as a follower, by the local
- * monotonic clock, so an election neither resets nor extends a lease. Only {@link #getCurrentTime}
- * and {@link #isLeader} are thread-safe.
+ * <p>Invariant: every replica keeps the elapsed clock running on its own monotonic clock, so an
+ * election neither resets nor extends a lease. Only {@link #isLeader} and the methods that read or
+ * set the time are thread-safe.
  */
 public final class Replica<C, M extends StateMachine<C>> {
   private static final Key TIME_KEY = Key.of(0).add("time");
@@ -29,6 +29,7 @@ public final class Replica<C, M extends StateMachine<C>> {
       KeyValueStore store, Function<KeyValueStore, M> machineFactory, TimeSource timeSource) {
     this.machineFactory = machineFactory;
     this.timeSource = timeSource;
+    setElapsedTime(0);
     loadState(store);
   }
 
@@ -37,7 +38,7 @@ public final class Replica<C, M extends StateMachine<C>> {
     records = new RecordStore(store);
     machine = machineFactory.apply(store);
     appliedTime = records.find(TIME_KEY, LogTime.class).orElse(LogTime.ZERO);
-    alignElapsedClock();
+    advanceElapsedTime(appliedTime.elapsedNanos());
   }
 
   /** Returns the time with which to stamp an entry that is proposed now. */
@@ -51,9 +52,7 @@ public final class Replica<C, M extends StateMachine<C>> {
   public Object applyEntry(LoggedCommand<C> entry) {
     LogTime time = appliedTime.advanceTo(entry.time());
     appliedTime = time;
-    if (!isLeader) {
-      alignElapsedClock();
-    }
+    advanceElapsedTime(time.elapsedNanos());
     C command = entry.command();
     if (command == null) {
       machine.startTokenEpoch(time);
@@ -102,7 +101,15 @@ public final class Replica<C, M extends StateMachine<C>> {
     }
   }
 
-  private void alignElapsedClock() {
-    elapsedOffsetNanos = appliedTime.elapsedNanos() - timeSource.getMonotonicNanos();
+  /** Sets a follower's elapsed clock to its leader's, which removes accumulated drift. */
+  public synchronized void setElapsedTime(long elapsedNanos) {
+    elapsedOffsetNanos = elapsedNanos - timeSource.getMonotonicNanos();
+  }
+
+  /** Moves the elapsed clock to {@code elapsedNanos} if it is behind. */
+  public synchronized void advanceElapsedTime(long elapsedNanos) {
+    if (elapsedNanos > timeSource.getMonotonicNanos() + elapsedOffsetNanos) {
+      setElapsedTime(elapsedNanos);
+    }
   }
 }

@@ -3,6 +3,8 @@ package io.fenceline.node.command;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.fenceline.coordinator.CoordinatorNode;
+import io.fenceline.coordinator.raft.RaftSettings;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
@@ -74,12 +76,24 @@ public final class NodeCommand implements Callable<Integer> {
       description = "The disk limit of a store's blobs, or of a worker's segment cache.")
   private @Nullable Long capacityByteCount;
 
+  @Option(
+      names = "--snapshot-entries",
+      paramLabel = "N",
+      description = "A coordinator's log entries between two snapshots of a group.")
+  int snapshotEntryCount = RaftSettings.DEFAULT.snapshotEntryCount();
+
+  @Option(
+      names = "--trust-disk",
+      description = "Let a coordinator vote without consulting its peers. See docs/operations.md.")
+  private boolean trustsDisk;
+
   @Option(names = "--owner-pid", paramLabel = "PID", description = "Exit when this process ends.")
   private @Nullable Long ownerPid;
 
   @Override
   public Integer call() throws IOException {
     Limits.checkRange("slots", slotCount, 1, 1_024);
+    Limits.checkRange("snapshot-entries", snapshotEntryCount, 1, Integer.MAX_VALUE);
     Limits.checkRange(
         "capacity-bytes", requireNonNullElse(capacityByteCount, 1L), 1, Long.MAX_VALUE);
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
@@ -130,7 +144,9 @@ public final class NodeCommand implements Callable<Integer> {
 
   private AutoCloseable startRole(NodeContext context, NodeSpec spec) {
     return switch (role) {
-      case COORDINATOR, WORKER -> throw new UnsupportedOperationException(role.toString());
+      case COORDINATOR ->
+          CoordinatorNode.start(context, new RaftSettings(snapshotEntryCount, trustsDisk));
+      case WORKER -> throw new UnsupportedOperationException(role.toString());
       case STORE ->
           StoreNode.start(
               context,

@@ -1,0 +1,69 @@
+package io.fenceline.coordinator;
+
+import io.fenceline.coordinator.catalog.CatalogEntry;
+import io.fenceline.coordinator.catalog.CatalogMachine;
+import io.fenceline.coordinator.catalog.CatalogService;
+import io.fenceline.coordinator.gate.GateEntry;
+import io.fenceline.coordinator.gate.GateMachine;
+import io.fenceline.coordinator.gate.GateService;
+import io.fenceline.coordinator.lease.FencedGroup;
+import io.fenceline.coordinator.lease.ReceiptPolicy;
+import io.fenceline.coordinator.raft.GroupDefinition;
+import io.fenceline.coordinator.raft.RaftGroup;
+import io.fenceline.coordinator.raft.RaftHost;
+import io.fenceline.coordinator.raft.RaftSettings;
+import io.fenceline.coordinator.scheduler.SchedulerService;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.cluster.NodeContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A coordinator: one replica of the catalog and of each gate shard, and the services over them. */
+public final class CoordinatorNode implements AutoCloseable {
+  private final RaftHost host;
+  private final CatalogService catalog;
+  private final GateService gate;
+  private final SchedulerService scheduler;
+
+  private CoordinatorNode(NodeContext context, RaftSettings settings) {
+    ReceiptPolicy policy = ReceiptPolicy.of(context);
+    GroupDefinition<CatalogEntry, CatalogMachine> catalogDefinition =
+        new GroupDefinition<>(
+            GroupId.CATALOG, CatalogEntry.class, store -> new CatalogMachine(store, policy));
+    List<GroupDefinition<GateEntry, GateMachine>> shardDefinitions =
+        IntStream.range(0, context.getConfig().gateShardCount())
+            .mapToObj(index -> defineShard(GroupId.ofGateShard(index), policy))
+            .toList();
+    List<GroupDefinition<?, ?>> definitions = new ArrayList<>(shardDefinitions);
+    definitions.addFirst(catalogDefinition);
+    host = RaftHost.start(context, settings, definitions);
+
+    List<RaftGroup<GateEntry, GateMachine>> shards =
+        shardDefinitions.stream().map(host::getGroup).toList();
+    catalog = new CatalogService(context, host.getGroup(catalogDefinition));
+    gate = GateService.start(context, shards);
+    scheduler = SchedulerService.start(context, shards.getFirst());
+    List<FencedGroup> fencedGroups = new ArrayList<>(gate.getFencedGroups());
+    fencedGroups.addFirst(catalog);
+    FencedGroup.registerRoutes(context.getRouter(), fencedGroups);
+  }
+
+  public static CoordinatorNode start(NodeContext context, RaftSettings settings) {
+    return new CoordinatorNode(context, settings);
+  }
+
+  @Override
+  public void close() {
+    scheduler.close();
+    gate.close();
+    host.close();
+    catalog.close();
+  }
+
+  private static GroupDefinition<GateEntry, GateMachine> defineShard(
+      GroupId groupId, ReceiptPolicy policy) {
+    return new GroupDefinition<>(
+        groupId, GateEntry.class, store -> new GateMachine(groupId, store, policy));
+  }
+}

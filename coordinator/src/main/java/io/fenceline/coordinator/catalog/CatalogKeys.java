@@ -1,0 +1,35 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+
+/** The tables of the catalog's store; see docs/formats/coordinator.md. */
+final class CatalogKeys {
+  static final Key CLOCK = Key.of(16);
+  static final Key DATASETS = Key.of(17);
+  static final Key SEGMENTS = Key.of(18);
+  static final Key IMPORTED_FILES = Key.of(19);
+  static final Key COMMIT_RESULTS = Key.of(20);
+  static final Key SNAPSHOTS = Key.of(21);
+  static final Key SNAPSHOTS_BY_AGE = Key.of(22);
+  static final Key PRODUCERS = Key.of(23);
+  static final Key OPEN_PRODUCERS = Key.of(24);
+  static final Key APPEND_RESULTS = Key.of(25);
+  static final Key REGISTRY = Key.of(26);
+  static final Key NODES = Key.of(27);
+
+  private CatalogKeys() {}
+
+  /** Refuses text that cannot be a key component. */
+  static void checkName(String parameter, String value) {
+    if (value.isEmpty()
+        || value.length() > 512
+        || value.chars().anyMatch(Character::isISOControl)) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid %s '%.64s': expected 1 to 512 characters and no control character"
+              .formatted(parameter, value));
+    }
+  }
+}

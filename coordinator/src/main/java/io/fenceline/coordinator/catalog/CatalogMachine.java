@@ -1,0 +1,178 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.lease.BlobLedger;
+import io.fenceline.coordinator.lease.LeaseTable;
+import io.fenceline.coordinator.lease.ReceiptPolicy;
+import io.fenceline.coordinator.state.KeyValueStore;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.coordinator.state.StateMachine;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.CatalogCommand.AcquireCatalogLease;
+import io.fenceline.rpc.catalog.CatalogCommand.AppendBatch;
+import io.fenceline.rpc.catalog.CatalogCommand.CloseProducer;
+import io.fenceline.rpc.catalog.CatalogCommand.CommitCompaction;
+import io.fenceline.rpc.catalog.CatalogCommand.CommitImport;
+import io.fenceline.rpc.catalog.CatalogCommand.DeleteEntry;
+import io.fenceline.rpc.catalog.CatalogCommand.OpenDataset;
+import io.fenceline.rpc.catalog.CatalogCommand.OpenProducer;
+import io.fenceline.rpc.catalog.CatalogCommand.PutEntry;
+import io.fenceline.rpc.catalog.CatalogCommand.ReleaseCatalogLease;
+import io.fenceline.rpc.catalog.CatalogCommand.SealSnapshot;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.CatalogQuery.FindImportedFiles;
+import io.fenceline.rpc.catalog.CatalogQuery.GetAppendResult;
+import io.fenceline.rpc.catalog.CatalogQuery.GetDataset;
+import io.fenceline.rpc.catalog.CatalogQuery.GetEntry;
+import io.fenceline.rpc.catalog.CatalogQuery.GetProducer;
+import io.fenceline.rpc.catalog.CatalogQuery.GetSnapshot;
+import io.fenceline.rpc.catalog.CatalogQuery.ListDatasets;
+import io.fenceline.rpc.catalog.CatalogQuery.ListEntries;
+import io.fenceline.rpc.catalog.CatalogQuery.ListSnapshots;
+import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.rpc.catalog.ReadManifest;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.lease.RenewLeases;
+import io.fenceline.rpc.transport.Ack;
+import java.util.List;
+
+/**
+ * The catalog's state: datasets, snapshots, producers, registry entries and nodes.
+ *
+ * <p>Invariant: no version is added to a dataset id with a known time at or before a frontier that
+ * was readable. The group serializes all calls.
+ */
+public final class CatalogMachine implements StateMachine<CatalogEntry> {
+  private final LeaseTable leases;
+  private final BlobLedger blobs;
+  private final DatasetTable datasets;
+  private final SegmentCommits commits;
+  private final ProducerTable producers;
+  private final SnapshotTable snapshots;
+  private final Registry registry;
+  private final NodeTable nodes;
+
+  public CatalogMachine(KeyValueStore store, ReceiptPolicy receiptPolicy) {
+    var records = new RecordStore(store);
+    leases = new LeaseTable(GroupId.CATALOG, store);
+    blobs = new BlobLedger(store, leases, receiptPolicy);
+    datasets = new DatasetTable(records);
+    commits = new SegmentCommits(records, datasets, leases, blobs);
+    producers = new ProducerTable(records, datasets, leases, blobs);
+    snapshots = new SnapshotTable(records, datasets);
+    registry = new Registry(records, leases, blobs);
+    nodes = new NodeTable(records);
+  }
+
+  @Override
+  public Object applyCommand(CatalogEntry entry, LogTime time) {
+    datasets.setTime(time.wallNanos());
+    leases.expireLeases(time, (_, _) -> {});
+    return switch (entry) {
+      case CatalogEntry.Command(CatalogCommand command) -> applyRequest(command, time);
+      case CatalogEntry.Renewal(RenewLeases request) -> leases.renewLeases(request, time);
+      case CatalogEntry.StoreStart(RaiseStoreEpoch request) -> blobs.raiseStoreEpoch(request);
+      case CatalogEntry.ClockTick _ -> Ack.INSTANCE;
+      case CatalogEntry.RegisterNode(NodeInfo node) -> nodes.registerNode(node);
+      case CatalogEntry.SetDraining change ->
+          nodes.setDraining(change.nodeId(), change.isDraining());
+      case CatalogEntry.UnregisterNode(NodeId nodeId) -> nodes.unregisterNode(nodeId);
+    };
+  }
+
+  /**
+   * Also starts a new generation of every dataset. Lost entries may have extended the old ones, and
+   * windows computed from that content must not be reused for whatever is appended instead.
+   */
+  @Override
+  public void startTokenEpoch(LogTime time) {
+    leases.startTokenEpoch(time);
+    for (Dataset dataset : datasets.listDatasets()) {
+      datasets.startGeneration(dataset.name(), time.wallNanos());
+    }
+    datasets.setTime(time.wallNanos());
+  }
+
+  public Object executeQuery(CatalogQuery query) {
+    long now = datasets.getTime();
+    return switch (query) {
+      case GetDataset request -> datasets.getDataset(request.name()).toInfo(now);
+      case ListDatasets _ ->
+          datasets.listDatasets().stream().map(dataset -> dataset.toInfo(now)).toList();
+      case GetSnapshot request -> snapshots.getSnapshot(request.snapshotId());
+      case ListSnapshots request -> snapshots.listSnapshots(request.maxCount());
+      case FindImportedFiles request ->
+          commits.findImportedFiles(request.datasetName(), request.fileHashes());
+      case GetProducer request ->
+          producers.getProducer(request.datasetName(), request.producerId());
+      case GetAppendResult request ->
+          producers.getAppendResult(
+              request.datasetName(), request.producerId(), request.sequence());
+      case GetEntry request -> registry.getEntry(request.namespace(), request.key());
+      case ListEntries request -> registry.listEntries(request);
+    };
+  }
+
+  /** Returns the request's page as it is now, without waiting. */
+  public Manifest readManifest(ReadManifest request) {
+    Dataset dataset = datasets.getGeneration(request.datasetId());
+    return new Manifest(
+        dataset.toInfo(datasets.getTime()),
+        dataset.compactionCount(),
+        datasets.listSegments(dataset, request.fromOrdinal(), ReadManifest.PAGE_SIZE),
+        dataset.isLive() ? producers.listSilentProducerIds(dataset.name()) : List.of());
+  }
+
+  public LeaseTable getLeaseTable() {
+    return leases;
+  }
+
+  public BlobLedger getBlobLedger() {
+    return blobs;
+  }
+
+  DatasetTable getDatasetTable() {
+    return datasets;
+  }
+
+  NodeTable getNodeTable() {
+    return nodes;
+  }
+
+  private Object applyRequest(CatalogCommand command, LogTime time) {
+    return switch (command) {
+      case AcquireCatalogLease request -> acquireLease(request, time);
+      case ReleaseCatalogLease request -> releaseLease(request.lease(), time);
+      case CommitImport request -> commits.commitImport(request, time);
+      case CommitCompaction request -> commits.commitCompaction(request, time);
+      case SealSnapshot request -> snapshots.sealSnapshot(request);
+      case OpenDataset request ->
+          datasets.saveDataset(
+              datasets.getDataset(request.datasetName()).withFrontier(time.wallNanos(), true));
+      case OpenProducer request -> producers.openProducer(request, time);
+      case AppendBatch request -> producers.appendBatch(request, time);
+      case CloseProducer request -> producers.closeProducer(request);
+      case PutEntry request -> registry.putEntry(request, time);
+      case DeleteEntry request -> registry.deleteEntry(request.namespace(), request.key());
+    };
+  }
+
+  private Lease acquireLease(AcquireCatalogLease request, LogTime time) {
+    leases
+        .findLease(request.resource())
+        .filter(lease -> lease.holder().equals(request.holder()))
+        .ifPresent(lease -> leases.endLease(lease.fenceToken()));
+    return leases.grantLease(request.resource(), request.holder(), time);
+  }
+
+  private Ack releaseLease(Lease lease, LogTime time) {
+    if (leases.isCurrent(lease, time)) {
+      leases.endLease(lease.fenceToken());
+    }
+    return Ack.INSTANCE;
+  }
+}

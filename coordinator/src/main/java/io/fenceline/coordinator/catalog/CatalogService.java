@@ -1,0 +1,99 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.lease.FencedGroup;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.ReplicatedGroup;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
+import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
+import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.ReadManifest;
+import io.fenceline.rpc.cluster.MembershipProtocol.Heartbeat;
+import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.rpc.lease.RenewLeases;
+import io.fenceline.rpc.transport.RequestRouter;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * Serves the catalog's requests from one coordinator's replica, and logs its clock. Thread-safe.
+ */
+public final class CatalogService implements FencedGroup, AutoCloseable {
+  private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final long MAX_FRONTIER_AGE_NANOS = 500 * Times.MILLISECOND;
+
+  private final ReplicatedGroup<CatalogEntry, CatalogMachine> group;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("catalog-timer").factory());
+  private final ManifestPolls polls;
+  private final PeriodicTask clockChecks;
+
+  public CatalogService(NodeContext context, ReplicatedGroup<CatalogEntry, CatalogMachine> group) {
+    this.group = group;
+    polls = new ManifestPolls(group, timer);
+    var liveness = new NodeLiveness(group, context.getTransport());
+    group.addListener(polls);
+    group.addListener(liveness);
+    RequestRouter router = context.getRouter();
+    router.registerFamily(
+        CatalogCommand.class, (command, _) -> group.propose(new CatalogEntry.Command(command)));
+    router.registerFamily(
+        CatalogQuery.class, (query, _) -> group.read((machine, _) -> machine.executeQuery(query)));
+    router.registerAsync(ReadManifest.class, (request, _) -> polls.readManifest(request));
+    router.registerFamily(Heartbeat.class, liveness::receiveHeartbeat);
+    router.register(ListNodes.class, liveness::listNodes);
+    clockChecks = PeriodicTask.start("catalog-clock", CLOCK_CHECK_INTERVAL, this::checkClock);
+  }
+
+  @Override
+  public CompletableFuture<?> renewLeases(RenewLeases request) {
+    return group.propose(new CatalogEntry.Renewal(request));
+  }
+
+  @Override
+  public CompletableFuture<?> raiseStoreEpoch(RaiseStoreEpoch request) {
+    return group.propose(new CatalogEntry.StoreStart(request));
+  }
+
+  @Override
+  public CompletableFuture<?> checkTokens(CheckTokens request) {
+    return group.read(
+        (machine, now) -> machine.getLeaseTable().checkTokens(request.blobIds(), now));
+  }
+
+  @Override
+  public CompletableFuture<?> getVerdicts(GetVerdicts request) {
+    return group.read((machine, _) -> machine.getBlobLedger().getVerdicts(request.blobIds()));
+  }
+
+  @Override
+  public void close() {
+    clockChecks.close();
+    timer.shutdownNow();
+  }
+
+  private void checkClock() {
+    if (group.isLeader() && group.readLocal(this::checkTimeouts)) {
+      Futures.await(group.propose(new CatalogEntry.ClockTick()));
+    }
+  }
+
+  /**
+   * Ends overdue polls, and returns whether a lease or an idle live dataset needs a clock entry.
+   */
+  private boolean checkTimeouts(CatalogMachine machine, LogTime now) {
+    polls.completePolls(machine, now);
+    DatasetTable datasets = machine.getDatasetTable();
+    return machine.getLeaseTable().hasExpiredLease(now)
+        || (now.wallNanos() - datasets.getTime() > MAX_FRONTIER_AGE_NANOS
+            && datasets.listDatasets().stream().anyMatch(Dataset::isLive));
+  }
+}

@@ -1,0 +1,82 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.rpc.catalog.DatasetStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A summary of everything that was appended to a dataset. */
+record DatasetContent(
+    Schema schema,
+    ContentHash chainHead,
+    DatasetStatistics statistics,
+    @Nullable Long assumedKnownDelayNanos) {
+  static final DatasetContent EMPTY =
+      new DatasetContent(Schema.of(), ContentHash.ZERO, DatasetStatistics.EMPTY, null);
+
+  private static final int MAX_COLUMN_COUNT = 4_096;
+  private static final Set<ColumnType> NUMBER_TYPES = Set.of(ColumnType.INT64, ColumnType.FLOAT64);
+
+  /** Extends the hash chain with a stamped segment. */
+  DatasetContent addSegment(SegmentRef segment) {
+    String link =
+        String.join(
+            "\n",
+            chainHead.toString(),
+            segment.blob().contentHash().toString(),
+            Long.toString(segment.statistics().minKnownTime()));
+    return new DatasetContent(
+        schema,
+        ContentHash.of(link),
+        statistics.addSegment(segment.statistics()),
+        assumedKnownDelayNanos);
+  }
+
+  DatasetContent assumeKnownDelay(@Nullable Long delayNanos) {
+    return delayNanos == null
+            || (assumedKnownDelayNanos != null && assumedKnownDelayNanos >= delayNanos)
+        ? this
+        : new DatasetContent(schema, chainHead, statistics, delayNanos);
+  }
+
+  /** Adds new columns and widens integers, or fails with {@code SCHEMA_MISMATCH}. */
+  DatasetContent mergeSchema(Schema addedSchema) {
+    if (addedSchema.equals(schema)) {
+      return this;
+    }
+    Map<String, Schema.Column> columns = new LinkedHashMap<>();
+    schema.columns().forEach(column -> columns.put(column.name(), column));
+    addedSchema
+        .columns()
+        .forEach(column -> columns.merge(column.name(), column, DatasetContent::mergeColumn));
+    if (columns.size() > MAX_COLUMN_COUNT) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The dataset would have %d columns; the limit is %d"
+              .formatted(columns.size(), MAX_COLUMN_COUNT));
+    }
+    return new DatasetContent(
+        new Schema(List.copyOf(columns.values())), chainHead, statistics, assumedKnownDelayNanos);
+  }
+
+  private static Schema.Column mergeColumn(Schema.Column existing, Schema.Column added) {
+    if (existing.equals(added)) {
+      return existing;
+    }
+    if (NUMBER_TYPES.contains(existing.type()) && NUMBER_TYPES.contains(added.type())) {
+      return new Schema.Column(existing.name(), ColumnType.FLOAT64);
+    }
+    throw new FencelineException(
+        ErrorCode.SCHEMA_MISMATCH,
+        "Column '%s' is %s in the dataset, but %s in the new rows"
+            .formatted(existing.name(), existing.type(), added.type()));
+  }
+}

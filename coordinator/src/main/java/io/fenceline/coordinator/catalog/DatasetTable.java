@@ -1,0 +1,156 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * All generations of all datasets, their segments, and the clock that is every live frontier.
+ *
+ * <p>Invariant: a generation's segments hold each ordinal below its row count exactly once, so a
+ * segment's greatest ordinal identifies it. Confined to its state machine.
+ */
+final class DatasetTable {
+  private static final int MAX_DATASET_COUNT = 10_000;
+
+  /** {@code isInherited} means that an earlier generation references the blob too. */
+  record SegmentEntry(SegmentRef segment, boolean isInherited) {}
+
+  private final RecordStore records;
+  private final Map<ContentHash, Dataset> generationsById = new HashMap<>();
+  private final NavigableMap<String, Dataset> datasetsByName = new TreeMap<>();
+  private long now;
+
+  DatasetTable(RecordStore records) {
+    this.records = records;
+    now = records.find(CatalogKeys.CLOCK, Long.class).orElse(0L);
+    records.listPrefix(CatalogKeys.DATASETS, Dataset.class).forEach(this::indexDataset);
+  }
+
+  /** Returns the wall time of the last entry. */
+  long getTime() {
+    return now;
+  }
+
+  void setTime(long wallNanos) {
+    now = wallNanos;
+    records.put(CatalogKeys.CLOCK, now);
+  }
+
+  Collection<Dataset> listDatasets() {
+    return List.copyOf(datasetsByName.values());
+  }
+
+  Dataset getDataset(String name) {
+    Dataset dataset = datasetsByName.get(name);
+    if (dataset == null) {
+      throw new FencelineException(
+          ErrorCode.NOT_FOUND,
+          "Dataset '%s' does not exist; create it with `import` or `feed send`".formatted(name));
+    }
+    return dataset;
+  }
+
+  boolean hasGeneration(ContentHash datasetId) {
+    return generationsById.containsKey(datasetId);
+  }
+
+  Dataset getGeneration(ContentHash datasetId) {
+    Dataset dataset = generationsById.get(datasetId);
+    if (dataset == null) {
+      throw new FencelineException(ErrorCode.NOT_FOUND, "No dataset has the id " + datasetId);
+    }
+    return dataset;
+  }
+
+  /** Returns the current generation, or an empty dataset that is not yet saved. */
+  Dataset getOrCreateDataset(String name) {
+    if (datasetsByName.containsKey(name)) {
+      return getDataset(name);
+    }
+    CatalogKeys.checkName("dataset name", name);
+    if (datasetsByName.size() >= MAX_DATASET_COUNT) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Cannot create dataset '%s': the limit is %d datasets"
+              .formatted(name, MAX_DATASET_COUNT));
+    }
+    return Dataset.create(name, now);
+  }
+
+  DatasetInfo saveDataset(Dataset dataset) {
+    records.put(CatalogKeys.DATASETS.add(dataset.datasetId()), dataset);
+    indexDataset(dataset);
+    return dataset.toInfo(now);
+  }
+
+  /** Saves {@code dataset} with stamped {@code segments} added to its chain. */
+  DatasetInfo appendSegments(Dataset dataset, List<SegmentRef> segments) {
+    DatasetContent content = dataset.content();
+    for (SegmentRef segment : segments) {
+      content = content.addSegment(segment);
+      putSegment(dataset, new SegmentEntry(segment, false));
+    }
+    return saveDataset(dataset.withContent(content));
+  }
+
+  /**
+   * Seals a dataset's current generation for good, and returns a new one with the same segments.
+   */
+  Dataset startGeneration(String name, long creationTime) {
+    Dataset previous = getDataset(name);
+    Dataset next = previous.createNextGeneration(creationTime);
+    saveDataset(previous.withFrontier(previous.getFrontier(now), false));
+    saveDataset(next);
+    for (SegmentRef segment : listSegments(previous, 0, Integer.MAX_VALUE)) {
+      putSegment(next, new SegmentEntry(segment, true));
+    }
+    return next;
+  }
+
+  List<SegmentRef> listSegments(Dataset dataset, long fromOrdinal, int maxCount) {
+    Key prefix = CatalogKeys.SEGMENTS.add(dataset.datasetId());
+    return records
+        .listRange(prefix.add(fromOrdinal), prefix.getPrefixEnd(), maxCount, SegmentEntry.class)
+        .stream()
+        .map(SegmentEntry::segment)
+        .toList();
+  }
+
+  Optional<SegmentEntry> findSegment(Dataset dataset, SegmentRef segment) {
+    return records
+        .find(createKey(dataset, segment), SegmentEntry.class)
+        .filter(entry -> entry.segment().equals(segment));
+  }
+
+  void putSegment(Dataset dataset, SegmentEntry entry) {
+    records.put(createKey(dataset, entry.segment()), entry);
+  }
+
+  void deleteSegment(Dataset dataset, SegmentRef segment) {
+    records.delete(createKey(dataset, segment));
+  }
+
+  private void indexDataset(Dataset dataset) {
+    generationsById.put(dataset.datasetId(), dataset);
+    datasetsByName.merge(
+        dataset.name(),
+        dataset,
+        (known, saved) -> saved.generation() >= known.generation() ? saved : known);
+  }
+
+  private static Key createKey(Dataset dataset, SegmentRef segment) {
+    return CatalogKeys.SEGMENTS.add(dataset.datasetId()).add(segment.statistics().maxOrdinal());
+  }
+}

@@ -1,0 +1,117 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.state.GroupListener;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.ReplicatedGroup;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.cluster.MembershipProtocol;
+import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
+import io.fenceline.rpc.cluster.MembershipProtocol.Heartbeat;
+import io.fenceline.rpc.cluster.MembershipProtocol.HeartbeatReply;
+import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.transport.Caller;
+import io.fenceline.rpc.transport.Transport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/**
+ * The leader's view of which nodes are up. After an election a registered node is presumed up until
+ * it refuses a connection or times out. Guarded by the group's lock.
+ */
+final class NodeLiveness implements GroupListener<CatalogMachine> {
+  private static final long FIRST_HEARTBEAT_TIMEOUT_NANOS =
+      MembershipProtocol.HEARTBEAT_INTERVAL.plusSeconds(1).toNanos();
+  private static final Duration FIRST_HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** The last evidence of a node. {@code failure} completes when its connection closes or fails. */
+  private record Contact(
+      long elapsedNanos, boolean isPresumed, Future<?> failure, Map<String, Long> metrics) {}
+
+  private final ReplicatedGroup<CatalogEntry, CatalogMachine> group;
+  private final Transport transport;
+  private final Map<NodeId, Contact> contacts = new HashMap<>();
+
+  NodeLiveness(ReplicatedGroup<CatalogEntry, CatalogMachine> group, Transport transport) {
+    this.group = group;
+    this.transport = transport;
+  }
+
+  @Override
+  public void onLeadershipAcquired(CatalogMachine machine, LogTime now) {
+    contacts.clear();
+    for (NodeTable.Registration registration : machine.getNodeTable().listNodes()) {
+      var failure = new CompletableFuture<Throwable>();
+      transport
+          .send(registration.node().address(), new GetMetrics())
+          .handle((_, cause) ->
+              cause != null
+                  && FencelineException.from(cause).getErrorCode() == ErrorCode.UNAVAILABLE
+                  && failure.complete(cause));
+      contacts.put(
+          registration.node().nodeId(), new Contact(now.elapsedNanos(), true, failure, Map.of()));
+    }
+  }
+
+  CompletableFuture<?> receiveHeartbeat(Heartbeat heartbeat, Caller caller) {
+    NodeInfo node = heartbeat.node();
+    return group.readLocal((machine, now) -> {
+      contacts.put(
+          node.nodeId(),
+          new Contact(now.elapsedNanos(), false, caller.closeReason(), heartbeat.metrics()));
+      Optional<NodeTable.Registration> registration =
+          machine.getNodeTable().findNode(node.nodeId()).filter(known -> known.node().equals(node));
+      return registration.isPresent() && group.isLeader()
+          ? CompletableFuture.completedFuture(new HeartbeatReply(registration.get().isDraining()))
+          : group.propose(new CatalogEntry.RegisterNode(node));
+    });
+  }
+
+  /**
+   * Lists the nodes of one role at once. The list of all roles is for operators, so after an
+   * election it blocks until the first heartbeats have replaced the presumptions.
+   */
+  List<NodeStatus> listNodes(ListNodes request) {
+    while (request.role() == null && group.readLocal((_, now) -> isAwaitingHeartbeats(now))) {
+      Futures.sleep(FIRST_HEARTBEAT_POLL_INTERVAL);
+    }
+    return Futures.await(
+        group.read((machine, now) ->
+            machine.getNodeTable().listNodes().stream()
+                .filter(registration ->
+                    request.role() == null || request.role() == registration.node().role())
+                .map(registration -> getStatus(registration, now))
+                .toList()));
+  }
+
+  private boolean isAwaitingHeartbeats(LogTime now) {
+    return contacts.values().stream()
+        .anyMatch(contact ->
+            contact.isPresumed()
+                && !contact.failure().isDone()
+                && now.elapsedNanos() - contact.elapsedNanos() < FIRST_HEARTBEAT_TIMEOUT_NANOS);
+  }
+
+  private NodeStatus getStatus(NodeTable.Registration registration, LogTime now) {
+    Contact contact = Objects.requireNonNull(contacts.get(registration.node().nodeId()));
+    Duration silence = Duration.ofNanos(now.elapsedNanos() - contact.elapsedNanos());
+    boolean isUp =
+        !contact.failure().isDone() && silence.compareTo(MembershipProtocol.NODE_TIMEOUT) < 0;
+    return new NodeStatus(
+        registration.node(),
+        isUp,
+        registration.isDraining(),
+        silence.toMillis(),
+        contact.metrics());
+  }
+}

@@ -1,0 +1,62 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.cluster.MembershipProtocol.HeartbeatReply;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.transport.Ack;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The durable list of the cluster's nodes. Confined to its state machine. */
+final class NodeTable {
+  record Registration(NodeInfo node, boolean isDraining) {}
+
+  private final RecordStore records;
+  private final Map<NodeId, Registration> registrations = new TreeMap<>();
+
+  NodeTable(RecordStore records) {
+    this.records = records;
+    records
+        .listPrefix(CatalogKeys.NODES, Registration.class)
+        .forEach(registration -> registrations.put(registration.node().nodeId(), registration));
+  }
+
+  Optional<Registration> findNode(NodeId nodeId) {
+    return Optional.ofNullable(registrations.get(nodeId));
+  }
+
+  List<Registration> listNodes() {
+    return List.copyOf(registrations.values());
+  }
+
+  HeartbeatReply registerNode(NodeInfo node) {
+    boolean isDraining = findNode(node.nodeId()).filter(Registration::isDraining).isPresent();
+    saveRegistration(new Registration(node, isDraining));
+    return new HeartbeatReply(isDraining);
+  }
+
+  Ack setDraining(NodeId nodeId, boolean isDraining) {
+    Registration registration =
+        findNode(nodeId)
+            .orElseThrow(() ->
+                new FencelineException(ErrorCode.NOT_FOUND, "The cluster has no node " + nodeId));
+    saveRegistration(new Registration(registration.node(), isDraining));
+    return Ack.INSTANCE;
+  }
+
+  Ack unregisterNode(NodeId nodeId) {
+    registrations.remove(nodeId);
+    records.delete(CatalogKeys.NODES.add(nodeId.name()));
+    return Ack.INSTANCE;
+  }
+
+  private void saveRegistration(Registration registration) {
+    registrations.put(registration.node().nodeId(), registration);
+    records.put(CatalogKeys.NODES.add(registration.node().nodeId().name()), registration);
+  }
+}

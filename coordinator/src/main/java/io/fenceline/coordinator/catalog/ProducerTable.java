@@ -1,0 +1,225 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.lease.BlobLedger;
+import io.fenceline.coordinator.lease.LeaseTable;
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.CatalogCommand.AppendBatch;
+import io.fenceline.rpc.catalog.CatalogCommand.AppendResult;
+import io.fenceline.rpc.catalog.CatalogCommand.CloseProducer;
+import io.fenceline.rpc.catalog.CatalogCommand.OpenProducer;
+import io.fenceline.rpc.catalog.ProducerInfo;
+import io.fenceline.rpc.catalog.StagedSegment;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.lease.RenewLeases;
+import io.fenceline.rpc.transport.Ack;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Feed producers and their appends.
+ *
+ * <p>Invariant: each sequence of a producer is committed once, in order, under its current lease,
+ * together with its checkpoint. Confined to its state machine.
+ */
+final class ProducerTable {
+  private static final int RETAINED_RESULT_COUNT = 256;
+  private static final long SILENCE_NANOS = 5 * Times.SECOND;
+  private static final long MAX_REPORTED_SILENCE_NANOS = Times.DAY;
+  private static final int MAX_REPORTED_PRODUCER_COUNT = 16;
+
+  private record Activity(String producerId, long time) {}
+
+  private final RecordStore records;
+  private final DatasetTable datasets;
+  private final LeaseTable leases;
+  private final BlobLedger blobs;
+
+  ProducerTable(RecordStore records, DatasetTable datasets, LeaseTable leases, BlobLedger blobs) {
+    this.records = records;
+    this.datasets = datasets;
+    this.leases = leases;
+    this.blobs = blobs;
+  }
+
+  ProducerInfo getProducer(String datasetName, String producerId) {
+    return findProducer(datasetName, producerId)
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.NOT_FOUND,
+                "Dataset '%s' has no producer '%s'".formatted(datasetName, producerId)));
+  }
+
+  AppendResult getAppendResult(String datasetName, String producerId, long sequence) {
+    return records
+        .find(createResultKey(datasetName, producerId, sequence), AppendResult.class)
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.NOT_FOUND,
+                "sequence=%d is not among the last %d batches of producer '%s'"
+                    .formatted(sequence, RETAINED_RESULT_COUNT, producerId)));
+  }
+
+  List<String> listSilentProducerIds(String datasetName) {
+    return listOpenProducers(datasetName).stream()
+        .filter(activity ->
+            getSilence(activity) >= SILENCE_NANOS
+                && getSilence(activity) < MAX_REPORTED_SILENCE_NANOS)
+        .sorted(Comparator.comparingLong(this::getSilence))
+        .limit(MAX_REPORTED_PRODUCER_COUNT)
+        .map(Activity::producerId)
+        .toList();
+  }
+
+  ProducerInfo openProducer(OpenProducer request, LogTime time) {
+    CatalogKeys.checkName("producer id", request.producerId());
+    Dataset dataset = datasets.getOrCreateDataset(request.datasetName());
+    DatasetContent content = dataset.content().mergeSchema(request.schema());
+    ProducerInfo previous =
+        findProducer(dataset.name(), request.producerId()).orElseGet(() -> createProducer(request));
+    boolean isSameSession = previous.sessionId().equals(request.sessionId());
+    if (request.isResume() && !isSameSession) {
+      throw new FencelineException(
+          ErrorCode.STALE_FENCE_TOKEN,
+          "Producer '%s' was taken over by another session with fenceToken=%d"
+              .formatted(request.producerId(), previous.lease().fenceToken()));
+    }
+    Lease lease = previous.lease();
+    if (!isSameSession || !leases.isCurrent(lease, time)) {
+      leases.endLease(lease.fenceToken());
+      lease = leases.grantLease(lease.resource(), lease.holder(), time);
+      closeAbandonedProducers(dataset.name());
+    }
+    datasets.saveDataset(dataset.withContent(content).withFrontier(time.wallNanos(), true));
+    var producer =
+        new ProducerInfo(
+            request.producerId(),
+            request.sessionId(),
+            lease,
+            previous.nextSequence(),
+            time.wallNanos(),
+            previous.checkpoint());
+    recordActivity(dataset.name(), producer, time);
+    return producer;
+  }
+
+  AppendResult appendBatch(AppendBatch batch, LogTime time) {
+    ProducerInfo producer = getProducer(batch.datasetName(), batch.producerId());
+    if (batch.sequence() < producer.nextSequence()) {
+      return getFirstResult(batch);
+    }
+    Lease lease =
+        CatalogClient.getProducerLease(batch.datasetName(), batch.producerId(), batch.fenceToken());
+    leases.requireCurrent(lease, time);
+    if (batch.sequence() > producer.nextSequence()) {
+      throw new FencelineException(
+          ErrorCode.OUT_OF_ORDER,
+          "Producer '%s' sent sequence=%d; expected %d"
+              .formatted(batch.producerId(), batch.sequence(), producer.nextSequence()));
+    }
+    AppendResult result = appendSegment(batch, lease, time);
+    records.put(createResultKey(batch.datasetName(), batch.producerId(), batch.sequence()), result);
+    records.delete(
+        createResultKey(
+            batch.datasetName(), batch.producerId(), batch.sequence() - RETAINED_RESULT_COUNT));
+    String checkpoint = batch.checkpoint() == null ? producer.checkpoint() : batch.checkpoint();
+    recordActivity(
+        batch.datasetName(),
+        new ProducerInfo(
+            batch.producerId(),
+            producer.sessionId(),
+            lease,
+            batch.sequence() + 1,
+            time.wallNanos(),
+            checkpoint),
+        time);
+    return result;
+  }
+
+  Ack closeProducer(CloseProducer request) {
+    ProducerInfo producer = getProducer(request.datasetName(), request.producerId());
+    if (producer.lease().fenceToken() == request.fenceToken()) {
+      leases.endLease(request.fenceToken());
+      records.delete(
+          CatalogKeys.OPEN_PRODUCERS.add(request.datasetName()).add(request.producerId()));
+    }
+    return Ack.INSTANCE;
+  }
+
+  private AppendResult appendSegment(AppendBatch batch, Lease lease, LogTime time) {
+    Dataset dataset = datasets.getDataset(batch.datasetName());
+    DatasetContent content = dataset.content().mergeSchema(batch.schema());
+    StagedSegment staged = batch.segment();
+    SegmentTotals.of(List.of(staged.statistics())).checkOrdinals();
+    blobs.commitBlobs(lease, List.of(staged.blob()), time);
+    SegmentStatistics statistics =
+        staged
+            .statistics()
+            .shiftOrdinals(content.statistics().rowCount())
+            .withKnownTime(time.wallNanos());
+    datasets.appendSegments(
+        dataset.withContent(content),
+        List.of(new SegmentRef(staged.blob().toBlobRef(), statistics)));
+    return new AppendResult(time.wallNanos(), statistics.rowCount(), staged.blob().contentHash());
+  }
+
+  private AppendResult getFirstResult(AppendBatch batch) {
+    AppendResult result =
+        getAppendResult(batch.datasetName(), batch.producerId(), batch.sequence());
+    if (!result.contentHash().equals(batch.segment().blob().contentHash())) {
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "Producer '%s' already committed sequence=%d with other rows"
+              .formatted(batch.producerId(), batch.sequence()));
+    }
+    return result;
+  }
+
+  private void recordActivity(String datasetName, ProducerInfo producer, LogTime time) {
+    Lease lease = producer.lease();
+    leases.renewLeases(
+        new RenewLeases(GroupId.CATALOG, lease.holder(), List.of(lease.fenceToken())), time);
+    records.put(CatalogKeys.PRODUCERS.add(datasetName).add(producer.producerId()), producer);
+    records.put(
+        CatalogKeys.OPEN_PRODUCERS.add(datasetName).add(producer.producerId()),
+        new Activity(producer.producerId(), time.wallNanos()));
+  }
+
+  private void closeAbandonedProducers(String datasetName) {
+    for (Activity activity : listOpenProducers(datasetName)) {
+      if (getSilence(activity) >= MAX_REPORTED_SILENCE_NANOS) {
+        records.delete(CatalogKeys.OPEN_PRODUCERS.add(datasetName).add(activity.producerId()));
+      }
+    }
+  }
+
+  private List<Activity> listOpenProducers(String datasetName) {
+    return records.listPrefix(CatalogKeys.OPEN_PRODUCERS.add(datasetName), Activity.class);
+  }
+
+  private long getSilence(Activity activity) {
+    return datasets.getTime() - activity.time();
+  }
+
+  private Optional<ProducerInfo> findProducer(String datasetName, String producerId) {
+    return records.find(CatalogKeys.PRODUCERS.add(datasetName).add(producerId), ProducerInfo.class);
+  }
+
+  private static ProducerInfo createProducer(OpenProducer request) {
+    Lease noLease = CatalogClient.getProducerLease(request.datasetName(), request.producerId(), 0);
+    return new ProducerInfo(request.producerId(), request.sessionId(), noLease, 0, 0, null);
+  }
+
+  private static Key createResultKey(String datasetName, String producerId, long sequence) {
+    return CatalogKeys.APPEND_RESULTS.add(datasetName).add(producerId).add(sequence);
+  }
+}

@@ -1,0 +1,118 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.lease.BlobLedger;
+import io.fenceline.coordinator.lease.LeaseTable;
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.catalog.CatalogCommand.Attachment;
+import io.fenceline.rpc.catalog.CatalogCommand.PutEntry;
+import io.fenceline.rpc.catalog.CatalogQuery.ListEntries;
+import io.fenceline.rpc.catalog.RegistryEntry;
+import io.fenceline.rpc.transport.Ack;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Small named values with compare-and-set. Confined to its state machine. */
+final class Registry {
+  private static final int RETAINED_REQUEST_COUNT = 16;
+
+  /** {@code requestIds} are those of the last writes, oldest first. */
+  private record StoredEntry(RegistryEntry entry, List<Long> requestIds) {}
+
+  private final RecordStore records;
+  private final LeaseTable leases;
+  private final BlobLedger blobs;
+
+  Registry(RecordStore records, LeaseTable leases, BlobLedger blobs) {
+    this.records = records;
+    this.leases = leases;
+    this.blobs = blobs;
+  }
+
+  RegistryEntry getEntry(String namespace, String key) {
+    return records
+        .find(createKey(namespace, key), StoredEntry.class)
+        .map(StoredEntry::entry)
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.NOT_FOUND, "There is no entry '%s' in %s".formatted(key, namespace)));
+  }
+
+  List<RegistryEntry> listEntries(ListEntries request) {
+    Key prefix = CatalogKeys.REGISTRY.add(request.namespace()).addTextPrefix(request.keyPrefix());
+    String afterKey = request.afterKey();
+    Key fromKey =
+        afterKey == null ? prefix : createKey(request.namespace(), afterKey).getPrefixEnd();
+    return records
+        .listRange(fromKey, prefix.getPrefixEnd(), ListEntries.PAGE_SIZE, StoredEntry.class)
+        .stream()
+        .map(StoredEntry::entry)
+        .toList();
+  }
+
+  RegistryEntry putEntry(PutEntry request, LogTime time) {
+    checkLimits(request);
+    Key key = createKey(request.namespace(), request.key());
+    Optional<StoredEntry> stored = records.find(key, StoredEntry.class);
+    List<Long> requestIds = new ArrayList<>(stored.map(StoredEntry::requestIds).orElse(List.of()));
+    if (requestIds.contains(request.requestId())) {
+      return stored.orElseThrow().entry();
+    }
+    long version = stored.map(existing -> existing.entry().version()).orElse(RegistryEntry.ABSENT);
+    if (request.expectedVersion() != RegistryEntry.ANY_VERSION
+        && request.expectedVersion() != version) {
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "Entry '%s' in %s has version %d; expected %d"
+              .formatted(request.key(), request.namespace(), version, request.expectedVersion()));
+    }
+    var entry =
+        new RegistryEntry(
+            request.key(),
+            version + 1,
+            request.value(),
+            commitAttachment(request.attachment(), time));
+    requestIds.add(request.requestId());
+    if (requestIds.size() > RETAINED_REQUEST_COUNT) {
+      requestIds.removeFirst();
+    }
+    records.put(key, new StoredEntry(entry, requestIds));
+    return entry;
+  }
+
+  Ack deleteEntry(String namespace, String key) {
+    records.delete(createKey(namespace, key));
+    return Ack.INSTANCE;
+  }
+
+  private @Nullable BlobRef commitAttachment(@Nullable Attachment attachment, LogTime time) {
+    if (attachment == null) {
+      return null;
+    }
+    blobs.commitBlobs(attachment.lease(), List.of(attachment.blob()), time);
+    leases.endLease(attachment.lease().fenceToken());
+    return attachment.blob().toBlobRef();
+  }
+
+  private static void checkLimits(PutEntry request) {
+    CatalogKeys.checkName("namespace", request.namespace());
+    CatalogKeys.checkName("name", request.key());
+    if (request.value().length > RegistryEntry.MAX_VALUE_BYTE_COUNT) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Entry '%s' has %d bytes; the limit is %d"
+              .formatted(
+                  request.key(), request.value().length, RegistryEntry.MAX_VALUE_BYTE_COUNT));
+    }
+  }
+
+  private static Key createKey(String namespace, String key) {
+    return CatalogKeys.REGISTRY.add(namespace).add(key);
+  }
+}

@@ -1,0 +1,160 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.lease.BlobLedger;
+import io.fenceline.coordinator.lease.LeaseTable;
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.rpc.catalog.CatalogCommand.CommitCompaction;
+import io.fenceline.rpc.catalog.CatalogCommand.CommitImport;
+import io.fenceline.rpc.catalog.CatalogCommand.ImportResult;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.StagedSegment;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.transport.Ack;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Commits imports and compactions. Each checks everything before it changes anything, ends its
+ * lease, and records its result for a retry. Confined to its state machine.
+ */
+final class SegmentCommits {
+  private final RecordStore records;
+  private final DatasetTable datasets;
+  private final LeaseTable leases;
+  private final BlobLedger blobs;
+
+  SegmentCommits(RecordStore records, DatasetTable datasets, LeaseTable leases, BlobLedger blobs) {
+    this.records = records;
+    this.datasets = datasets;
+    this.leases = leases;
+    this.blobs = blobs;
+  }
+
+  List<ContentHash> findImportedFiles(String datasetName, List<ContentHash> fileHashes) {
+    Key prefix = CatalogKeys.IMPORTED_FILES.add(datasetName);
+    return fileHashes.stream()
+        .filter(hash -> records.find(prefix.add(hash), Ack.class).isPresent())
+        .toList();
+  }
+
+  ImportResult commitImport(CommitImport commit, LogTime time) {
+    return commitOnce(commit.lease(), time, ImportResult.class, () -> applyImport(commit, time));
+  }
+
+  Ack commitCompaction(CommitCompaction commit, LogTime time) {
+    return commitOnce(commit.lease(), time, Ack.class, () -> applyCompaction(commit, time));
+  }
+
+  private <R> R commitOnce(Lease lease, LogTime time, Class<R> resultType, Supplier<R> commit) {
+    Key resultKey = CatalogKeys.COMMIT_RESULTS.add(lease.fenceToken());
+    Optional<R> firstResult = records.find(resultKey, resultType);
+    if (firstResult.isPresent()) {
+      return firstResult.get();
+    }
+    leases.requireCurrent(lease, time);
+    R result = commit.get();
+    leases.endLease(lease.fenceToken());
+    records.put(resultKey, result);
+    return result;
+  }
+
+  private ImportResult applyImport(CommitImport commit, LogTime time) {
+    Dataset dataset = datasets.getOrCreateDataset(commit.datasetName());
+    int repeatedFileCount = findImportedFiles(dataset.name(), commit.fileHashes()).size();
+    if (repeatedFileCount > 0 && repeatedFileCount == commit.fileHashes().size()) {
+      return new ImportResult(dataset.toInfo(datasets.getTime()), true);
+    }
+    long rowCount = dataset.content().statistics().rowCount();
+    if (repeatedFileCount > 0
+        || Objects.requireNonNullElse(commit.expectedRowCount(), rowCount) != rowCount) {
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "Dataset '%s' changed during the import; import again".formatted(dataset.name()));
+    }
+    DatasetContent content =
+        dataset.content().mergeSchema(commit.schema()).assumeKnownDelay(commit.knownDelayNanos());
+    boolean needsGeneration = checkFrontier(commit, dataset);
+    blobs.commitBlobs(
+        commit.lease(), commit.segments().stream().map(StagedSegment::blob).toList(), time);
+
+    for (ContentHash fileHash : commit.fileHashes()) {
+      records.put(CatalogKeys.IMPORTED_FILES.add(dataset.name()).add(fileHash), Ack.INSTANCE);
+    }
+    List<SegmentRef> segments =
+        commit.segments().stream()
+            .map(staged ->
+                new SegmentRef(
+                    staged.blob().toBlobRef(), staged.statistics().shiftOrdinals(rowCount)))
+            .toList();
+    Dataset target =
+        needsGeneration ? datasets.startGeneration(dataset.name(), time.wallNanos()) : dataset;
+    return new ImportResult(datasets.appendSegments(target.withContent(content), segments), false);
+  }
+
+  /** Returns whether the import is a backfill behind the frontier, and refuses any other there. */
+  private boolean checkFrontier(CommitImport commit, Dataset dataset) {
+    SegmentTotals totals = sumSegments(commit.segments());
+    totals.checkOrdinals();
+    long minKnownTime = totals.statistics().minKnownTime();
+    long frontier = dataset.getFrontier(datasets.getTime());
+    boolean isBehindFrontier = frontier != DatasetInfo.NO_FRONTIER && minKnownTime <= frontier;
+    if (isBehindFrontier && !commit.isBackfill()) {
+      throw new FencelineException(
+          ErrorCode.BEHIND_FRONTIER,
+          "known_time %s is at or before the frontier %s of dataset '%s'; --backfill imports it into a new generation"
+              .formatted(Times.format(minKnownTime), Times.format(frontier), dataset.name()));
+    }
+    return isBehindFrontier;
+  }
+
+  private Ack applyCompaction(CommitCompaction commit, LogTime time) {
+    Dataset dataset = datasets.getGeneration(commit.datasetId());
+    List<DatasetTable.SegmentEntry> replacedEntries =
+        commit.replacedSegments().stream()
+            .flatMap(segment -> datasets.findSegment(dataset, segment).stream())
+            .toList();
+    if (replacedEntries.size() != commit.replacedSegments().size()
+        || datasets.getDataset(dataset.name()).generation() != dataset.generation()) {
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "Dataset '%s' changed during the compaction".formatted(dataset.name()));
+    }
+    SegmentTotals before =
+        SegmentTotals.of(commit.replacedSegments().stream().map(SegmentRef::statistics).toList());
+    SegmentTotals after = sumSegments(commit.segments());
+    if (!before.equals(after)) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The compaction of '%s' would replace %s with %s"
+              .formatted(dataset.name(), before, after));
+    }
+    blobs.commitBlobs(
+        commit.lease(), commit.segments().stream().map(StagedSegment::blob).toList(), time);
+
+    for (DatasetTable.SegmentEntry entry : replacedEntries) {
+      datasets.deleteSegment(dataset, entry.segment());
+      if (!entry.isInherited()) {
+        blobs.retireBlob(entry.segment().blob().blobId());
+      }
+    }
+    for (StagedSegment staged : commit.segments()) {
+      var segment = new SegmentRef(staged.blob().toBlobRef(), staged.statistics());
+      datasets.putSegment(dataset, new DatasetTable.SegmentEntry(segment, false));
+    }
+    datasets.saveDataset(dataset.countCompaction());
+    return Ack.INSTANCE;
+  }
+
+  private static SegmentTotals sumSegments(List<StagedSegment> segments) {
+    return SegmentTotals.of(segments.stream().map(StagedSegment::statistics).toList());
+  }
+}

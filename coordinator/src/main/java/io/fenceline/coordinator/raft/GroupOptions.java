@@ -1,0 +1,58 @@
+package io.fenceline.coordinator.raft;
+
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import java.nio.file.Path;
+
+/** JRaft's settings for one group; journal/raft-adapter.md gives the reasons. */
+final class GroupOptions extends NodeOptions {
+  /** Below the capacity of JRaft's ring buffers, so that they never fill. */
+  static final int MAX_PENDING_REQUEST_COUNT = 4_096;
+
+  private static final int ELECTION_TIMEOUT_MILLIS = 1_500;
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 150;
+
+  private final RaftEndpoint endpoint;
+
+  GroupOptions(
+      RaftEndpoint endpoint, LogStorage log, RaftMetaStorage meta, Path snapshotDirectory) {
+    this.endpoint = endpoint;
+    setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
+    setDisableCli(true);
+    setSharedTimerPool(true);
+    setSharedSnapshotTimer(true);
+    setRpcProcessorThreadPoolSize(6);
+    setSnapshotIntervalSecs(600);
+    setSnapshotUri(snapshotDirectory.toString());
+    setLogUri("shared");
+    setRaftMetaUri("shared");
+    setServiceFactory(
+        new DefaultJRaftServiceFactory() {
+          @Override
+          public LogStorage createLogStorage(String uri, RaftOptions options) {
+            return log;
+          }
+
+          @Override
+          public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+            return meta;
+          }
+        });
+    RaftOptions raft = getRaftOptions();
+    raft.setElectionHeartbeatFactor(ELECTION_TIMEOUT_MILLIS / HEARTBEAT_INTERVAL_MILLIS);
+    raft.setMaxElectionDelayMs(500);
+    raft.setApplyBatch(256);
+    raft.setDisruptorBufferSize(2 * MAX_PENDING_REQUEST_COUNT);
+    raft.setMaxByteCountPerRpc(1 << 20);
+    raft.setMaxAppendBufferSize(1 << 20);
+    raft.setMaxReplicatorInflightMsgs(32);
+    raft.setSyncMeta(true);
+  }
+
+  RaftEndpoint getEndpoint() {
+    return endpoint;
+  }
+}

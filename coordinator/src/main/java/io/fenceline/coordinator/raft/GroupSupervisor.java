@@ -1,0 +1,111 @@
+package io.fenceline.coordinator.raft;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.transport.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The periodic work on a host's replicas: it opens vote gates, starts elections, returns leadership
+ * to preferred members and triggers snapshots. Confined to one thread.
+ */
+final class GroupSupervisor {
+  static final Duration INTERVAL = Duration.ofMillis(25);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupSupervisor.class);
+  private static final int ROUNDS_PER_SECOND = 40;
+  private static final int ROUNDS_PER_WARNING = 10 * ROUNDS_PER_SECOND;
+  private static final long MAX_ELECTION_REPORT_AGE_NANOS = 200 * Times.MILLISECOND;
+  private static final long MAX_TRANSFER_REPORT_AGE_NANOS = 100 * Times.MILLISECOND;
+  private static final long MIN_SUCCESSOR_UPTIME_NANOS = 15 * Times.SECOND;
+  private static final long MAX_SUCCESSOR_LAG_ENTRY_COUNT = 2_000;
+  private static final long MIN_STABLE_SECONDS = 5;
+  private static final long FAILED_TRANSFER_BACKOFF_SECONDS = 60;
+
+  private final List<RaftMember> members;
+  private final PeerMonitor peers;
+  private final RaftSettings settings;
+  private final Map<GroupId, Long> nextTransferRounds = new HashMap<>();
+  private long roundCount;
+
+  GroupSupervisor(List<RaftMember> members, PeerMonitor peers, RaftSettings settings) {
+    this.members = members;
+    this.peers = peers;
+    this.settings = settings;
+  }
+
+  void runRound() {
+    roundCount++;
+    boolean isProbeDue = roundCount % ROUNDS_PER_SECOND == 0;
+    for (RaftMember member : members) {
+      if (!member.isSettled()) {
+        isProbeDue = true;
+        postponeTransfer(member.getGroupId(), MIN_STABLE_SECONDS);
+        recoverGroup(member);
+      } else if (roundCount % ROUNDS_PER_SECOND == 1) {
+        balanceLeader(member);
+      }
+      member.takeSnapshotIfDue(settings.snapshotEntryCount());
+    }
+    if (isProbeDue) {
+      peers.probePeers();
+    }
+  }
+
+  private void recoverGroup(RaftMember member) {
+    GroupId groupId = member.getGroupId();
+    ReplicaState self = member.getState();
+    List<ReplicaState> replicas = listReplicas(groupId, self, Long.MAX_VALUE);
+    member.getGate().updatePhase(self, replicas, member::adoptTerm);
+    if (ElectionPolicy.shouldStartElection(
+        groupId, self, listReplicas(groupId, self, MAX_ELECTION_REPORT_AGE_NANOS))) {
+      self.filterMembers(replicas).forEach(replica -> member.adoptTerm(replica.term()));
+      member.startElection();
+    } else if (roundCount % ROUNDS_PER_WARNING == 0 && self.phase() == VoteGate.Phase.CLOSED) {
+      LOGGER.warn(
+          "Group {} is waiting for its members {}; last entries so far: {}. See docs/operations.md",
+          groupId,
+          ReplicaState.findNewest(replicas).members(),
+          replicas.stream()
+              .map(replica -> replica.address() + "=" + replica.lastPosition().index())
+              .toList());
+    }
+  }
+
+  private void balanceLeader(RaftMember member) {
+    ReplicaState self = member.getState();
+    if (!self.isLeader()) {
+      return;
+    }
+    Address preferred = ElectionPolicy.rankMembers(member.getGroupId(), self.members()).getFirst();
+    for (ReplicaState peer :
+        peers.listReplicas(member.getGroupId(), MAX_TRANSFER_REPORT_AGE_NANOS)) {
+      if (peer.address().equals(preferred)
+          && peer.phase() == VoteGate.Phase.OPEN
+          && peer.hasLeader()
+          && peers.getUptimeNanos(preferred) >= MIN_SUCCESSOR_UPTIME_NANOS
+          && self.lastPosition().index() - peer.lastPosition().index()
+              <= MAX_SUCCESSOR_LAG_ENTRY_COUNT
+          && roundCount >= nextTransferRounds.getOrDefault(member.getGroupId(), 0L)) {
+        postponeTransfer(member.getGroupId(), FAILED_TRANSFER_BACKOFF_SECONDS);
+        member.transferLeadership(preferred);
+      }
+    }
+  }
+
+  private void postponeTransfer(GroupId groupId, long seconds) {
+    nextTransferRounds.merge(groupId, roundCount + seconds * ROUNDS_PER_SECOND, Math::max);
+  }
+
+  private List<ReplicaState> listReplicas(GroupId groupId, ReplicaState self, long maxAgeNanos) {
+    List<ReplicaState> replicas = new ArrayList<>(peers.listReplicas(groupId, maxAgeNanos));
+    replicas.add(self);
+    return replicas;
+  }
+}

@@ -1,0 +1,213 @@
+package io.fenceline.coordinator.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.fenceline.coordinator.raft.storage.LogPosition;
+import io.fenceline.coordinator.raft.storage.RaftSnapshots;
+import io.fenceline.coordinator.raft.storage.RocksKeyValueStore;
+import io.fenceline.coordinator.raft.storage.StorageException;
+import io.fenceline.coordinator.state.LoggedCommand;
+import io.fenceline.coordinator.state.Replica;
+import io.fenceline.coordinator.state.StateMachine;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.TimeSource;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies one group's committed entries and snapshots to its {@link Replica}, and owns the lock
+ * that serializes all access to it. A failure halts the process, since the state could have
+ * diverged.
+ */
+final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogApplier.class);
+  private static final int MAX_BATCH_ENTRY_COUNT = 256;
+  private static final int HALT_EXIT_CODE = 70;
+
+  private final GroupDefinition<C, M> definition;
+  private final Path stateDirectory;
+  private final LongConsumer electionListener;
+  private final ReentrantLock lock = new ReentrantLock(true);
+  private final Replica<C, M> replica;
+  private RocksKeyValueStore store;
+  private volatile LogPosition snapshotPosition = LogPosition.EMPTY;
+  private volatile long leaderTerm;
+  private volatile boolean isStarted;
+
+  /** {@code electionListener} gets each term that this replica wins, and calls startLeading. */
+  LogApplier(
+      GroupDefinition<C, M> definition,
+      Path stateDirectory,
+      TimeSource clock,
+      LongConsumer electionListener) {
+    this.definition = definition;
+    this.stateDirectory = stateDirectory;
+    this.electionListener = electionListener;
+    store = new RocksKeyValueStore(stateDirectory, null);
+    replica = new Replica<>(store, definition.machineFactory(), clock);
+  }
+
+  Replica<C, M> getReplica() {
+    return replica;
+  }
+
+  /** Returns the position of the last snapshot that was loaded. */
+  LogPosition getSnapshotPosition() {
+    return snapshotPosition;
+  }
+
+  /** Returns the term in which this replica leads, or 0. */
+  long getLeaderTerm() {
+    return leaderTerm;
+  }
+
+  <R> R callExclusively(Supplier<R> action) {
+    lock.lock();
+    try {
+      return action.get();
+    } catch (StorageException e) {
+      if (e.isCorruption()) {
+        haltProcess(e);
+      }
+      throw new FencelineException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void runExclusively(Runnable action) {
+    lock.lock();
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Starts serving as the leader, unless {@code term} has ended. */
+  void startLeading(long term) {
+    runOrHalt(() -> replica.setLeader(replica.isLeader() || leaderTerm == term));
+  }
+
+  void createCheckpoint(Path checkpoint) {
+    runExclusively(() -> store.createCheckpoint(checkpoint));
+  }
+
+  void closeStore() {
+    runExclusively(() -> store.close());
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    while (entries.hasNext()) {
+      List<Runnable> completions = new ArrayList<>();
+      runOrHalt(() -> {
+        for (int count = 0; count < MAX_BATCH_ENTRY_COUNT && entries.hasNext(); count++) {
+          applyEntry(entries.getData().duplicate(), (Proposal) entries.done(), completions);
+          entries.next();
+        }
+        replica.finishBatch();
+      });
+      completions.forEach(Runnable::run);
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    LOGGER.info("Elected leader of {} in term {}", definition.groupId(), term);
+    leaderTerm = term;
+    electionListener.accept(term);
+  }
+
+  @Override
+  public void onLeaderStop(Status status) {
+    LOGGER.info("Stopped leading {}: {}", definition.groupId(), status.getErrorMsg());
+    leaderTerm = 0;
+    runOrHalt(() -> replica.setLeader(false));
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    try {
+      runExclusively(() -> RaftSnapshots.addCheckpoint(writer, store));
+      done.run(Status.OK());
+    } catch (StorageException | UncheckedIOException e) {
+      haltProcess(e);
+    }
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    try {
+      LogPosition position = RaftSnapshots.readPosition(reader);
+      runExclusively(() -> {
+        store.close();
+        store = new RocksKeyValueStore(stateDirectory, RaftSnapshots.getCheckpoint(reader));
+        replica.loadState(store);
+      });
+      snapshotPosition = position;
+      return true;
+    } catch (RuntimeException e) {
+      if (!(e instanceof StorageException failure && failure.isCorruption())) {
+        haltProcess(e);
+      }
+      LOGGER.error("Snapshot {} is corrupt: {}", reader.getPath(), e.getMessage());
+      return false;
+    }
+  }
+
+  /** Makes later errors of JRaft halt the process. Until then, they fail the group's start. */
+  void markStarted() {
+    isStarted = true;
+  }
+
+  @Override
+  public void onError(RaftException failure) {
+    if (isStarted) {
+      haltProcess(failure);
+    }
+  }
+
+  private void applyEntry(
+      ByteBuffer data, @Nullable Proposal proposal, List<Runnable> completions) {
+    LoggedCommand<C> entry = LoggedCommand.decode(data, definition.commandType());
+    try {
+      Object reply = replica.applyEntry(entry);
+      if (proposal != null) {
+        completions.add(() -> proposal.reply().complete(reply));
+      }
+    } catch (FencelineException rejection) {
+      if (proposal != null) {
+        completions.add(() -> proposal.reply().completeExceptionally(rejection));
+      }
+    }
+  }
+
+  private void runOrHalt(Runnable action) {
+    try {
+      runExclusively(action);
+    } catch (RuntimeException | Error e) {
+      haltProcess(e);
+    }
+  }
+
+  private void haltProcess(Throwable cause) {
+    LOGGER.error("The replica of {} failed; halting the process", definition.groupId(), cause);
+    Runtime.getRuntime().halt(HALT_EXIT_CODE);
+  }
+}

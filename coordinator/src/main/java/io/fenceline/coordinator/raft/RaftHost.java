@@ -1,0 +1,225 @@
+package io.fenceline.coordinator.raft;
+
+import io.fenceline.coordinator.raft.storage.LogDatabase;
+import io.fenceline.coordinator.raft.storage.RaftDirectory;
+import io.fenceline.coordinator.raft.storage.StorageException;
+import io.fenceline.coordinator.state.StateMachine;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.cluster.ClusterConfig;
+import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
+import io.fenceline.rpc.cluster.MembershipProtocol.Leadership;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeMetrics;
+import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.RequestRouter;
+import io.fenceline.rpc.transport.SocketTransport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one coordinator's replicas of all groups, over one log database and one port. Thread-safe.
+ */
+public final class RaftHost implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftHost.class);
+  private static final long MAX_REPORT_AGE_NANOS = 2 * Times.SECOND;
+
+  private final HostResources resources;
+  private final SocketTransport transport;
+  private final PeerMonitor peers;
+  private final Map<GroupId, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
+  private @Nullable PeriodicTask supervisor;
+  private boolean isClosed;
+
+  private RaftHost(NodeContext context, RaftDirectory directory) {
+    List<Address> founders =
+        context.getConfig().coordinators().stream()
+            .map(ClusterConfig.Coordinator::address)
+            .toList();
+    var logDatabase = new LogDatabase(directory.getLogDirectory(), founders.size() > 1);
+    var clock = new ClusterClock(context.getTimeSource());
+    // Separate connections keep Raft messages from queueing behind this node's other requests.
+    transport = new SocketTransport(context.getCredentials());
+    resources =
+        new HostResources(
+            context.getNodeInfo().address(), founders, directory, logDatabase, transport, clock);
+    peers = new PeerMonitor(resources, clock, this::listMembers);
+  }
+
+  /**
+   * Starts the groups, whose indexes must run from 0. If the stored state is corrupt, it is set
+   * aside and copied again from the peers.
+   */
+  public static RaftHost start(
+      NodeContext context, RaftSettings settings, List<GroupDefinition<?, ?>> definitions) {
+    var directory = new RaftDirectory(context.getDataDirectory());
+    try {
+      return new RaftHost(context, directory).startGroups(context, settings, definitions);
+    } catch (StorageException e) {
+      if (!e.isCorruption()
+          || settings.trustsDisk()
+          || context.getConfig().coordinators().size() == 1) {
+        throw new FencelineException(
+            e.isCorruption() ? ErrorCode.CORRUPT_DATA : ErrorCode.UNAVAILABLE,
+            String.valueOf(e.getMessage()),
+            e);
+      }
+      LOGGER.error("Moved corrupt state to {}: {}", directory.quarantineState(), e.getMessage());
+      return new RaftHost(context, new RaftDirectory(context.getDataDirectory()))
+          .startGroups(context, settings, definitions);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The group was created from this definition.
+  public <C, M extends StateMachine<C>> RaftGroup<C, M> getGroup(GroupDefinition<C, M> definition) {
+    return (RaftGroup<C, M>) getGroup(definition.groupId());
+  }
+
+  public RaftGroup<?, ?> getGroup(GroupId groupId) {
+    RaftGroup<?, ?> group = groups.get(groupId);
+    if (group == null) {
+      throw new FencelineException(ErrorCode.NOT_FOUND, "The cluster has no group " + groupId);
+    }
+    return group;
+  }
+
+  public RaftDirectory getDirectory() {
+    return resources.directory();
+  }
+
+  public List<GroupId> listLedGroupIds() {
+    return groups.values().stream().filter(RaftGroup::isLeader).map(RaftGroup::getGroupId).toList();
+  }
+
+  /** Returns the coordinators that vote in any group. */
+  public List<Address> listMembers() {
+    return listLocalMembers().stream()
+        .flatMap(member -> member.listMembers().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the state of this replica of a group, and of each replica that is reachable. */
+  public List<ReplicaState> listReachableReplicas(GroupId groupId) {
+    List<ReplicaState> replicas =
+        new ArrayList<>(peers.listReplicas(groupId, MAX_REPORT_AGE_NANOS));
+    replicas.add(getGroup(groupId).getMember().getState());
+    return replicas;
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    if (supervisor != null) {
+      supervisor.close();
+    }
+    runInParallel(List.copyOf(groups.values()), group -> group.getMember().stopNode());
+    transport.close();
+    resources.logDatabase().close();
+  }
+
+  private RaftHost startGroups(
+      NodeContext context, RaftSettings settings, List<GroupDefinition<?, ?>> definitions) {
+    try {
+      runInParallel(definitions, this::startGroup);
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+    List<RaftMember> members = listLocalMembers();
+    if (settings.trustsDisk()) {
+      members.forEach(member -> member.getGate().forceOpen());
+    }
+    registerHandlers(context, members);
+    registerMetrics(context, members);
+    var groupSupervisor = new GroupSupervisor(members, peers, settings);
+    supervisor =
+        PeriodicTask.startOnPlatformThread(
+            "raft-supervisor", GroupSupervisor.INTERVAL, () -> superviseGroups(groupSupervisor));
+    return this;
+  }
+
+  private synchronized void superviseGroups(GroupSupervisor groupSupervisor) {
+    if (!isClosed) {
+      groupSupervisor.runRound();
+    }
+  }
+
+  private <C, M extends StateMachine<C>> void startGroup(GroupDefinition<C, M> definition) {
+    var group = new RaftGroup<>(definition, resources);
+    groups.put(definition.groupId(), group);
+    group.getMember().startNode();
+  }
+
+  private void registerHandlers(NodeContext context, List<RaftMember> members) {
+    long startNanos = System.nanoTime();
+    RequestRouter router = context.getRouter();
+    router.registerAsync(
+        RaftMessage.RaftCall.class,
+        (call, caller) ->
+            getGroup(call.groupId())
+                .getMember()
+                .getEndpoint()
+                .receiveRequest(call.message(), caller));
+    router.register(
+        PeerMonitor.ProbeHost.class,
+        _ ->
+            new PeerMonitor.HostState(
+                context.getTimeSource().getWallNanos(),
+                System.nanoTime() - startNanos,
+                members.stream().map(RaftMember::getState).toList()));
+    router.register(GetLeadership.class, _ -> new Leadership(listLedGroupIds(), listMembers()));
+  }
+
+  private void registerMetrics(NodeContext context, List<RaftMember> members) {
+    NodeMetrics metrics = context.getMetrics();
+    metrics.registerGauge("led_group_count", () -> listLedGroupIds().size());
+    metrics.registerGauge(
+        "recovering_group_count",
+        () ->
+            members.stream()
+                .filter(member -> member.getGate().getPhase() != VoteGate.Phase.OPEN)
+                .count());
+    metrics.registerGauge(
+        "raft_term_sum",
+        () -> members.stream().mapToLong(member -> member.getMetaStorage().getTerm()).sum());
+    metrics.registerGauge(
+        "clock_error_millis",
+        () ->
+            (context.getTimeSource().getWallNanos() - resources.clock().getWallNanos())
+                / Times.MILLISECOND);
+  }
+
+  private List<RaftMember> listLocalMembers() {
+    return IntStream.range(0, groups.size())
+        .mapToObj(index -> getGroup(new GroupId(index)).getMember())
+        .toList();
+  }
+
+  /** Waits for all actions, and then throws the failure of one. */
+  private static <T> void runInParallel(List<T> items, Consumer<T> action) {
+    try {
+      CompletableFuture.allOf(
+              items.stream()
+                  .map(item ->
+                      CompletableFuture.runAsync(
+                          () -> action.accept(item), Thread.ofPlatform()::start))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.fenceline.coordinator.raft;
+
+import io.fenceline.coordinator.raft.storage.LogPosition;
+import io.fenceline.rpc.transport.Address;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What one replica of a group reports to its peers.
+ *
+ * @param members the voters in the last configuration of its log
+ * @param hasLeader whether it is, or has recently heard, a leader or a candidate
+ */
+public record ReplicaState(
+    Address address,
+    VoteGate.Phase phase,
+    long term,
+    LogPosition lastPosition,
+    List<Address> members,
+    boolean isLeader,
+    boolean hasLeader) {
+  /** Returns the replica with the most up-to-date log. */
+  public static ReplicaState findNewest(List<ReplicaState> replicas) {
+    return Collections.max(
+        replicas,
+        Comparator.comparing(ReplicaState::lastPosition)
+            .thenComparingInt(replica -> replica.members().size()));
+  }
+
+  public int getQuorumSize() {
+    return members.size() / 2 + 1;
+  }
+
+  /** Returns those of {@code replicas} that are members in this replica's configuration. */
+  public List<ReplicaState> filterMembers(List<ReplicaState> replicas) {
+    return replicas.stream().filter(replica -> members.contains(replica.address())).toList();
+  }
+}

@@ -1,0 +1,89 @@
+package io.fenceline.coordinator.raft.storage;
+
+import io.fenceline.core.DurableFiles;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The layout of a coordinator's replicated state on disk; see docs/formats/coordinator.md. */
+public final class RaftDirectory {
+
+  private static final String FORMAT_VERSION = "1";
+  private static final String QUARANTINE_PREFIX = "raft.corrupt-";
+
+  private final Path dataDirectory;
+  private final Path root;
+
+  /** Creates the layout in {@code dataDirectory}, or checks the version of the existing one. */
+  public RaftDirectory(Path dataDirectory) {
+    this.dataDirectory = dataDirectory;
+    root = dataDirectory.resolve("raft");
+    try {
+      Files.createDirectories(root);
+      DurableFiles.syncPath(dataDirectory);
+      checkFormatVersion(root.resolve("format_version"));
+      RocksDatabases.loadLibrary(dataDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the entries of {@code directory}, sorted by name. */
+  public static List<Path> listFiles(Path directory) {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.sorted().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public Path getLogDirectory() {
+    return root.resolve("log");
+  }
+
+  public Path getStateDirectory(GroupId groupId) {
+    return root.resolve(groupId + ".state");
+  }
+
+  public Path getSnapshotDirectory(GroupId groupId) {
+    return root.resolve(groupId + ".snapshots");
+  }
+
+  public Path getExportDirectory(GroupId groupId) {
+    return root.resolve(groupId + ".export");
+  }
+
+  /** Renames the state so that the next start finds none, and returns its new path. */
+  public Path quarantineState() {
+    try {
+      return Files.move(
+          root, dataDirectory.resolve(QUARANTINE_PREFIX + System.currentTimeMillis()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public boolean hasQuarantinedState() {
+    return listFiles(dataDirectory).stream()
+        .anyMatch(file -> file.getFileName().toString().startsWith(QUARANTINE_PREFIX));
+  }
+
+  private static void checkFormatVersion(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      DurableFiles.writeAtomically(file, FORMAT_VERSION.getBytes(StandardCharsets.UTF_8));
+    }
+    String version = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
+    if (!version.equals(FORMAT_VERSION)) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "%s is '%s'; this release reads %s".formatted(file, version, FORMAT_VERSION));
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.fenceline.coordinator.raft.storage;
+
+import io.fenceline.coordinator.state.KeyValueStore;
+import io.fenceline.core.Directories;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A state machine's working copy in RocksDB. It is not durable: each start rebuilds it from the
+ * last checkpoint and the Raft log, so writes skip the write-ahead log. Not thread-safe.
+ */
+public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
+  private static final long WRITE_BUFFER_BYTE_COUNT = 8L << 20;
+
+  private final Path directory;
+  private final Options options = RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT);
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final RocksDB database;
+
+  /** Replaces {@code directory} with a verified copy of {@code checkpoint}, or an empty store. */
+  public RocksKeyValueStore(Path directory, @Nullable Path checkpoint) {
+    this.directory = directory;
+    try {
+      Directories.deleteRecursively(directory);
+      Files.createDirectories(directory);
+      if (checkpoint != null) {
+        copyCheckpoint(checkpoint, directory);
+      }
+      database = RocksDB.open(options, directory.toString());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (RocksDBException e) {
+      throw RocksDatabases.describeFailure(directory, e);
+    }
+    try {
+      database.verifyChecksum();
+    } catch (RocksDBException e) {
+      close();
+      throw RocksDatabases.describeFailure(directory, e);
+    }
+  }
+
+  /** Writes a durable copy into the new directory {@code checkpoint}, sharing immutable files. */
+  public void createCheckpoint(Path checkpoint) {
+    try (Checkpoint writer = Checkpoint.create(getDatabase())) {
+      writer.createCheckpoint(checkpoint.toString());
+    } catch (RocksDBException e) {
+      throw RocksDatabases.describeFailure(directory, e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return getDatabase().get(key);
+    } catch (RocksDBException e) {
+      throw RocksDatabases.describeFailure(directory, e);
+    }
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    try {
+      getDatabase().put(writeOptions, key, value);
+    } catch (RocksDBException e) {
+      throw RocksDatabases.describeFailure(directory, e);
+    }
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    try {
+      getDatabase().delete(writeOptions, key);
+    } catch (RocksDBException e) {
+      throw RocksDatabases.describeFailure(directory, e);
+    }
+  }
+
+  @Override
+  public void scan(byte[] fromKey, byte[] toKey, Predicate<Entry> visitor) {
+    // The bound keeps the iterator from stepping over deleted keys beyond the range.
+    try (var bound = new Slice(toKey);
+        ReadOptions readOptions = new ReadOptions().setIterateUpperBound(bound);
+        RocksIterator iterator = getDatabase().newIterator(readOptions)) {
+      iterator.seek(fromKey);
+      while (iterator.isValid() && visitor.test(new Entry(iterator.key(), iterator.value()))) {
+        iterator.next();
+      }
+      iterator.status();
+    } catch (RocksDBException e) {
+      throw RocksDatabases.describeFailure(directory, e);
+    }
+  }
+
+  @Override
+  public @Nullable Entry findFloor(byte[] minKey, byte[] maxKey) {
+    try (var bound = new Slice(minKey);
+        ReadOptions readOptions = new ReadOptions().setIterateLowerBound(bound);
+        RocksIterator iterator = getDatabase().newIterator(readOptions)) {
+      iterator.seekForPrev(maxKey);
+      iterator.status();
+      return iterator.isValid() ? new Entry(iterator.key(), iterator.value()) : null;
+    } catch (RocksDBException e) {
+      throw RocksDatabases.describeFailure(directory, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    writeOptions.close();
+    options.close();
+  }
+
+  /** A native call on a closed database would crash the JVM. */
+  private RocksDB getDatabase() {
+    if (!database.isOwningHandle()) {
+      throw new StorageException("Database %s is closed".formatted(directory), false, null);
+    }
+    return database;
+  }
+
+  private static void copyCheckpoint(Path checkpoint, Path directory) throws IOException {
+    if (!Files.exists(checkpoint.resolve("CURRENT"))) {
+      throw new StorageException(
+          "Checkpoint %s has no file CURRENT".formatted(checkpoint), true, null);
+    }
+    boolean canLink = Files.getFileStore(checkpoint).equals(Files.getFileStore(directory));
+    for (Path file : RaftDirectory.listFiles(checkpoint)) {
+      Path copy = directory.resolve(file.getFileName());
+      if (canLink && file.toString().endsWith(".sst")) {
+        Files.createLink(copy, file);
+      } else {
+        Files.copy(file, copy);
+      }
+    }
+  }
+}
