@@ -29,6 +29,7 @@ final class DelimitedReader implements FormatReader {
   DelimitedReader(SourceFile file, ReadOptions options) throws IOException {
     this.file = file;
     header = findHeader(file, options);
+    header.names().forEach(name -> file.checkEncoding(header.lineNumber(), name));
     rows = new DelimitedRows(file, options.getCharset(), header.delimiter());
   }
 

@@ -8,37 +8,53 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.Reader;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.apache.commons.io.input.SequenceReader;
 
 /** A cursor over the non-blank rows of delimited text. Unquoted fields are trimmed. */
 final class DelimitedRows implements Closeable {
+  /**
+   * A last row that this class appends. The parser reads an unclosed quote as one field up to the
+   * end of the file, which shows in the marker's absence.
+   */
+  private static final String END_MARKER = "\uFFFF";
+
   private final SourceFile file;
   private final CloseableIterator<Boolean> parser;
   private final List<String> fields = new ArrayList<>();
   private final BitSet quotedFields = new BitSet();
   private long lineNumber;
   private int nonEmptyWidth;
+  private boolean isAtEnd;
 
   DelimitedRows(SourceFile file, Charset charset, char delimiter) throws IOException {
     this.file = file;
     parser =
         CsvReader.builder()
             .fieldSeparator(delimiter)
-            .detectBomHeader(true)
+            .trimWhitespacesAroundQuotes(true)
             .allowExtraFields(true)
             .allowMissingFields(true)
-            .build(new FieldHandler(), file.openStream(), charset)
+            .build(
+                new FieldHandler(),
+                new SequenceReader(file.openText(charset), Reader.of("\n" + END_MARKER)))
             .iterator();
   }
 
   /** Moves to the next row that has a non-empty field. Returns false at the end. */
   boolean advanceRow() {
     try {
-      while (parser.hasNext()) {
-        if (parser.next()) {
+      while (!isAtEnd) {
+        boolean hasContent = parser.next();
+        isAtEnd = fields.getLast().endsWith(END_MARKER);
+        if (isAtEnd && (!fields.equals(List.of(END_MARKER)) || parser.hasNext())) {
+          throw file.createLineError(lineNumber, "malformed row: a quote is never closed");
+        }
+        if (hasContent && !isAtEnd) {
           return true;
         }
       }

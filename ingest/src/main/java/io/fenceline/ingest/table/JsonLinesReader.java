@@ -2,9 +2,7 @@ package io.fenceline.ingest.table;
 
 import io.fenceline.core.Codec;
 import io.fenceline.core.record.StringDictionary;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,15 +79,11 @@ final class JsonLinesReader implements FormatReader {
   }
 
   private static JsonParser openParser(SourceFile file, Charset charset) throws IOException {
-    var text = new BufferedReader(new InputStreamReader(file.openStream(), charset));
-    text.mark(1);
-    if (text.read() != '\uFEFF') {
-      text.reset();
-    }
+
     return Codec.getJsonMapper()
         .reader()
         .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
         .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-        .createParser(text);
+        .createParser(file.openText(charset));
   }
 }

@@ -3,14 +3,18 @@ package io.fenceline.ingest.table;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.BufferedInputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
-import org.apache.arrow.vector.util.ByteArrayReadableSeekableByteChannel;
+import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 
 /**
  * A user's file, on disk or in memory, that can be opened any number of times.
@@ -32,7 +36,7 @@ public record SourceFile(String name, long lineOffset, Content content) {
   }
 
   public static SourceFile of(String name, byte[] bytes) {
-    return new SourceFile(name, 0, () -> new ByteArrayReadableSeekableByteChannel(bytes));
+    return new SourceFile(name, 0, () -> new SeekableInMemoryByteChannel(bytes));
   }
 
   /** Opens the bytes, decompressed if they are gzip. The stream supports {@code mark}. */
@@ -49,6 +53,29 @@ public record SourceFile(String name, long lineOffset, Content content) {
     } catch (IOException e) {
       input.close();
       throw e;
+    }
+  }
+
+  /** Opens the text without its byte order mark. Malformed bytes become U+FFFD. */
+  Reader openText(Charset charset) throws IOException {
+    var text = new BufferedReader(new InputStreamReader(openStream(), charset));
+    try {
+      text.mark(1);
+      if (text.read() != '\uFEFF') {
+        text.reset();
+      }
+      return text;
+    } catch (IOException e) {
+      text.close();
+      throw e;
+    }
+  }
+
+  void checkEncoding(long lineNumber, String text) {
+    if (text.indexOf('\uFFFD') >= 0 || text.indexOf('\0') >= 0) {
+      throw createLineError(
+          lineNumber,
+          "the bytes are not text in the expected encoding. Name the file's encoding, as in --encoding windows-1252 or --encoding UTF-16");
     }
   }
 

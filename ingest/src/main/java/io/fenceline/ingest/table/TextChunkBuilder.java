@@ -46,13 +46,7 @@ final class TextChunkBuilder {
     if (column == null) {
       return;
     }
-    if (text.indexOf('\uFFFD') >= 0) {
-      throw file.createLineError(
-          lineNumbers[rowCount - 1],
-          ("field %d has bytes that are not valid in the file's encoding. Name the encoding, as in"
-                  + " --encoding windows-1252")
-              .formatted(columnIndex + 1));
-    }
+    file.checkEncoding(lineNumbers[rowCount - 1], text);
     column.cells()[rowCount - 1] = text;
     column.isLiteral()[rowCount - 1] = isLiteral;
     characterCount += text.length();

@@ -1,0 +1,60 @@
+package io.fenceline.ingest.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CompactionPolicyTest {
+  @ParameterizedTest
+  @CsvSource({"1, 1", "10, 20", "1500, 200", "60000, 50"})
+  void boundsSmallSegmentsAndRewrites(int batchRowCount, int batchCountPerPass) {
+    List<SegmentRef> segments = new ArrayList<>();
+    long rowCount = 0;
+    long rewrittenRowCount = 0;
+    for (int pass = 0; pass < 600; pass++) {
+      for (int index = 0; index < batchCountPerPass; index++) {
+        segments.add(createSegment(rowCount, batchRowCount));
+        rowCount += batchRowCount;
+      }
+      for (var group = CompactionPolicy.selectSegments(segments, rowCount, false);
+          !group.isEmpty();
+          group = CompactionPolicy.selectSegments(segments, rowCount, false)) {
+        long firstOrdinal = group.getFirst().statistics().minOrdinal();
+        int groupRowCount = group.stream().mapToInt(each -> each.statistics().rowCount()).sum();
+        assertThat(group.getLast().statistics().maxOrdinal())
+            .isEqualTo(firstOrdinal + groupRowCount - 1);
+        segments.removeAll(Set.copyOf(group));
+        segments.add(createSegment(firstOrdinal, groupRowCount));
+        rewrittenRowCount += groupRowCount;
+      }
+      assertThat(segments).hasSizeLessThan(40 + (int) (rowCount / 1_000_000));
+    }
+    assertThat(rewrittenRowCount).isLessThanOrEqualTo(4 * rowCount);
+  }
+
+  @Test
+  void leavesTheNewestRowsAlone() {
+    var segments = List.of(createSegment(0, 5), createSegment(5, 5), createSegment(10, 5));
+
+    assertThat(CompactionPolicy.selectSegments(segments, 10, true))
+        .isEqualTo(segments.subList(0, 2));
+  }
+
+  private static SegmentRef createSegment(long firstOrdinal, int rowCount) {
+    var blobId = new BlobId(GroupId.CATALOG, "test", 1, firstOrdinal);
+    return new SegmentRef(
+        new BlobRef(blobId, ContentHash.ZERO, 0, List.of()),
+        new SegmentStatistics(rowCount, 0, 0, 0, 0, firstOrdinal, firstOrdinal + rowCount - 1));
+  }
+}

@@ -1,0 +1,87 @@
+package io.fenceline.ingest.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ingest.InputFormat;
+import io.fenceline.client.ingest.NativeBatch;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.ingest.TestRows;
+import io.fenceline.ingest.market.MarketGenerator;
+import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.ingest.table.SourceFile;
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FeedDecoderTest {
+  private static final ReadOptions EPOCH_SECONDS = ReadOptions.fromJson("{\"time_unit\": \"s\"}");
+
+  @Test
+  void decodesANativeBatchToTheSameSegment() {
+    var market = new MarketGenerator(new MarketOptions(3, 200, 50, 0.5, 0, Times.MINUTE));
+    for (RecordBatch batch : market.generateThrough(Times.MINUTE).values()) {
+      RecordBatch decoded = decodeNative(NativeBatch.encode(batch));
+
+      assertThat(SegmentWriter.writeFeedBatch(decoded).bytes())
+          .isEqualTo(SegmentWriter.writeFeedBatch(batch).bytes());
+    }
+  }
+
+  @Test
+  void refusesANativeBatchWithACodeOutsideItsDictionary() {
+    RecordBatch batch = new RecordBatchBuilder(Schema.of()).addRow("A", 0, 0, 0, false).build();
+    batch.keyCodes()[0] = 1;
+
+    assertThatThrownBy(() -> decodeNative(NativeBatch.encode(batch)))
+        .hasMessageContaining("column 'symbol' does not hold row_count=1 valid values");
+  }
+
+  @Test
+  void ignoresKnownTimesAndKeepsAColumnsFirstType() {
+    var decoder = new FeedDecoder(Schema.of(), EPOCH_SECONDS);
+    List<String> rows = new ArrayList<>();
+    for (String venue : List.of("", "Q", "4")) {
+      String text = "symbol,event_time,known_time,venue\nA,0,unparsed," + venue;
+      rows.addAll(
+          TestRows.formatRows(decoder.decodeBatch(SourceFile.of("b", text.getBytes(UTF_8)))));
+    }
+
+    assertThat(rows)
+        .map(row -> row.substring(row.indexOf("false")))
+        .containsExactly("false", "false|'Q'", "false|'4'");
+  }
+
+  @Test
+  void numbersLinesAcrossTheBlocksOfAStream() {
+    String text = "\nsymbol,event_time,note\n" + "A,1,\"two\nlines\"\n".repeat(100_000) + "A,x,y\n";
+    var blocks =
+        new TextBlockReader(
+            "stdin", new ByteArrayInputStream(text.getBytes(UTF_8)), InputFormat.CSV, UTF_8);
+    var decoder = new FeedDecoder(Schema.of(), EPOCH_SECONDS);
+    List<RecordBatch> batches = new ArrayList<>();
+
+    assertThatThrownBy(
+            () -> {
+              for (SourceFile block = blocks.readBlock();
+                  block != null;
+                  block = blocks.readBlock()) {
+                decoder.decodeFile(block, batches::add);
+              }
+            })
+        .hasMessageStartingWith("stdin, line 200003, column 'event_time'");
+    assertThat(batches.getFirst().columns().getFirst().getValue(0)).isEqualTo("two\nlines");
+  }
+
+  private static RecordBatch decodeNative(byte[] bytes) {
+    return new FeedDecoder(Schema.of(), NativeBatch.READ_OPTIONS)
+        .decodeBatch(SourceFile.of("b", bytes));
+  }
+}

@@ -1,0 +1,114 @@
+package io.fenceline.ingest.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.ingest.TestRows;
+import io.fenceline.ingest.sort.EventTimePartitioner;
+import io.fenceline.ingest.sort.TaskGroup;
+import io.fenceline.ingest.table.SourceFile;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** Runs the import pipeline against a dataset in memory. */
+final class ImportFixture {
+  private final Map<SegmentRef, Segment> segments = new LinkedHashMap<>();
+  private ReadOptions options;
+  private String knownDelay;
+  private Repeats repeats;
+  private long frontier = DatasetInfo.NO_FRONTIER;
+  private Schema schema = Schema.of();
+
+  /** Takes the members of the options' JSON object, with single quotes. */
+  ImportFixture(String members) {
+    withOptions(members);
+  }
+
+  ImportFixture withOptions(String members) {
+    options = ReadOptions.fromJson("{" + members.replace('\'', '"') + "}");
+    return this;
+  }
+
+  ImportFixture withKnownDelay(String delay) {
+    knownDelay = delay;
+    return this;
+  }
+
+  ImportFixture withRepeats(Repeats meaning) {
+    repeats = meaning;
+    return this;
+  }
+
+  ImportFixture withFrontier(String time) {
+    frontier = Times.parse(time);
+    return this;
+  }
+
+  Schema getSchema() {
+    return schema;
+  }
+
+  List<String> importText(String text) {
+    return importFiles(List.of(SourceFile.of("t.csv", text.getBytes(UTF_8))));
+  }
+
+  List<String> importFile(Path file) {
+    return importFiles(List.of(SourceFile.of(file.getFileName().toString(), file)));
+  }
+
+  /** Returns the stored rows, in append order. */
+  List<String> importFiles(List<SourceFile> files) {
+    var rules =
+        ImportRules.of(new ImportRequest("d", null, true, options, knownDelay, repeats, false));
+    var sources = new ImportSources(files, rules, schema, frontier);
+    var resolver =
+        new RepeatResolver(
+            RepeatResolver.Policy.select(rules, sources.hasRecordIds()),
+            List.copyOf(segments.keySet()),
+            segments::get,
+            sources::locateRow);
+    Map<Long, String> rowsByOrdinal = new TreeMap<>();
+    try (var partitioner = new EventTimePartitioner(sources.getSchema(), Path.of("unused"));
+        var tasks = new TaskGroup(new Semaphore(2))) {
+      sources.readRows(tasks, partitioner::addBatch);
+      for (Supplier<RecordBatch> partition : partitioner.listPartitions(5_000)) {
+        RecordBatch batch = partition.get();
+        resolver.resolveRepeats(batch);
+        RecordBatch stored = storeSegment(SegmentWriter.write(batch)).readBatch();
+        List<String> rows = TestRows.formatRows(stored);
+        for (int row = 0; row < rows.size(); row++) {
+          rowsByOrdinal.put(stored.ordinals()[row], rows.get(row));
+        }
+      }
+    }
+    schema = sources.getSchema();
+    return List.copyOf(rowsByOrdinal.values());
+  }
+
+  private Segment storeSegment(EncodedSegment encoded) {
+    var blobId = new BlobId(GroupId.CATALOG, "import", 1, segments.size());
+    var blob = new BlobRef(blobId, ContentHash.ZERO, 0, List.of());
+    Segment segment = Segment.open(encoded.bytes(), encoded.statistics());
+    segments.put(new SegmentRef(blob, encoded.statistics()), segment);
+    return segment;
+  }
+}

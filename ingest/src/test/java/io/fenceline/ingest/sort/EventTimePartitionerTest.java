@@ -1,0 +1,87 @@
+package io.fenceline.ingest.sort;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EventTimePartitionerTest {
+  private static final Schema SCHEMA =
+      Schema.of(
+          new Schema.Column("bits", ColumnType.INT64),
+          new Schema.Column("text", ColumnType.STRING));
+  private static final int BATCH_ROW_COUNT = 100_000;
+  private static final int BATCH_COUNT = 14;
+
+  @Test
+  void partitionsShuffledRowsThroughSpillFiles(@TempDir Path directory) {
+    try (var partitioner = new EventTimePartitioner(SCHEMA, directory)) {
+      IntStream.range(0, BATCH_COUNT)
+          .parallel()
+          .forEach(index -> partitioner.addBatch(createBatch(index)));
+      var seenOrdinals = new BitSet();
+      long previousMaxTime = Long.MIN_VALUE;
+
+      for (Supplier<RecordBatch> partition : partitioner.listPartitions(150_000)) {
+        RecordBatch batch = partition.get();
+        var times = Arrays.stream(batch.eventTimes()).summaryStatistics();
+        assertThat(times.getMin()).isGreaterThan(previousMaxTime);
+        assertThat(batch.rowCount()).isLessThan(151_000);
+        assertThat(IntStream.range(0, batch.rowCount()).filter(row -> !isIntact(batch, row)))
+            .isEmpty();
+        Map<Long, Long> lastOrdinals = new HashMap<>();
+        for (int row = 0; row < batch.rowCount(); row++) {
+          Long previous = lastOrdinals.put(batch.eventTimes()[row], batch.ordinals()[row]);
+          seenOrdinals.set(
+              (int) batch.ordinals()[row], previous == null || previous < batch.ordinals()[row]);
+        }
+        previousMaxTime = times.getMax();
+      }
+
+      assertThat(seenOrdinals.cardinality())
+          .as("rows in append order")
+          .isEqualTo(BATCH_COUNT * BATCH_ROW_COUNT);
+      assertThat(directory).isNotEmptyDirectory();
+    }
+  }
+
+  /** Every field of a row is a function of its ordinal. */
+  private static RecordBatch createBatch(int batchIndex) {
+    var builder = new RecordBatchBuilder(SCHEMA);
+    for (int row = 0; row < BATCH_ROW_COUNT; row++) {
+      long ordinal = (long) batchIndex * BATCH_ROW_COUNT + row;
+      long bits = new SplittableRandom(ordinal).nextLong();
+      builder.addRow("K" + bits % 97, bits % 9_000 * Times.DAY, ~bits, bits / 2, bits % 5 == 0);
+      builder.setOrdinal(ordinal).setLong(0, bits);
+      if (bits > 0) {
+        builder.setString(1, "T" + bits % 11);
+      }
+    }
+    return builder.build();
+  }
+
+  private static boolean isIntact(RecordBatch batch, int row) {
+    long bits = new SplittableRandom(batch.ordinals()[row]).nextLong();
+    return batch.getKey(row).equals("K" + bits % 97)
+        && batch.eventTimes()[row] == bits % 9_000 * Times.DAY
+        && batch.recordIds()[row] == ~bits
+        && batch.knownTimes()[row] == bits / 2
+        && batch.deleted()[row] == (bits % 5 == 0)
+        && Objects.equals(batch.columns().get(0).getValue(row), bits)
+        && Objects.equals(batch.columns().get(1).getValue(row), bits > 0 ? "T" + bits % 11 : null);
+  }
+}
