@@ -8,6 +8,7 @@ package io.fenceline.core.segment;
  */
 public record SegmentStatistics(
     int rowCount,
+    int keyCount,
     long minEventTime,
     long maxEventTime,
     long minKnownTime,
@@ -19,6 +20,7 @@ public record SegmentStatistics(
   public SegmentStatistics shiftOrdinals(long offset) {
     return new SegmentStatistics(
         rowCount,
+        keyCount,
         minEventTime,
         maxEventTime,
         minKnownTime,
@@ -30,7 +32,14 @@ public record SegmentStatistics(
   /** Stamps every row of a feed batch with {@code knownTime}. */
   public SegmentStatistics withKnownTime(long knownTime) {
     return new SegmentStatistics(
-        rowCount, minEventTime, maxEventTime, knownTime, knownTime, minOrdinal, maxOrdinal);
+        rowCount,
+        keyCount,
+        minEventTime,
+        maxEventTime,
+        knownTime,
+        knownTime,
+        minOrdinal,
+        maxOrdinal);
   }
 
   /** Tells whether a row can have an event time in (afterTime, throughTime]. */

@@ -95,6 +95,7 @@ public final class SegmentWriter {
     Range ordinals = findRange(batch.ordinals(), batch.rowCount());
     return new SegmentStatistics(
         batch.rowCount(),
+        order.keys().length,
         eventTimes.min(),
         eventTimes.max(),
         knownTimes.min(),
