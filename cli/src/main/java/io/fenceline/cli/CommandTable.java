@@ -115,6 +115,7 @@ final class CommandTable {
 
     // Tools
     COMMANDS.put("completion", CompletionCommand.class);
+    COMMANDS.put("console", ConsoleCommand.class);
   }
 
   private CommandTable() {}

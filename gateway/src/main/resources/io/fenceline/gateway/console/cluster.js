@@ -1,0 +1,97 @@
+// Node health: one cell for each node, and a table only of those that need attention.
+
+import { fetchJson } from "./api.js";
+import {
+  createBadge,
+  createElement,
+  createError,
+  createFacts,
+  createPanel,
+  createTable,
+} from "./elements.js";
+import { formatBytes, formatCount } from "./format.js";
+
+const ROLES = ["coordinator", "store", "gateway", "worker"];
+
+export function createClusterPage() {
+  const details = createElement("div");
+  let selectedId;
+  return createPanel("Cluster", [], async (_, scheduleRefresh) => {
+    const status = await fetchJson(["cluster"]);
+    scheduleRefresh();
+    const selectNode = (nodeId) => {
+      selectedId = nodeId;
+      details.replaceChildren(
+        ...status.nodes.filter((node) => node.id === nodeId).flatMap(describeNode),
+      );
+    };
+    selectNode(selectedId);
+    const unhealthy = status.nodes.filter((node) => node.state !== "up");
+    return [
+      createCounters(status),
+      status.warnings.map(createError),
+      ROLES.map((role) =>
+        createNodeGrid(
+          role,
+          status.nodes.filter((node) => node.role === role),
+          selectNode,
+        ),
+      ),
+      details,
+      unhealthy.length ? [createElement("h3", {}, "Not up"), createNodeTable(unhealthy)] : null,
+    ];
+  });
+}
+
+function createCounters(status) {
+  return createFacts({
+    "Active runs": formatCount(status.active_run_count),
+    Commits: formatCount(status.commit_count),
+    "Published windows": formatCount(status.published_window_count),
+    "Rejected zombie writes": formatCount(status.stale_token_rejection_count),
+    "Hash mismatches": formatCount(status.hash_mismatch_count),
+    Staged: formatBytes(status.staged_bytes),
+  });
+}
+
+function createNodeGrid(role, nodes, selectNode) {
+  const cells = nodes.map((node) => {
+    const title = `${node.id}: ${node.state}, ${node.lease_count} leases`;
+    const isIdle = role === "worker" && !node.lease_count;
+    const cell = createElement("button", {
+      title,
+      "data-state": node.state,
+      class: isIdle ? "idle" : "",
+    });
+    cell.addEventListener("click", () => selectNode(node.id));
+    return cell;
+  });
+  const upCount = nodes.filter((node) => node.state === "up").length;
+  return [
+    createElement("h3", {}, `${role}s: ${upCount} of ${nodes.length} up`),
+    createElement("div", { class: "nodes" }, cells),
+  ];
+}
+
+function describeNode(node) {
+  const metrics = Object.entries(node.metrics).map(([name, value]) => [
+    name,
+    name.endsWith("_bytes") ? formatBytes(value) : formatCount(value),
+  ]);
+  return [
+    createElement("h3", {}, node.id),
+    createFacts(Object.fromEntries(metrics)),
+    createNodeTable([node]),
+  ];
+}
+
+function createNodeTable(nodes) {
+  return createTable(nodes, {
+    Node: (node) => node.id,
+    State: (node) => createBadge(node.state),
+    Address: (node) => node.address,
+    "Failure domain": (node) => node.failure_domain,
+    Leases: (node) => node.lease_count,
+    Leads: (node) => node.led_groups.join(", "),
+  });
+}

@@ -1,0 +1,33 @@
+// Formats values for display. Times are UTC.
+
+const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
+
+export const formatCount = (count) => count.toLocaleString("en-US");
+export const formatNumber = (value) => String(Number(value.toPrecision(6)));
+
+export function formatTime(time) {
+  return time == null ? null : new Date(time).toISOString().slice(0, 19) + "Z";
+}
+
+export function formatDuration(millis) {
+  if (millis == null) return null;
+  if (Math.abs(millis) < 1000) return `${Math.round(millis)} ms`;
+  const [size, unit] = [
+    [86_400_000, "d"],
+    [3_600_000, "h"],
+    [60_000, "min"],
+    [1000, "s"],
+  ].find(([size]) => Math.abs(millis) >= size);
+  return `${Number((millis / size).toFixed(2))} ${unit}`;
+}
+
+export function formatBytes(byteCount) {
+  const exponent = Math.min(BYTE_UNITS.length - 1, Math.floor(Math.log10(byteCount || 1) / 3));
+  return `${Number((byteCount / 1000 ** exponent).toFixed(1))} ${BYTE_UNITS[exponent]}`;
+}
+
+export function formatPairs(object) {
+  return Object.entries(object)
+    .map(([name, value]) => `${name}=${value}`)
+    .join(" ");
+}

@@ -1,0 +1,38 @@
+"""Python client for Fenceline. Start with `connect()`."""
+
+from fenceline.client import Client, RunOptions, connect
+from fenceline.errors import (
+    AccessError,
+    CompileError,
+    ConflictError,
+    FencelineError,
+    InvalidRequestError,
+    NotFoundError,
+    RunFailedError,
+    UnavailableError,
+)
+from fenceline.frames import Rows
+from fenceline.producer import Producer
+from fenceline.results import Results
+from fenceline.run import Run, RunStatus
+from fenceline.subscription import Window
+
+__all__ = [
+    "AccessError",
+    "Client",
+    "CompileError",
+    "ConflictError",
+    "FencelineError",
+    "InvalidRequestError",
+    "NotFoundError",
+    "Producer",
+    "Results",
+    "Rows",
+    "Run",
+    "RunFailedError",
+    "RunOptions",
+    "RunStatus",
+    "UnavailableError",
+    "Window",
+    "connect",
+]

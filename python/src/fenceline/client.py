@@ -1,0 +1,214 @@
+"""The entry point: datasets, snapshots and the submission of runs."""
+
+import os
+import uuid
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Literal, TypedDict, Unpack
+
+from fenceline.config import read_config
+from fenceline.encoding import Json, Time, build_path
+from fenceline.flow_source import Flow, load_flow
+from fenceline.frames import Frame, Rows, convert_to_table, encode_table
+from fenceline.imports import ImportOptions, ReadOptions, encode_bundle, upload_history
+from fenceline.producer import Producer
+from fenceline.results import Download, Results, list_keys
+from fenceline.run import (
+    PROGRESS_INTERVAL_MILLIS,
+    Run,
+    cancel_on_interrupt,
+    cancel_runs,
+    wait_for_runs,
+)
+from fenceline.subscription import Window
+from fenceline.transport import Request, Transport
+
+# A gateway sorts the selected records before it sends the first byte.
+_SORT_TIMEOUT_SECONDS = 1_800
+_RUN_FIELD_NAMES = {"snapshot": "snapshot_id", "start": "from", "end": "to"}
+
+
+class RunOptions(TypedDict, total=False):
+    """Selects the windows that end in (start, end]: by default, all of the newest snapshot."""
+
+    params: Mapping[str, float]
+    snapshot: str | None
+    start: Time | None
+    end: Time | None
+    mode: Literal["batch", "replay"]
+    recompute: bool
+    speed: float | None
+
+
+def connect(
+    config: str | os.PathLike[str] | None = None, *, retry_timeout_seconds: float = 30
+) -> "Client":
+    """Connect through a client.json: `config`, FENCELINE_CONFIG or the local cluster's."""
+    transport = Transport(read_config(config), retry_timeout_seconds)
+    transport.fetch_json(Request(build_path("ping"), timeout_seconds=10))
+    return Client(transport)
+
+
+class Client:
+    """A connection to a cluster. Calls fail over between its gateways. Thread-safe."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def import_frame(self, dataset: str, frame: Frame, **options: Unpack[ImportOptions]) -> Json:
+        """Append a pandas, Polars or Arrow table to `dataset` atomically."""
+        table = convert_to_table(frame)
+        return upload_history(
+            self._transport,
+            dataset,
+            lambda: encode_table(table),
+            {"file_name": "frame"},
+            {**options, "format": "arrow"},
+        )
+
+    def import_files(
+        self,
+        dataset: str,
+        files: str | os.PathLike[str] | Iterable[str | os.PathLike[str]],
+        **options: Unpack[ImportOptions],
+    ) -> Json:
+        """Append all of `files` to `dataset`, or none. Files that it already has are skipped."""
+        names = [files] if isinstance(files, str | os.PathLike) else files
+        paths = [Path(name) for name in names]
+        return upload_history(
+            self._transport, dataset, lambda: encode_bundle(paths), {"bundle": True}, options
+        )
+
+    def seal_snapshot(self, *datasets: str, frontier: Time | None = None) -> str:
+        """Seal `datasets` (default: all), and return the snapshot's id."""
+        body = {"datasets": datasets, "frontier": frontier}
+        return str(self._transport.post_json(build_path("snapshots"), body)["snapshot_id"])
+
+    def list_datasets(self) -> list[Json]:
+        return list(self._transport.fetch_json(Request(build_path("datasets")))["datasets"])
+
+    def open_dataset(self, dataset: str) -> None:
+        """Make `dataset` live: its frontier follows the cluster's clock."""
+        self._transport.post_json(build_path("datasets", dataset, "open"), {})
+
+    def open_producer(
+        self, dataset: str, producer_id: str, **options: Unpack[ReadOptions]
+    ) -> Producer:
+        """Start a live producer, fencing any other process that uses `producer_id`."""
+        return Producer(self._transport, dataset, producer_id, options)
+
+    def read_dataset(
+        self,
+        dataset: str,
+        as_of: Time,
+        *,
+        keys: Sequence[str] | None = None,
+        start: Time | None = None,
+        end: Time | None = None,
+    ) -> Rows:
+        """Select the records with event times in (start, end], as they were known at `as_of`."""
+        query = {"as_of": as_of, "key": list_keys(keys), "from": start, "to": end}
+        path = build_path("datasets", dataset, "records")
+        return Download(self._transport, path, query, _SORT_TIMEOUT_SECONDS)
+
+    def read_history(
+        self, dataset: str, key: str, event_time: Time | None = None, record_id: int | None = None
+    ) -> Rows:
+        """Select every version of the records of `key`, or of one of them."""
+        query = {"key": key, "event_time": event_time, "record_id": record_id}
+        path = build_path("datasets", dataset, "history")
+        return Download(self._transport, path, query, _SORT_TIMEOUT_SECONDS)
+
+    def check_flow(self, flow: Flow, *, params: Mapping[str, float] | None = None) -> Json:
+        """Compile `flow`, and return its columns, lookback and estimated memory."""
+        return self._transport.post_json(build_path("flows", "check"), _encode_flow(flow, params))
+
+    def run_flow(
+        self,
+        flow: Flow,
+        *,
+        wait: bool = True,
+        show_progress: bool = True,
+        **options: Unpack[RunOptions],
+    ) -> Run:
+        """Publish the windows of `flow`, given as text or a path. Ctrl-C cancels the run."""
+        body = _encode_run(flow, options) | {"wait_millis": PROGRESS_INTERVAL_MILLIS if wait else 0}
+        return self._execute_runs("runs", body, wait=wait, show_progress=show_progress)[0]
+
+    def run_sweep(
+        self,
+        flow: Flow,
+        grid: Mapping[str, Iterable[float]],
+        *,
+        wait: bool = True,
+        show_progress: bool = True,
+        **options: Unpack[RunOptions],
+    ) -> list[Run]:
+        """Run each combination of the parameter values in `grid`, on one snapshot."""
+        values = {name: [float(value) for value in column] for name, column in grid.items()}
+        body = {"run": _encode_run(flow, options), "grid": values}
+        return self._execute_runs("sweeps", body, wait=wait, show_progress=show_progress)
+
+    def start_live(
+        self, flow: Flow, *, params: Mapping[str, float] | None = None, start: Time | None = None
+    ) -> Run:
+        """Start a stream, which first catches up from `start`. It runs until `Run.stop`."""
+        body = _encode_run(flow, {"params": params or {}, "start": start}) | {"mode": "live"}
+        return self._execute_runs("runs", body, wait=False, show_progress=False)[0]
+
+    def get_run(self, run_id: str) -> Run:
+        return Run(self._transport, self._transport.fetch_json(Request(build_path("runs", run_id))))
+
+    def list_runs(
+        self, *, owner: str | None = None, state: str | None = None, limit: int | None = None
+    ) -> list[Run]:
+        """Return the newest runs first."""
+        request = Request(build_path("runs"), {"owner": owner, "state": state, "limit": limit})
+        return [Run(self._transport, run) for run in self._transport.fetch_json(request)["runs"]]
+
+    def get_results(self, source: str) -> Results:
+        """Select the results of a run id, or of a flow as `[OWNER:]NAME@VERSION`."""
+        return Results(self._transport, source)
+
+    def subscribe_results(
+        self,
+        source: str | Run,
+        *,
+        keys: Sequence[str] | None = None,
+        after: Time | None = None,
+        end: Time | None = None,
+    ) -> Iterator[Window]:
+        """See `Results.subscribe_results`."""
+        results = self.get_results(source) if isinstance(source, str) else source
+        return results.subscribe_results(keys=keys, after=after, end=end)
+
+    def get_cluster_status(self) -> Json:
+        return self._transport.fetch_json(Request(build_path("cluster")))
+
+    def _execute_runs(
+        self, endpoint: str, body: Json, *, wait: bool, show_progress: bool
+    ) -> list[Run]:
+        try:
+            runs = self._submit_runs(endpoint, body)
+        except KeyboardInterrupt:
+            # The submission may have arrived. Repeating it is idempotent and returns the run ids.
+            cancel_runs(self._submit_runs(endpoint, body))
+            raise
+        if wait:
+            with cancel_on_interrupt(runs):
+                wait_for_runs(runs, show_progress=show_progress)
+        return runs
+
+    def _submit_runs(self, endpoint: str, body: Json) -> list[Run]:
+        response = self._transport.post_json(build_path(endpoint), body)
+        return [Run(self._transport, run) for run in response.get("runs", [response])]
+
+
+def _encode_flow(flow: Flow, params: Mapping[str, float] | None) -> Json:
+    values = {name: float(value) for name, value in (params or {}).items()}
+    return {"flow": load_flow(flow), "params": values}
+
+
+def _encode_run(flow: Flow, options: RunOptions) -> Json:
+    body = {_RUN_FIELD_NAMES.get(name, name): value for name, value in options.items()}
+    return body | _encode_flow(flow, options.get("params")) | {"idempotency_key": str(uuid.uuid4())}

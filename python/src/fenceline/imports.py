@@ -1,0 +1,87 @@
+"""Uploads history. The options are the import flags of docs/import.md."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Literal, TypedDict
+
+from fenceline.encoding import Json, build_path, encode_json, list_names
+from fenceline.errors import InvalidRequestError
+from fenceline.transport import Request, Transport
+
+_CHUNK_BYTE_COUNT = 1 << 20
+_IMPORT_TIMEOUT_SECONDS = 3_600
+_LIST_OPTIONS = {"key", "columns", "null_values"}
+_REQUEST_OPTIONS = {"known_delay", "repeats", "backfill"}
+
+
+class ReadOptions(TypedDict, total=False):
+    """How columns become record versions."""
+
+    format: Literal["csv", "jsonl", "parquet", "arrow"]
+    key: str | Sequence[str]
+    key_from_filename: bool
+    key_separator: str
+    event_time: str
+    known_time: str
+    record_id: str
+    deleted: str
+    columns: Sequence[str]
+    types: dict[str, Literal["float64", "int64", "boolean", "string"]]
+    time_unit: Literal["s", "ms", "us", "ns"]
+    time_format: str
+    timezone: str
+    delimiter: str
+    encoding: str
+    decimal_comma: bool
+    thousands_separator: str
+    null_values: Sequence[str]
+
+
+class ImportOptions(ReadOptions, total=False):
+    """Adds the rules on known time and repeats."""
+
+    known_delay: str
+    repeats: Literal["revisions", "records"]
+    backfill: bool
+
+
+def encode_read_options(options: Mapping[str, Any]) -> Json:
+    return {
+        name: list_names(value) if name in _LIST_OPTIONS else value
+        for name, value in options.items()
+    }
+
+
+def upload_history(
+    transport: Transport,
+    dataset: str,
+    create_body: Callable[[], Iterable[bytes]],
+    query: Json,
+    options: Mapping[str, object],
+) -> Json:
+    read_options = encode_read_options(options)
+    rules = {name: read_options.pop(name) for name in _REQUEST_OPTIONS & read_options.keys()}
+    path = build_path("datasets", dataset, "import")
+    full_query = query | rules | {"options": read_options}
+    return transport.fetch_json(Request(path, full_query, create_body, _IMPORT_TIMEOUT_SECONDS))
+
+
+def encode_bundle(files: Sequence[Path]) -> Iterator[bytes]:
+    """Yield each file's header line and bytes."""
+    for file in files:
+        try:
+            yield from _encode_bundle_entry(file)
+        except OSError as error:
+            # The HTTP layer would report an OSError as a broken connection.
+            message = f"Cannot read {file}: {error.strerror}"
+            raise InvalidRequestError("INVALID_ARGUMENT", message) from None
+
+
+def _encode_bundle_entry(file: Path) -> Iterator[bytes]:
+    byte_count = file.stat().st_size
+    with file.open("rb") as stream:
+        yield (encode_json({"name": str(file), "byte_count": byte_count}) + "\n").encode()
+        while chunk := stream.read(min(_CHUNK_BYTE_COUNT, byte_count - stream.tell())):
+            yield chunk
+        if stream.tell() != byte_count or stream.read(1):
+            raise InvalidRequestError("INVALID_INPUT", f"{file} changed during its upload")

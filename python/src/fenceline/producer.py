@@ -1,0 +1,135 @@
+"""Exactly-once appends to a live dataset."""
+
+import contextlib
+import threading
+import uuid
+from collections import deque
+from collections.abc import Iterator
+from datetime import datetime
+from typing import Self
+
+import pyarrow as pa
+
+from fenceline.encoding import Json, build_path
+from fenceline.errors import ConflictError, FencelineError, InvalidRequestError, UnavailableError
+from fenceline.frames import Frame, convert_to_table, encode_table
+from fenceline.imports import ReadOptions, encode_read_options
+from fenceline.transport import Request, Transport
+
+_MAX_BATCH_BYTE_COUNT = 32 << 20
+_MAX_BATCH_CELL_COUNT = 2 << 20
+_SYSTEM_COLUMN_COUNT = 5
+_MAX_RESUME_COUNT = 5
+_RENEWAL_INTERVAL_SECONDS = 2
+# Short, so that the producer leaves a stalled gateway before its lease expires.
+_TIMEOUT_SECONDS = 4
+
+
+class Producer:
+    """Appends rows in order and exactly once, through any gateway. Use it from one thread.
+
+    Invariant: a batch keeps its sequence number until it is known to be committed or refused.
+    """
+
+    def __init__(
+        self, transport: Transport, dataset: str, producer_id: str, options: ReadOptions
+    ) -> None:
+        self._transport = transport
+        self._path = build_path("datasets", dataset, "producers", producer_id)
+        self._options = encode_read_options(options) | {"format": "arrow"}
+        self._session_id = str(uuid.uuid4())
+        self._pending_batches: deque[tuple[int, bytes]] = deque()
+        self._lease_lock = threading.Lock()
+        self._close_event = threading.Event()
+        self._fence_token = 0
+        self._next_sequence: int = self._acquire_lease(is_resume=False)["next_sequence"]
+        self.last_known_time: datetime | None = None
+        """The known time that the cluster gave the newest batch, truncated to microseconds."""
+        threading.Thread(target=self._renew_until_closed, daemon=True).start()
+
+    def append_frame(self, frame: Frame) -> None:
+        """Return once the rows are durable.
+
+        After `UnavailableError` or an interrupt, call `flush` instead of appending them again.
+        """
+        if self._close_event.is_set():
+            raise ConflictError("INVALID_STATE", "The producer is closed")
+        if self._pending_batches:
+            raise ConflictError("INVALID_STATE", "An earlier append is unfinished: call flush()")
+        batches = list(_encode_batches(convert_to_table(frame)))
+        self._pending_batches.extend(enumerate(batches, self._next_sequence))
+        self.flush()
+
+    def flush(self) -> None:
+        """Finish an interrupted append."""
+        appended_row_count = 0
+        while self._pending_batches:
+            sequence, batch = self._pending_batches[0]
+            try:
+                result = self._commit_batch(sequence, batch)
+            except (InvalidRequestError, ConflictError) as error:
+                self._pending_batches.clear()
+                error.add_note(f"{appended_row_count} rows before the refused batch were appended")
+                raise
+            self._next_sequence = sequence + 1
+            self._pending_batches.popleft()
+            self.last_known_time = datetime.fromisoformat(result["known_time"])
+            appended_row_count += result["row_count"]
+
+    def close(self) -> None:
+        """Flush, and release the lease."""
+        self._close_event.set()
+        self.flush()
+        # Every batch is committed, and an unreleased lease expires by itself.
+        with self._lease_lock, contextlib.suppress(UnavailableError, ConflictError):
+            body = {"fence_token": self._fence_token}
+            self._transport.post_json(f"{self._path}/close", body, _TIMEOUT_SECONDS)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _commit_batch(self, sequence: int, batch: bytes) -> Json:
+        for _ in range(_MAX_RESUME_COUNT):
+            try:
+                return self._send_batch(sequence, batch)
+            except ConflictError as error:
+                if error.code != "STALE_FENCE_TOKEN":
+                    raise
+            # Replaces an expired lease, and fails if another session has taken the producer id.
+            self._acquire_lease(is_resume=True)
+        return self._send_batch(sequence, batch)
+
+    def _send_batch(self, sequence: int, batch: bytes) -> Json:
+        query = {"fence_token": self._fence_token, "sequence": sequence, "options": self._options}
+        request = Request(f"{self._path}/batches", query, lambda: batch, _TIMEOUT_SECONDS)
+        return self._transport.fetch_json(request)
+
+    def _acquire_lease(self, *, is_resume: bool) -> Json:
+        body = {"session_id": self._session_id, "resume": is_resume}
+        state = self._transport.post_json(f"{self._path}/open", body, _TIMEOUT_SECONDS)
+        self._fence_token = max(self._fence_token, state["fence_token"])
+        return state
+
+    def _renew_until_closed(self) -> None:
+        while not self._close_event.wait(_RENEWAL_INTERVAL_SECONDS):
+            # The next append reports any failure that persists.
+            with self._lease_lock, contextlib.suppress(FencelineError):
+                if not self._close_event.is_set():
+                    self._acquire_lease(is_resume=True)
+
+
+def _encode_batches(table: pa.Table) -> Iterator[bytes]:
+    """Halve `table` until each part is within the server's limits."""
+    if table.num_rows == 0:
+        return
+    if table.num_rows * (table.num_columns + _SYSTEM_COLUMN_COUNT) <= _MAX_BATCH_CELL_COUNT:
+        batch = b"".join(encode_table(table))
+        if len(batch) <= _MAX_BATCH_BYTE_COUNT or table.num_rows == 1:
+            yield batch
+            return
+    middle_index = table.num_rows // 2
+    yield from _encode_batches(table.slice(0, middle_index))
+    yield from _encode_batches(table.slice(middle_index))

@@ -1,0 +1,96 @@
+"""Reads published windows and stored records."""
+
+from collections.abc import Iterator, Sequence
+
+import pyarrow as pa
+
+from fenceline.encoding import Json, Time, build_path, list_names
+from fenceline.errors import InvalidRequestError
+from fenceline.frames import Rows
+from fenceline.subscription import Window, open_subscription
+from fenceline.transport import Request, Transport
+
+_COMPUTE_TIMEOUT_SECONDS = 300
+
+
+class Download(Rows):
+    """Rows that each conversion fetches from the cluster."""
+
+    def __init__(self, transport: Transport, path: str, query: Json, timeout_seconds: float = 60):
+        self._transport = transport
+        self._request = Request(path, query | {"format": "arrow"}, None, timeout_seconds)
+
+    def to_arrow(self) -> pa.Table:
+        return self._transport.fetch_table(self._request)
+
+
+class Results(Rows):
+    """The published windows of a run, or of a flow named `[OWNER:]NAME@VERSION`.
+
+    Tables have the columns `window_end`, `as_of`, `key` and then the flow's outputs.
+    """
+
+    def __init__(self, transport: Transport, source: str) -> None:
+        self._transport = transport
+        self._source = source
+
+    def to_arrow(self) -> pa.Table:
+        return self.select_rows().to_arrow()
+
+    def select_rows(
+        self,
+        *,
+        keys: Sequence[str] | None = None,
+        start: Time | None = None,
+        end: Time | None = None,
+    ) -> Rows:
+        """Select the rows of `keys` in the windows that end in (start, end]."""
+        query = {"key": list_keys(keys), "from": start, "to": end}
+        return Download(self._transport, build_path("results", self._source), query)
+
+    def subscribe_results(
+        self,
+        *,
+        keys: Sequence[str] | None = None,
+        after: Time | None = None,
+        end: Time | None = None,
+    ) -> Iterator[Window]:
+        """Yield each window that ends in (after, end] once and in order, until the run ends."""
+        query = {"key": list_keys(keys), "after": after, "to": end}
+        return open_subscription(self._transport, self._source, query)
+
+    def get_hashes(self) -> dict[str, str]:
+        """Return each window's content hash by its end."""
+        text = self._transport.fetch_text(Request(build_path("results", self._source, "hashes")))
+        return dict(line.split() for line in text.splitlines())
+
+    def explain_value(
+        self,
+        window_end: Time,
+        key: str | None = None,
+        column: str | None = None,
+        *,
+        limit: int | None = None,
+    ) -> Json:
+        """Return a value's provenance. `limit` bounds each list of input versions."""
+        query = {"window_end": window_end, "key": key, "column": column, "limit": limit}
+        return self._fetch_report("explain", query)
+
+    def measure_drift(
+        self, *, start: Time | None = None, end: Time | None = None, limit: int | None = None
+    ) -> Json:
+        """Compare up to `limit` published windows with hindsight. Publishes nothing."""
+        return self._fetch_report("drift", {"from": start, "to": end, "limit": limit})
+
+    def _fetch_report(self, name: str, query: Json) -> Json:
+        path = build_path("results", self._source, name)
+        return self._transport.fetch_json(Request(path, query, None, _COMPUTE_TIMEOUT_SECONDS))
+
+
+def list_keys(keys: Sequence[str] | None) -> list[str]:
+    """Refuse an empty selection, which the HTTP API would read as all keys."""
+    if keys is None:
+        return []
+    if not (names := list_names(keys)):
+        raise InvalidRequestError("INVALID_ARGUMENT", "keys is empty; pass None for all keys")
+    return names

@@ -1,0 +1,128 @@
+"""Runs: their state, waiting and control."""
+
+import uuid
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, fields
+from typing import Literal, Self
+
+from tqdm.auto import tqdm
+
+from fenceline.encoding import Json, Time, build_path
+from fenceline.errors import ConflictError, RunFailedError
+from fenceline.results import Results
+from fenceline.transport import Request, Transport
+
+PROGRESS_INTERVAL_MILLIS = 250
+
+
+@dataclass(frozen=True)
+class RunStatus:
+    """A run's state at one moment. The fields are those of the HTTP API."""
+
+    run_id: str
+    flow_id: str
+    flow_name: str
+    snapshot_id: str | None
+    owner: str
+    params: dict[str, float]
+    mode: Literal["batch", "replay", "live"]
+    state: Literal["running", "succeeded", "failed", "cancelled"]
+    window_count: int
+    published_window_count: int
+    computed_window_count: int
+    lag_millis: int | None
+    error: Json | None
+
+
+class Run(Results):
+    """A batch, replay or live run. `status` is the last state that this object saw."""
+
+    def __init__(self, transport: Transport, response: Json) -> None:
+        self.status = _parse_status(response)
+        self.run_id = self.status.run_id
+        super().__init__(transport, self.run_id)
+
+    def __repr__(self) -> str:
+        status = self.status
+        return (
+            f"<Run {self.run_id} of {status.flow_name}: {status.state}, "
+            f"{status.published_window_count}/{status.window_count} windows>"
+        )
+
+    def refresh_status(self, wait_millis: int = 0) -> RunStatus:
+        """Fetch the state, waiting up to `wait_millis` for the run to end."""
+        request = Request(build_path("runs", self.run_id), {"wait_millis": wait_millis})
+        self.status = _parse_status(self._transport.fetch_json(request))
+        return self.status
+
+    def wait(self, *, show_progress: bool = True) -> Self:
+        """Wait for the end, and raise `RunFailedError` unless the run succeeded."""
+        wait_for_runs([self], show_progress=show_progress)
+        return self
+
+    def cancel(self) -> None:
+        """Cancel the run. Its published windows stay."""
+        self._post_action("cancel")
+
+    def stop(self) -> None:
+        """End a live run normally."""
+        self._post_action("stop")
+
+    def retry(self) -> None:
+        """Resume a failed or cancelled run."""
+        self._post_action("retry")
+
+    def verify_results(self, *, start: Time | None = None, end: Time | None = None) -> "Run":
+        """Recompute the published windows, and raise `RunFailedError` if a hash differs."""
+        body = {"from": start, "to": end, "idempotency_key": str(uuid.uuid4())}
+        response = self._transport.post_json(build_path("runs", self.run_id, "verify"), body)
+        verification = Run(self._transport, response)
+        with cancel_on_interrupt([verification]):
+            return verification.wait()
+
+    def _post_action(self, action: str) -> None:
+        path = build_path("runs", self.run_id, action)
+        self.status = _parse_status(self._transport.post_json(path, {}))
+
+
+def wait_for_runs(runs: Sequence[Run], *, show_progress: bool) -> None:
+    """Wait for all `runs` under one progress bar, then raise the first failure."""
+    with tqdm(
+        desc=runs[0].status.flow_name,
+        total=sum(run.status.window_count for run in runs),
+        unit=" windows",
+        delay=PROGRESS_INTERVAL_MILLIS / 1_000,
+        disable=not show_progress,
+    ) as progress_bar:
+        for run in runs:
+            progress_bar.update(run.status.published_window_count)
+            while run.status.state == "running":
+                previous_count = run.status.published_window_count
+                status = run.refresh_status(PROGRESS_INTERVAL_MILLIS)
+                progress_bar.update(status.published_window_count - previous_count)
+    for run in runs:
+        if run.status.state != "succeeded":
+            error = run.status.error or {"code": "CANCELLED", "message": "it was cancelled"}
+            raise RunFailedError(error["code"], f"Run {run.run_id} ended: {error['message']}")
+
+
+@contextmanager
+def cancel_on_interrupt(runs: Sequence[Run]) -> Iterator[None]:
+    """Cancel the unfinished `runs` on Ctrl-C."""
+    try:
+        yield
+    except KeyboardInterrupt:
+        cancel_runs(runs)
+        raise
+
+
+def cancel_runs(runs: Sequence[Run]) -> None:
+    for run in runs:
+        if run.status.state == "running":
+            with suppress(ConflictError):  # It ended meanwhile.
+                run.cancel()
+
+
+def _parse_status(response: Json) -> RunStatus:
+    return RunStatus(**{field.name: response[field.name] for field in fields(RunStatus)})

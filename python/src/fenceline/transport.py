@@ -1,0 +1,128 @@
+"""HTTP calls that fail over between gateways."""
+
+import json
+import random
+import ssl
+import time
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import pyarrow as pa
+import urllib3
+from urllib3 import BaseHTTPResponse
+from urllib3.exceptions import HTTPError, ReadTimeoutError
+
+from fenceline.config import ClientConfig
+from fenceline.encoding import Json, encode_json, encode_query
+from fenceline.errors import FencelineError, UnavailableError, create_error
+
+T = TypeVar("T")
+
+_MAX_BACKOFF_SECONDS = 0.5
+_MAX_IDLE_CONNECTION_COUNT = 16
+
+
+@dataclass(frozen=True)
+class Request:
+    """An idempotent request: a POST if it has a body. Each attempt calls `create_body` again."""
+
+    path: str
+    query: Mapping[str, object] = field(default_factory=dict)
+    create_body: Callable[[], bytes | Iterable[bytes]] | None = None
+    timeout_seconds: float = 60
+
+
+class Transport:
+    """Uses one gateway until it fails, then repeats the request on the next. Thread-safe."""
+
+    def __init__(self, config: ClientConfig, retry_timeout_seconds: float) -> None:
+        self._gateways = config.gateways
+        self._gateway_index = random.randrange(len(config.gateways))
+        self._retry_timeout_seconds = retry_timeout_seconds
+        self._has_connected = False
+        self._pool = urllib3.PoolManager(
+            headers={"Authorization": f"Bearer {config.token}"},
+            maxsize=_MAX_IDLE_CONNECTION_COUNT,
+            retries=False,
+            ssl_context=ssl.create_default_context(cadata=config.ca_certificate)
+            if config.ca_certificate
+            else None,
+        )
+
+    def post_json(self, path: str, body: Mapping[str, object], timeout_seconds: float = 60) -> Json:
+        return self.fetch_json(Request(path, {}, encode_json(body).encode, timeout_seconds))
+
+    def fetch_json(self, request: Request) -> Json:
+        return dict(json.loads(self.fetch_text(request)))
+
+    def fetch_text(self, request: Request) -> str:
+        return self._call_with_failover(request, lambda response: response.read().decode())
+
+    def fetch_table(self, request: Request) -> pa.Table:
+        """Download an Arrow stream. A download that breaks midway starts again."""
+        return self._call_with_failover(request, _read_table)
+
+    def open_stream(self, request: Request) -> BaseHTTPResponse:
+        """Return a successful response whose body the caller reads and closes."""
+        return self._call_with_failover(request, lambda response: response)
+
+    def select_next_gateway(self) -> None:
+        self._gateway_index = (self._gateway_index + 1) % len(self._gateways)
+
+    def _call_with_failover(self, request: Request, consume: Callable[[BaseHTTPResponse], T]) -> T:
+        deadline = time.monotonic() + self._retry_timeout_seconds
+        first_index = self._gateway_index
+        attempt_count = 0
+        while True:
+            attempt_count += 1
+            index = (first_index + attempt_count - 1) % len(self._gateways)
+            self._gateway_index = index
+            try:
+                return self._call_gateway(self._gateways[index], request, consume)
+            except UnavailableError as error:
+                # Before the first contact, a stopped cluster is reported after one round.
+                has_time_left = self._has_connected and time.monotonic() < deadline
+                is_exhausted = attempt_count >= len(self._gateways) and not has_time_left
+                if is_exhausted or error.code == "QUOTA_EXCEEDED":
+                    raise
+            if attempt_count % len(self._gateways) == 0:
+                time.sleep(min(_MAX_BACKOFF_SECONDS, 0.02 * attempt_count))
+
+    def _call_gateway(
+        self, gateway: str, request: Request, consume: Callable[[BaseHTTPResponse], T]
+    ) -> T:
+        try:
+            response = self._pool.request(
+                "POST" if request.create_body else "GET",
+                f"{gateway}{request.path}?{encode_query(request.query)}".removesuffix("?"),
+                body=request.create_body() if request.create_body else None,
+                timeout=request.timeout_seconds,
+                preload_content=False,
+                redirect=False,
+            )
+            self._has_connected = True
+            if response.status != 200:
+                raise _read_error(gateway, response)
+            return consume(response)
+        except HTTPError as error:
+            self._has_connected |= isinstance(error, ReadTimeoutError)
+            message = f"Gateway {gateway} is unreachable: {error}"
+            raise UnavailableError("UNAVAILABLE", message) from None
+
+
+def _read_table(response: BaseHTTPResponse) -> pa.Table:
+    with response:
+        table = pa.ipc.open_stream(response).read_all()
+        response.read()  # Raises unless the final HTTP chunk arrives.
+        return table
+
+
+def _read_error(gateway: str, response: BaseHTTPResponse) -> FencelineError:
+    try:
+        return create_error(json.loads(response.read()), response.status)
+    except (ValueError, KeyError, TypeError):
+        message = f"Gateway {gateway} answered with HTTP status {response.status}"
+        is_retryable = response.status >= 500
+        code = "UNAVAILABLE" if is_retryable else "INVALID_ARGUMENT"
+        return create_error({"code": code, "message": message, "retryable": is_retryable})

@@ -1,0 +1,98 @@
+import os
+import signal
+import threading
+from datetime import UTC, date, datetime
+
+import numpy as np
+import pytest
+from local_cluster import wait_until
+
+import fenceline
+
+
+def test_results_use_only_what_was_known(run):
+    expected = [10, 100, 30, 100, 31, 100]
+
+    assert run.to_arrow().column_names == ["window_end", "as_of", "key", "total"]
+    assert run.to_arrow()["total"].to_pylist() == expected
+    assert run.to_pandas()["total"].tolist() == expected
+    assert run.to_polars()["total"].to_list() == expected
+    assert run.to_pandas()["key"].tolist() == ["A", "NA"] * 3
+
+
+def test_selects_keys_and_windows(run):
+    rows = run.select_rows(keys=["A"], start=date(2024, 1, 2), end=datetime(2024, 1, 3, tzinfo=UTC))
+
+    assert rows.to_polars()["total"].to_list() == [30]
+    with pytest.raises(fenceline.InvalidRequestError, match="keys is empty"):
+        run.select_rows(keys=[])
+
+
+def test_sweep_runs_each_value(client, flow, snapshot):
+    runs = client.run_sweep(flow, {"n": np.arange(1, 3)}, snapshot=snapshot, end="2024-01-03")
+
+    totals = {
+        run.status.params["n"]: run.select_rows(keys=["A"]).to_polars()["total"].to_list()
+        for run in runs
+    }
+    assert totals == {1: [10, 20], 2: [10, 30]}
+
+
+def test_flow_file_with_nested_includes_has_the_same_id(client, flow, run, snapshot, tmp_path):
+    (tmp_path / "library").mkdir()
+    (tmp_path / "main.flow").write_text('flow total\ninclude "library/outer.flow"\n')
+    (tmp_path / "library/outer.flow").write_text('include "inner.flow"\n')
+    (tmp_path / "library/inner.flow").write_text(flow.replace("flow total", ""))
+
+    replay = client.run_flow(
+        tmp_path / "main.flow", snapshot=snapshot, end="2024-01-04", mode="replay"
+    )
+
+    assert client.check_flow(flow)["flow_id"] == replay.status.flow_id
+    assert replay.status.computed_window_count == 3
+    assert replay.get_hashes() == run.get_hashes()
+
+
+def test_provenance_shows_the_unseen_revision(run):
+    explanation = run.explain_value("2024-01-03", "A", "total")
+
+    assert explanation["values"] == {"total": 30}
+    assert [version["values"] for version in explanation["inputs"][0]["later_versions"]] == [
+        {"price": 11}
+    ]
+    assert run.measure_drift()["columns"][0]["changed_count"] == 2
+    assert run.verify_results().status.computed_window_count == 3
+
+
+def test_interrupt_cancels_the_run(client, flow, snapshot):
+    def find_replays():
+        return [run for run in client.list_runs() if run.status.params.get("n") == 7]
+
+    def interrupt_when_submitted():
+        wait_until(find_replays)
+        os.kill(os.getpid(), signal.SIGINT)
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    threading.Thread(target=interrupt_when_submitted, daemon=True).start()
+    with pytest.raises(KeyboardInterrupt):
+        client.run_flow(flow, params={"n": 7}, snapshot=snapshot, mode="replay", speed=1_000)
+
+    with pytest.raises(fenceline.RunFailedError, match="CANCELLED"):
+        client.get_run(find_replays()[0].run_id).wait()
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_type", "expected_code"),
+    [
+        ({"params": {"n": -1}}, fenceline.CompileError, "COMPILE_ERROR"),
+        ({"end": "2025-01-01"}, fenceline.InvalidRequestError, "BEYOND_FRONTIER"),
+        ({"end": datetime(2024, 1, 3)}, fenceline.InvalidRequestError, "INVALID_ARGUMENT"),
+        ({"ends": "2024-01-03"}, fenceline.InvalidRequestError, "INVALID_ARGUMENT"),
+        ({"snapshot": "0" * 64}, fenceline.NotFoundError, "NOT_FOUND"),
+    ],
+)
+def test_errors_are_typed(client, flow, snapshot, options, expected_type, expected_code):
+    with pytest.raises(expected_type) as failure:
+        client.run_flow(flow, **{"snapshot": snapshot} | options)
+
+    assert failure.value.code == expected_code

@@ -1,0 +1,47 @@
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pyarrow as pa
+import pytest
+
+import fenceline
+from fenceline.config import ClientConfig
+from fenceline.frames import encode_table
+from fenceline.transport import Request, Transport
+
+
+class TruncatingHandler(BaseHTTPRequestHandler):
+    """Closes the connection between two Arrow batches, where a stream may validly end."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        batch = next(encode_table(pa.table({"value": [1.0]})))
+        self.send_response(200)
+        self.send_header("Transfer-Encoding", "chunked")
+        self.end_headers()
+        self.wfile.write(b"%x\r\n%s\r\n" % (len(batch), batch))
+        self.close_connection = True
+
+
+def test_truncated_download_is_an_error():
+    with ThreadingHTTPServer(("127.0.0.1", 0), TruncatingHandler) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        config = ClientConfig([f"http://127.0.0.1:{server.server_port}"], "token", None)
+
+        with pytest.raises(fenceline.UnavailableError):
+            Transport(config, retry_timeout_seconds=0).fetch_table(Request("/"))
+
+
+def test_wrong_token_is_refused(cluster, tmp_path):
+    config = json.loads(cluster.config_file.read_text()) | {"token": "wrong"}
+    (tmp_path / "client.json").write_text(json.dumps(config))
+
+    with pytest.raises(fenceline.AccessError, match="UNAUTHENTICATED"):
+        fenceline.connect(tmp_path / "client.json")
+
+
+def test_missing_configuration_names_the_fix(tmp_path):
+    with pytest.raises(fenceline.InvalidRequestError, match="cluster up"):
+        fenceline.connect(tmp_path / "client.json")

@@ -1,0 +1,84 @@
+package io.fenceline.testing;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.fenceline.core.TimeSource;
+import java.time.Instant;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ArchitectureTest {
+  private static final JavaClasses CLASSES = new ClassFileImporter().importPackages("io.fenceline");
+
+  @ParameterizedTest
+  @CsvSource({
+    "core, core",
+    "spi, spi",
+    "flow, flow core spi",
+    "engine, engine flow core spi",
+    "rpc, rpc core",
+    "coordinator, coordinator rpc core",
+    "store, store rpc core",
+    "worker, worker engine flow spi rpc core",
+    "client, client core",
+    "ingest, ingest client rpc core",
+    "gateway, gateway ingest client engine flow rpc core",
+    "node, node coordinator store worker gateway client rpc core",
+    "cli, cli node ingest flow client core"
+  })
+  void moduleDependsOnlyOnAllowedModules(String module, String allowedModules) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages(module))
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAPackage("io.fenceline..")
+                .and(JavaClass.Predicates.resideOutsideOfPackages(toPackages(allowedModules))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void engineUsesNoSocketsThreadsOrClocks() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages("engine"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("java.net..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, TimeSource.class)
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "log1p", "exp", "expm1", "tanh"})
+  void kernelsUseNoPlatformDependentMath(String methodName) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages("engine flow.operator"))
+        .should()
+        .callMethod(Math.class, methodName, double.class)
+        .orShould()
+        .callMethod(Math.class, "pow", double.class, double.class)
+        .check(CLASSES);
+  }
+
+  private static String[] toPackages(String modules) {
+    return Arrays.stream(modules.split(" ", -1))
+        .map(module -> "io.fenceline." + module + "..")
+        .toArray(String[]::new);
+  }
+}
