@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
@@ -120,16 +121,20 @@ final class CommandTable {
 
   private CommandTable() {}
 
+  static Set<String> listCommandNames() {
+    return COMMANDS.keySet();
+  }
+
   /** Adds the command that {@code arguments} name to {@code root}, or all if they name none. */
   static void addCommands(CommandLine root, List<String> arguments) {
     String words = String.join(" ", removeConfigOption(arguments)) + " ";
-    for (String name : COMMANDS.keySet()) {
+    for (String name : listCommandNames()) {
       if (words.startsWith(name + " ") && !name.equals("completion")) {
         addCommand(root, name);
         return;
       }
     }
-    for (String name : COMMANDS.keySet()) {
+    for (String name : listCommandNames()) {
       addCommand(root, name);
     }
   }

@@ -1,5 +1,7 @@
 package io.fenceline.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.core.ErrorCode;
@@ -9,9 +11,15 @@ import io.fenceline.rpc.cluster.NodeMetrics;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.io.QuietException;
+import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,13 +58,31 @@ public final class RequestDispatcher {
             endpoint.hasJsonBody() ? call.readRequestBody(MAX_JSON_BYTES) : new byte[0];
         Q request =
             RequestBinder.bindRequest(
-                endpoint.requestType(), context.pathParamMap(), context.queryParamMap(), jsonBody);
+                endpoint.requestType(),
+                context.pathParamMap(),
+                parseQuery(context.queryString()),
+                jsonBody);
         route.handler().handle(call, request);
       }
     } catch (Throwable failure) {
       // An Error too: left to the server, it would end a streamed response as if it were complete.
       reportFailure(endpoint, call, failure);
     }
+  }
+
+  /** Javalin's own parser drops a malformed parameter, which would silently select its default. */
+  private static Map<String, List<String>> parseQuery(@Nullable String query) {
+    var parameters = new LinkedHashMap<String, List<String>>();
+    try {
+      UrlEncoded.decodeTo(
+          Objects.requireNonNullElse(query, ""),
+          (name, value) -> parameters.computeIfAbsent(name, _ -> new ArrayList<>()).add(value),
+          UTF_8);
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT, "Invalid percent-encoding in the query", e);
+    }
+    return parameters;
   }
 
   private static String getBearerToken(Context context) {

@@ -1,0 +1,45 @@
+package io.fenceline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.TableFormat;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class OutputOptionsTest {
+  @TempDir private Path directory;
+
+  private static OutputOptions parseOptions(String... arguments) {
+    return CommandLine.populateCommand(new OutputOptions(), arguments);
+  }
+
+  @Test
+  void takesTheFormatFromTheExtensionUnlessItIsGiven() {
+    assertThat(parseOptions("-o", "a.Parquet").getFormat()).isEqualTo(TableFormat.PARQUET);
+    assertThat(parseOptions("-o", "a.parquet", "--format", "JSONL").getFormat())
+        .isEqualTo(TableFormat.JSONL);
+    assertThat(parseOptions("-o", "a.txt").getFormat()).isEqualTo(TableFormat.CSV);
+  }
+
+  @Test
+  void keepsTheOldFileIfTheDownloadFailsMidway() throws IOException {
+    Path file = Files.writeString(directory.resolve("results.csv"), "old");
+    InputStream brokenStream = InputStream.nullInputStream();
+    brokenStream.close();
+    var download = new SequenceInputStream(new ByteArrayInputStream(new byte[100]), brokenStream);
+
+    assertThatThrownBy(() -> parseOptions("-o", file.toString()).saveDownload(download, null))
+        .isInstanceOf(IOException.class);
+
+    assertThat(file).hasContent("old");
+    assertThat(directory.toFile().list()).containsExactly("results.csv");
+  }
+}

@@ -1,0 +1,249 @@
+package io.fenceline.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.TableFormat;
+import io.fenceline.client.http.BodyWriter;
+import io.fenceline.client.http.ByteStream;
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.GatewayConnection;
+import io.fenceline.client.http.Permission;
+import io.fenceline.client.users.Quota;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.TimeSource;
+import io.fenceline.rpc.cluster.NodeMetrics;
+import io.fenceline.rpc.transport.Address;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tests the server together with the client's HTTP layer, over loopback. */
+class HttpServerTest {
+  record Options(String name, int count) {}
+
+  record Echo(
+      String id,
+      @Nullable Instant time,
+      List<String> tag,
+      @Nullable TableFormat format,
+      @Nullable Options options,
+      long count) {}
+
+  record Size(long byteCount) {}
+
+  private static final Endpoint<Echo, Echo> GET_ECHO =
+      Endpoint.get("/v1/echo/{id}", Permission.READ, "", Echo.class, Echo.class);
+  private static final Endpoint<Echo, Echo> POST_ECHO =
+      Endpoint.post("/v1/echo/{id}", Permission.READ, "", Echo.class, Echo.class);
+  private static final Endpoint<Empty, Empty> RESTRICTED =
+      Endpoint.post("/v1/restricted", Permission.ADMIN, "", Empty.class, Empty.class).withUpload();
+  private static final Endpoint<Empty, Size> UPLOAD =
+      Endpoint.post("/v1/upload", Permission.READ, "", Empty.class, Size.class).withUpload();
+  private static final Endpoint<Size, ByteStream> FAILING_STREAM =
+      Endpoint.get("/v1/stream", Permission.READ, "", Size.class, ByteStream.class);
+  private static final Echo ECHO =
+      new Echo(
+          "a b/é+%",
+          Instant.parse("2024-01-02T03:04:05.000000006Z"),
+          List.of("x,y", "&=?"),
+          TableFormat.ARROW,
+          new Options("{\"}", 3),
+          7);
+
+  private final CompletableFuture<Long> uploadOutcome = new CompletableFuture<>();
+  private final CompletableFuture<Empty> uploadStart = new CompletableFuture<>();
+  @AutoClose private final HttpServer server = startServer();
+  private final GatewayConnection connection = connect("valid", server);
+
+  private HttpServer startServer() {
+    var router = new Router();
+    router.add(GatewayConnection.PING, (_, request) -> request);
+    router.add(GET_ECHO, (_, request) -> request);
+    router.add(POST_ECHO, (_, request) -> request);
+    router.add(RESTRICTED, (_, request) -> request);
+    router.add(UPLOAD, (call, _) -> receiveUpload(call));
+    router.addStream(
+        FAILING_STREAM,
+        (call, request) -> {
+          try (OutputStream body = call.openResponseBody("text/plain")) {
+            body.write(new byte[(int) request.byteCount()]);
+          }
+          throw new FencelineException(ErrorCode.INVALID_STATE, "Injected failure");
+        });
+    return new HttpServer(
+        new Address("127.0.0.1", 0),
+        null,
+        router,
+        new RequestDispatcher(HttpServerTest::authenticate, new NodeMetrics(), TimeSource.SYSTEM));
+  }
+
+  private Size receiveUpload(HttpCall call) throws IOException {
+    uploadStart.complete(new Empty());
+    try {
+      uploadOutcome.complete(call.openRequestBody().transferTo(OutputStream.nullOutputStream()));
+      return new Size(uploadOutcome.join());
+    } catch (IOException e) {
+      uploadOutcome.completeExceptionally(e);
+      throw e;
+    }
+  }
+
+  private static Principal authenticate(String token) {
+    if (!token.equals("valid")) {
+      throw new FencelineException(ErrorCode.UNAUTHENTICATED, "Invalid token");
+    }
+    return new Principal("reader", Set.of(Permission.READ), Quota.UNSET);
+  }
+
+  private static GatewayConnection connect(String token, HttpServer... servers) {
+    List<String> urls =
+        Stream.of(servers).map(each -> "http://127.0.0.1:" + each.getPort()).toList();
+    return new GatewayConnection(ClientConfig.of(urls, token, null), Duration.ZERO);
+  }
+
+  private String sendRawRequest(String requestLine, String body) throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      String request =
+          String.join(
+              "\r\n",
+              requestLine,
+              "Host: localhost",
+              "Authorization: Bearer valid",
+              "Connection: close",
+              "Content-Length: " + body.length(),
+              "",
+              body);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static void assertFailsWith(ErrorCode expected, Runnable call) {
+    assertThatThrownBy(call::run).hasFieldOrPropertyWithValue("errorCode", expected);
+  }
+
+  @Test
+  void carriesEveryKindOfFieldInPathQueryAndBody() {
+    assertThat(connection.call(GET_ECHO, ECHO)).isEqualTo(ECHO);
+    assertThat(connection.call(POST_ECHO, ECHO)).isEqualTo(ECHO);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          GET /v1/echo/1?tiem=2024-01-01  |                         | Unknown field 'tiem'
+          GET /v1/echo/1?time=3023-01-01  |                         | outside the supported years
+          GET /v1/echo/1?format=xml       |                         | Invalid format='xml': expected one of [csv,
+          GET /v1/echo/1?count=1&count=2  |                         | Field 'count' has 2 values
+          GET /v1/echo/1?time=%zz         |                         | Invalid percent-encoding
+          POST /v1/echo/1                 | {"options":{"count":1}} | Field 'name' is required
+          POST /v1/echo/1                 | {"count":1.5}           | count
+          POST /v1/echo/1                 | {"tag":[null]}          | must not contain null
+          POST /v1/echo/1                 | {"tag":{"a":1}}         | Field 'tag' has the wrong JSON type
+          POST /v1/echo/1                 | [1]                     | must be a JSON object
+          POST /v1/echo/1                 | {"count":               | Invalid JSON
+          """)
+  void namesTheInvalidField(String target, String body, String expectedMessage) throws IOException {
+    assertThat(sendRawRequest(target + " HTTP/1.1", body == null ? "" : body))
+        .startsWith("HTTP/1.1 400")
+        .contains("INVALID_ARGUMENT", expectedMessage);
+  }
+
+  @Test
+  void refusesOversizedAndDeeplyNestedBodies() throws IOException {
+    assertThat(sendRawRequest("POST /v1/echo/1 HTTP/1.1", " ".repeat(5 << 20)))
+        .contains("LIMIT_EXCEEDED");
+    assertThat(sendRawRequest("POST /v1/echo/1 HTTP/1.1", "[".repeat(100_000)))
+        .contains("INVALID_ARGUMENT");
+  }
+
+  @Test
+  void answersUnknownPathWithJsonError() throws IOException {
+    assertThat(sendRawRequest("GET /v1/absent HTTP/1.1", ""))
+        .startsWith("HTTP/1.1 404")
+        .contains("\"code\":\"NOT_FOUND\"");
+  }
+
+  @Test
+  void reportsAccessErrorsEvenForLargeUploads() {
+    BodyWriter body = output -> output.write(new byte[32 << 20]);
+
+    assertFailsWith(
+        ErrorCode.UNAUTHENTICATED, () -> connect("wrong", server).call(POST_ECHO, ECHO));
+    assertFailsWith(
+        ErrorCode.UNAUTHENTICATED,
+        () -> connect("wrong", server).upload(UPLOAD, new Empty(), body));
+    assertFailsWith(
+        ErrorCode.PERMISSION_DENIED, () -> connection.upload(RESTRICTED, new Empty(), body));
+  }
+
+  @Test
+  void neverPresentsAnAbandonedUploadAsComplete() {
+    BodyWriter failingBody =
+        output -> {
+          output.write(new byte[1 << 20]);
+          uploadStart.join();
+          throw new IllegalStateException("Injected failure");
+        };
+
+    assertThatThrownBy(() -> connection.upload(UPLOAD, new Empty(), failingBody))
+        .isInstanceOf(IllegalStateException.class);
+
+    assertThatThrownBy(uploadOutcome::join).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void reportsTheCodeOfAStreamThatFailsBeforeItsFirstBuffer() {
+    assertFailsWith(
+        ErrorCode.INVALID_STATE, () -> connection.openStream(FAILING_STREAM, new Size(10)));
+  }
+
+  @Test
+  void neverPresentsAFailedStreamAsComplete() throws IOException {
+    try (InputStream body = connection.openStream(FAILING_STREAM, new Size(1 << 20))) {
+      assertThatThrownBy(body::readAllBytes)
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("incomplete");
+    }
+    String response = sendRawRequest("GET /v1/stream?byte_count=100000 HTTP/1.1", "");
+    assertThat(response.replace("\0", ""))
+        .contains("Transfer-Encoding: chunked")
+        .doesNotEndWith("\r\n0\r\n\r\n");
+    assertThat(sendRawRequest("GET /v1/stream HTTP/1.0", "")).contains("requires HTTP/1.1");
+  }
+
+  @Test
+  void failsOverToAnotherGateway() {
+    HttpServer otherServer = startServer();
+    List<GatewayConnection> connections =
+        Stream.generate(() -> connect("valid", server, otherServer)).limit(16).toList();
+    otherServer.close();
+
+    assertThat(connections)
+        .allSatisfy(each -> assertThat(each.call(POST_ECHO, ECHO)).isEqualTo(ECHO));
+
+    server.close();
+    assertFailsWith(ErrorCode.UNAVAILABLE, () -> connections.getFirst().call(POST_ECHO, ECHO));
+  }
+}
