@@ -66,6 +66,7 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
     routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry));
     routeGroups.add(new RunRoutes(cluster, binder, calendars, flowRegistry));
+routeGroups.add(new ResultRoutes(cluster, calendars, flowRegistry, scanner));
   }
 
   public static GatewayNode start(NodeContext context, GatewayOptions options) {

@@ -12,11 +12,13 @@ public final class CapacityLimit {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final String resourceName;
-  private final Semaphore permits;
+  private final int capacity;
+private final Semaphore permits;
 
   public CapacityLimit(String resourceName, int capacity) {
     this.resourceName = resourceName;
-    permits = new Semaphore(capacity);
+    this.capacity = capacity;
+permits = new Semaphore(capacity);
   }
 
   /** Waits briefly for capacity, and then refuses with {@code OVERLOADED}. */
@@ -31,7 +33,12 @@ public final class CapacityLimit {
     }
   }
 
-  public void releaseCapacity(int weight) {
+  /** Acquires capacity for optional work, only if half of it stays free. */
+public boolean tryAcquireSpareCapacity(int weight) {
+  return permits.availablePermits() - weight >= capacity / 2 && permits.tryAcquire(weight);
+}
+
+public void releaseCapacity(int weight) {
     permits.release(weight);
   }
 }

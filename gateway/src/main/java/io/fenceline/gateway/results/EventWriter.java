@@ -1,0 +1,108 @@
+package io.fenceline.gateway.results;
+
+import io.fenceline.gateway.http.Arguments;
+import java.util.Arrays;
+import java.io.ByteArrayOutputStream;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
+import io.fenceline.gateway.http.HttpCall;
+import java.io.IOException;
+import tools.jackson.core.JsonGenerator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.ObjectMapper;
+import java.io.OutputStream;
+import io.fenceline.client.results.ResultApi;
+import io.fenceline.client.results.ResultWindow;
+import io.fenceline.client.results.SubscriptionEvent;
+import io.fenceline.client.TableFormat;
+import io.fenceline.gateway.table.TableWriter;
+import io.fenceline.core.Times;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.module.SimpleModule;
+
+/** Encodes the events of one subscription. Not thread-safe. */
+final class EventWriter implements AutoCloseable {
+  private static final ObjectMapper JSON_MAPPER =
+      Codec.getJsonMapper().rebuild().addModule(new SimpleModule().addSerializer(double[].class, new ValuesSerializer())).build();
+
+  private final boolean isBinary;
+  private final OutputStream output;
+  private final ByteArrayOutputStream tableBytes = new ByteArrayOutputStream();
+  private final @Nullable TableWriter tableWriter;
+
+  /** Writes NaN as null. */
+  private static final class ValuesSerializer extends ValueSerializer<double[]> {
+    @Override
+    public void serialize(double[] values, JsonGenerator generator, SerializationContext context) {
+      generator.writeStartArray();
+      for (double value : values) {
+        if (Double.isNaN(value)) {
+          generator.writeNull();
+        } else {
+          generator.writeNumber(value);
+        }
+      }
+      generator.writeEndArray();
+    }
+  }
+
+  EventWriter(HttpCall call, ResultApi.SubscribeRequest request, List<String> columns) throws IOException {
+    TableFormat rowFormat = request.rowFormat();
+    Arguments.checkArgument(rowFormat != TableFormat.PARQUET, "Parquet is readable only when complete: follow in arrow, csv or jsonl, or download after the run has ended");
+    isBinary = request.encoding() == ResultApi.EventEncoding.CBOR;
+    output = call.openResponseBody(isBinary ? ResultApi.CBOR_MEDIA_TYPE : TableFormat.JSONL.getMediaType());
+    tableWriter = rowFormat == null ? null : TableWriter.create(rowFormat, ResultTable.listColumns(columns), tableBytes);
+  }
+
+  void writeStart(SubscriptionEvent.Start start) throws IOException {
+    writeEvent(SubscriptionEvent.ofStart(start, takeTableBytes()));
+  }
+
+  void writeWindow(WindowResult window, ContentHash contentHash, List<String> columns) throws IOException {
+    var values = new LinkedHashMap<String, double[]>();
+    if (tableWriter == null) {
+      columns.forEach(name -> values.put(name, window.columns()[values.size()]));
+    } else {
+      var table = new ResultTable(tableWriter);
+      table.addWindow(window);
+      table.flushWindows();
+    }
+    var result = new ResultWindow(Times.toInstant(window.windowEnd()), Times.toInstant(window.asOfTime()), contentHash, window.keys().length,
+        tableWriter == null ? Arrays.asList(window.keys()) : List.of(), values);
+    writeEvent(SubscriptionEvent.ofWindow(result, takeTableBytes()));
+  }
+
+  void writeEnd() throws IOException {
+    if (tableWriter != null) {
+      tableWriter.finishTable();
+    }
+    writeEvent(SubscriptionEvent.ofEnd(takeTableBytes()));
+  }
+
+  void writeEvent(SubscriptionEvent event) throws IOException {
+    output.write(isBinary ? Codec.encode(event) : JSON_MAPPER.writeValueAsBytes(event));
+    if (!isBinary) {
+      output.write('\n');
+    }
+  }
+
+  void flushEvents() throws IOException {
+    output.flush();
+  }
+
+  @Override
+  public void close() {
+    if (tableWriter != null) {
+      tableWriter.close();
+    }
+  }
+
+  private byte @Nullable [] takeTableBytes() {
+    byte[] bytes = tableBytes.toByteArray();
+    tableBytes.reset();
+    return tableWriter == null ? null : bytes;
+  }
+}

@@ -1,0 +1,59 @@
+package io.fenceline.gateway.results;
+
+import io.fenceline.gateway.flows.CalendarRegistry;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.flows.FlowRegistry;
+import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.gateway.http.HttpCall;
+import java.io.IOException;
+import java.io.OutputStream;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.gateway.datasets.RecordScanner;
+import io.fenceline.client.results.ResultApi;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import java.util.stream.Stream;
+import io.fenceline.gateway.table.TableWriter;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** Serves published windows. Blobs are reached only through the gate's publications. */
+public final class ResultRoutes implements RouteGroup {
+  private final GateClient gate;
+  private final SourceResolver sources;
+  private final WindowReader reader;
+  private final ValueExplainer explainer;
+
+  public ResultRoutes(ClusterClients cluster, CalendarRegistry calendars, FlowRegistry flowRegistry, RecordScanner scanner) {
+    gate = cluster.gate();
+    sources = new SourceResolver(gate, calendars, flowRegistry);
+    reader = new WindowReader(cluster);
+    explainer = new ValueExplainer(cluster, reader, scanner);
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.addStream(ResultApi.DOWNLOAD_RESULTS, this::sendRows);
+    router.addStream(ResultApi.DOWNLOAD_HASHES, this::sendHashes);
+    router.addStream(ResultApi.SUBSCRIBE, (call, request) ->
+        new SubscriptionSession(gate, reader, sources.resolveSource(call, request.source()), request).serveSubscriber(call));
+    router.add(ResultApi.EXPLAIN_VALUE, (call, request) -> explainer.explainValue(sources.resolveSource(call, request.source()), request));
+  }
+
+  private void sendRows(HttpCall call, ResultApi.DownloadRequest request) throws IOException {
+    ResultSource source = sources.resolveSource(call, request.source());
+    Stream<Publication> publications = reader.streamPublications(source, request.from(), request.to());
+    try (TableWriter writer = TableWriter.openResponse(call, request.format(), ResultTable.listColumns(source.columns()))) {
+      var table = new ResultTable(writer);
+      reader.readWindows(source, publications, (blob, window) -> table.addWindow(ResultTable.selectKeys(blob.readWindow(window), request.key())));
+      table.flushWindows();
+      writer.finishTable();
+    }
+  }
+
+  private void sendHashes(HttpCall call, ResultApi.HashesRequest request) throws IOException {
+    ResultSource source = sources.resolveSource(call, request.source());
+    Stream<Publication> publications = reader.streamPublications(source, request.from(), request.to());
+    OutputStream output = call.openResponseBody("text/plain");
+    reader.readWindows(source, publications, (blob, window) ->
+        output.write((source.getWindowEnd(window) + " " + blob.getContentHash(window) + "\n").getBytes(UTF_8)));
+  }
+}

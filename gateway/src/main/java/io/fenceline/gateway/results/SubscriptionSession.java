@@ -1,0 +1,124 @@
+package io.fenceline.gateway.results;
+
+import java.time.Duration;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.client.http.ErrorResponse;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.gateway.http.HttpCall;
+import java.io.IOException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.client.results.ResultApi;
+import io.fenceline.client.runs.Run;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunState;
+import java.util.stream.Stream;
+import io.fenceline.client.results.SubscriptionEvent;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.gateway.runs.WindowResolver;
+import io.fenceline.rpc.gate.GateQuery.RunPage;
+
+/**
+ * Serves one subscription on its own thread. It pulls from the gate at the speed of its connection
+ * and shares no queue, so a slow subscriber delays only itself.
+ *
+ * <p>Invariant: each window sent is the successor of the one before.
+ */
+final class SubscriptionSession {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final int PAGE_SIZE = 64;
+
+  private final GateClient gate;
+  private final WindowReader reader;
+  private final ResultSource source;
+  private final ResultApi.SubscribeRequest request;
+  private final long endWindow;
+  private long nextWindow;
+
+  SubscriptionSession(GateClient gate, WindowReader reader, ResultSource source, ResultApi.SubscribeRequest request) {
+    this.gate = gate;
+    this.reader = reader;
+    this.source = source;
+    this.request = request;
+    WindowRange requested = WindowResolver.selectWindows(source.schedule(), request.after(), request.to());
+    boolean canPrecedeRun = source.isFlowVersion() && (request.after() != null || request.stopAtCursor());
+    nextWindow = Math.max(requested.start(), canPrecedeRun ? source.schedule().getFirstWindow() : source.run().windows().start());
+    endWindow = requested.end();
+  }
+
+  void serveSubscriber(HttpCall call) throws IOException {
+    try (var events = new EventWriter(call, request, source.columns())) {
+      events.writeStart(new SubscriptionEvent.Start(source.reference(), findResumeTime(), source.run().flowId(), source.columns()));
+      events.flushEvents();
+      try {
+        if (request.stopAtCursor()) {
+          reader.readWindows(source, reader.streamPublications(source, request.after(), request.to()), (blob, window) -> sendWindow(events, blob, window));
+        } else {
+          sendEarlierRuns(events);
+          followRun(call, events);
+        }
+        events.writeEnd();
+      } catch (FencelineException e) {
+        events.writeEvent(SubscriptionEvent.ofError(ErrorResponse.of(e.getErrorCode(), e.getMessage())));
+      }
+    }
+  }
+
+  /** Pins the default start of a flow's subscription, which a newer live run would move. */
+  private @Nullable Instant findResumeTime() {
+    Instant firstWindowEnd = WindowResolver.findWindowEnd(source.schedule(), nextWindow);
+    return request.after() != null || request.stopAtCursor() || firstWindowEnd == null || nextWindow >= endWindow
+        ? request.after()
+        : firstWindowEnd.minusNanos(1);
+  }
+
+  /** Bridges from a subscriber's last window to the start of the flow's current stream. */
+  private void sendEarlierRuns(EventWriter events) throws IOException {
+    long runStart = Math.min(endWindow, source.run().windows().start());
+    if (nextWindow < runStart) {
+      sendContiguousWindows(events, gate.streamPublications(source.run().flowId(), new WindowRange(nextWindow, runStart)));
+      checkNoGapBefore(runStart);
+    }
+  }
+
+  private void followRun(HttpCall call, EventWriter events) throws IOException {
+    RunId runId = source.run().runId();
+    while (nextWindow < endWindow) {
+      RunPage page = gate.readRun(runId, new WindowRange(nextWindow, endWindow), PAGE_SIZE, HEARTBEAT_INTERVAL);
+      sendContiguousWindows(events, page.publications().stream());
+      if (page.state() != RunState.RUNNING && nextWindow >= page.cursor() && nextWindow < endWindow) {
+        RunFailure failure = page.failure();
+        Run.checkOutcome(runId.text(), Run.State.valueOf(page.state().name()), failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
+        return;
+      }
+      if (page.publications().isEmpty()) {
+        events.writeEvent(SubscriptionEvent.HEARTBEAT);
+      }
+      events.flushEvents();
+      call.recheckAccess();
+    }
+  }
+
+  private void sendContiguousWindows(EventWriter events, Stream<Publication> publications) throws IOException {
+    reader.readWindows(source, publications, (blob, window) -> {
+      checkNoGapBefore(window);
+      sendWindow(events, blob, window);
+      nextWindow++;
+    });
+  }
+
+  private void sendWindow(EventWriter events, ResultBlob blob, long window) throws IOException {
+    events.writeWindow(ResultTable.selectKeys(blob.readWindow(window), request.key()), blob.getContentHash(window), source.columns());
+  }
+
+  private void checkNoGapBefore(long window) {
+    if (window != nextWindow) {
+      throw new FencelineException(ErrorCode.INVALID_STATE,
+          "No run has published the windows of %s that end from %s to %s. Run the flow over them, or subscribe after them"
+              .formatted(source.reference(), source.getWindowEnd(nextWindow), source.getWindowEnd(window - 1)));
+    }
+  }
+}
