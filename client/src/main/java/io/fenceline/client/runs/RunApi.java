@@ -3,6 +3,7 @@ package io.fenceline.client.runs;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,11 @@ public final class RunApi {
   public record RunList(List<Run> runs) {}
 
   public record RunFlow(
-      FlowFiles flow, Map<String, Double> params, List<String> inputs, List<String> columns) {}
+      FlowFiles flow,
+      Map<String, Double> params,
+      List<String> inputs,
+      List<String> columns,
+      Duration window) {}
 
   public record AttemptList(List<TaskAttempt> attempts) {}
 

@@ -38,8 +38,12 @@ public final class Router {
     routes.add(new Route<>(endpoint, handler));
   }
 
+  /** Lists the endpoints of the API, without the console's pages. */
   public List<Endpoint<?, ?>> listEndpoints() {
-    return routes.stream().<Endpoint<?, ?>>map(Route::endpoint).toList();
+    return routes.stream()
+        .<Endpoint<?, ?>>map(Route::endpoint)
+        .filter(endpoint -> endpoint.path().startsWith("/v1/"))
+        .toList();
   }
 
   List<Route<?>> getRoutes() {

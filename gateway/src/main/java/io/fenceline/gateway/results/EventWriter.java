@@ -1,24 +1,24 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.gateway.http.Arguments;
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import io.fenceline.core.Codec;
-import io.fenceline.core.ContentHash;
-import io.fenceline.gateway.http.HttpCall;
-import java.io.IOException;
-import tools.jackson.core.JsonGenerator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.ObjectMapper;
-import java.io.OutputStream;
+import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.SubscriptionEvent;
-import io.fenceline.client.TableFormat;
-import io.fenceline.gateway.table.TableWriter;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
+import io.fenceline.core.result.WindowResult;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.table.TableWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.module.SimpleModule;
@@ -26,7 +26,10 @@ import tools.jackson.databind.module.SimpleModule;
 /** Encodes the events of one subscription. Not thread-safe. */
 final class EventWriter implements AutoCloseable {
   private static final ObjectMapper JSON_MAPPER =
-      Codec.getJsonMapper().rebuild().addModule(new SimpleModule().addSerializer(double[].class, new ValuesSerializer())).build();
+      Codec.getJsonMapper()
+          .rebuild()
+          .addModule(new SimpleModule().addSerializer(double[].class, new ValuesSerializer()))
+          .build();
 
   private final boolean isBinary;
   private final OutputStream output;
@@ -49,29 +52,43 @@ final class EventWriter implements AutoCloseable {
     }
   }
 
-  EventWriter(HttpCall call, ResultApi.SubscribeRequest request, List<String> columns) throws IOException {
+  EventWriter(HttpCall call, ResultApi.SubscribeRequest request, List<String> columns)
+      throws IOException {
     TableFormat rowFormat = request.rowFormat();
-    Arguments.checkArgument(rowFormat != TableFormat.PARQUET, "Parquet is readable only when complete: follow in arrow, csv or jsonl, or download after the run has ended");
+    Arguments.checkArgument(
+        rowFormat != TableFormat.PARQUET,
+        "Parquet is readable only when complete: follow in arrow, csv or jsonl, or download after the run has ended");
     isBinary = request.encoding() == ResultApi.EventEncoding.CBOR;
-    output = call.openResponseBody(isBinary ? ResultApi.CBOR_MEDIA_TYPE : TableFormat.JSONL.getMediaType());
-    tableWriter = rowFormat == null ? null : TableWriter.create(rowFormat, ResultTable.listColumns(columns), tableBytes);
+    output =
+        call.openResponseBody(
+            isBinary ? ResultApi.CBOR_MEDIA_TYPE : TableFormat.JSONL.getMediaType());
+    tableWriter =
+        rowFormat == null
+            ? null
+            : TableWriter.create(rowFormat, ResultTable.listColumns(columns), tableBytes);
   }
 
   void writeStart(SubscriptionEvent.Start start) throws IOException {
     writeEvent(SubscriptionEvent.ofStart(start, takeTableBytes()));
   }
 
-  void writeWindow(WindowResult window, ContentHash contentHash, List<String> columns) throws IOException {
+  void writeWindow(WindowResult window, ContentHash contentHash) throws IOException {
     var values = new LinkedHashMap<String, double[]>();
     if (tableWriter == null) {
-      columns.forEach(name -> values.put(name, window.columns()[values.size()]));
+      window.columnNames().forEach(name -> values.put(name, window.columns()[values.size()]));
     } else {
       var table = new ResultTable(tableWriter);
       table.addWindow(window);
       table.flushWindows();
     }
-    var result = new ResultWindow(Times.toInstant(window.windowEnd()), Times.toInstant(window.asOfTime()), contentHash, window.keys().length,
-        tableWriter == null ? Arrays.asList(window.keys()) : List.of(), values);
+    var result =
+        new ResultWindow(
+            Times.toInstant(window.windowEnd()),
+            Times.toInstant(window.asOfTime()),
+            contentHash,
+            window.getRowCount(),
+            tableWriter == null ? window.keys().toList() : List.of(),
+            values);
     writeEvent(SubscriptionEvent.ofWindow(result, takeTableBytes()));
   }
 

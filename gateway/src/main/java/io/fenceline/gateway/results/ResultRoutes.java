@@ -1,20 +1,22 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.gateway.flows.CalendarRegistry;
-import io.fenceline.gateway.ClusterClients;
-import io.fenceline.gateway.flows.FlowRegistry;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.gateway.http.HttpCall;
-import java.io.IOException;
-import java.io.OutputStream;
-import io.fenceline.rpc.gate.Publication;
-import io.fenceline.gateway.datasets.RecordScanner;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceline.client.results.ResultApi;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.datasets.RecordScanner;
+import io.fenceline.gateway.flows.CalendarRegistry;
+import io.fenceline.gateway.flows.FlowRegistry;
+import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
-import java.util.stream.Stream;
 import io.fenceline.gateway.table.TableWriter;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.rpc.gate.Publication;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.stream.Stream;
+
 /** Serves published windows. Blobs are reached only through the gate's publications. */
 public final class ResultRoutes implements RouteGroup {
   private final GateClient gate;
@@ -22,7 +24,11 @@ public final class ResultRoutes implements RouteGroup {
   private final WindowReader reader;
   private final ValueExplainer explainer;
 
-  public ResultRoutes(ClusterClients cluster, CalendarRegistry calendars, FlowRegistry flowRegistry, RecordScanner scanner) {
+  public ResultRoutes(
+      ClusterClients cluster,
+      CalendarRegistry calendars,
+      FlowRegistry flowRegistry,
+      RecordScanner scanner) {
     gate = cluster.gate();
     sources = new SourceResolver(gate, calendars, flowRegistry);
     reader = new WindowReader(cluster);
@@ -33,17 +39,31 @@ public final class ResultRoutes implements RouteGroup {
   public void registerRoutes(Router router) {
     router.addStream(ResultApi.DOWNLOAD_RESULTS, this::sendRows);
     router.addStream(ResultApi.DOWNLOAD_HASHES, this::sendHashes);
-    router.addStream(ResultApi.SUBSCRIBE, (call, request) ->
-        new SubscriptionSession(gate, reader, sources.resolveSource(call, request.source()), request).serveSubscriber(call));
-    router.add(ResultApi.EXPLAIN_VALUE, (call, request) -> explainer.explainValue(sources.resolveSource(call, request.source()), request));
+    router.addStream(
+        ResultApi.SUBSCRIBE,
+        (call, request) ->
+            new SubscriptionSession(
+                    gate, reader, sources.resolveSource(call, request.source()), request)
+                .serveSubscriber(call));
+    router.add(
+        ResultApi.EXPLAIN_VALUE,
+        (call, request) ->
+            explainer.explainValue(sources.resolveSource(call, request.source()), request));
   }
 
   private void sendRows(HttpCall call, ResultApi.DownloadRequest request) throws IOException {
     ResultSource source = sources.resolveSource(call, request.source());
-    Stream<Publication> publications = reader.streamPublications(source, request.from(), request.to());
-    try (TableWriter writer = TableWriter.openResponse(call, request.format(), ResultTable.listColumns(source.columns()))) {
+    Stream<Publication> publications =
+        reader.streamPublications(source, request.from(), request.to());
+    try (TableWriter writer =
+        TableWriter.openResponse(
+            call, request.format(), ResultTable.listColumns(source.columns()))) {
       var table = new ResultTable(writer);
-      reader.readWindows(source, publications, (blob, window) -> table.addWindow(ResultTable.selectKeys(blob.readWindow(window), request.key())));
+      reader.readWindows(
+          source,
+          publications,
+          (blob, window) ->
+              table.addWindow(ResultTable.selectKeys(blob.readWindow(window), request.key())));
       table.flushWindows();
       writer.finishTable();
     }
@@ -51,9 +71,15 @@ public final class ResultRoutes implements RouteGroup {
 
   private void sendHashes(HttpCall call, ResultApi.HashesRequest request) throws IOException {
     ResultSource source = sources.resolveSource(call, request.source());
-    Stream<Publication> publications = reader.streamPublications(source, request.from(), request.to());
+    Stream<Publication> publications =
+        reader.streamPublications(source, request.from(), request.to());
     OutputStream output = call.openResponseBody("text/plain");
-    reader.readWindows(source, publications, (blob, window) ->
-        output.write((source.getWindowEnd(window) + " " + blob.getContentHash(window) + "\n").getBytes(UTF_8)));
+    reader.readWindows(
+        source,
+        publications,
+        (blob, window) ->
+            output.write(
+                (source.getWindowEnd(window) + " " + blob.getEntry(window).contentHash() + "\n")
+                    .getBytes(UTF_8)));
   }
 }

@@ -1,22 +1,29 @@
 package io.fenceline.gateway.results;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.fenceline.core.record.ColumnType;
-import java.io.IOException;
 import io.fenceline.core.record.KeyOrder;
-import java.util.List;
-import java.util.stream.Stream;
+import io.fenceline.core.record.ValueColumn;
+import io.fenceline.core.result.ResultKeys;
+import io.fenceline.core.result.WindowResult;
 import io.fenceline.gateway.table.TableBatch;
 import io.fenceline.gateway.table.TableColumn;
 import io.fenceline.gateway.table.TableWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.ToLongFunction;
-import io.fenceline.core.record.ValueColumn;
+import java.util.stream.Stream;
+
 /** Writes windows as rows of a table, merging small windows into one batch. Not thread-safe. */
 final class ResultTable {
   private static final int BATCH_CELL_COUNT = 1 << 18;
-  private static final List<TableColumn> FIXED_COLUMNS = List.of(new TableColumn("window_end", TableColumn.Kind.TIMESTAMP),
-      new TableColumn("as_of", TableColumn.Kind.TIMESTAMP), new TableColumn("key", TableColumn.Kind.STRING));
+  private static final List<TableColumn> FIXED_COLUMNS =
+      List.of(
+          new TableColumn("window_end", TableColumn.Kind.TIMESTAMP),
+          new TableColumn("as_of", TableColumn.Kind.TIMESTAMP),
+          new TableColumn("key", TableColumn.Kind.STRING));
 
   private final TableWriter writer;
   private final List<WindowResult> windows = new ArrayList<>();
@@ -27,24 +34,42 @@ final class ResultTable {
   }
 
   static List<TableColumn> listColumns(List<String> outputNames) {
-    return Stream.concat(FIXED_COLUMNS.stream(), outputNames.stream().map(name -> new TableColumn(name, TableColumn.Kind.FLOAT64))).toList();
+    return Stream.concat(
+            FIXED_COLUMNS.stream(),
+            outputNames.stream().map(name -> new TableColumn(name, TableColumn.Kind.FLOAT64)))
+        .toList();
   }
 
-  /** Returns the rows of {@code window} whose keys are among {@code keys}, or all if it is empty. */
+  /**
+   * Returns the rows of {@code window} whose keys are among {@code keys}, or all if it is empty.
+   */
   static WindowResult selectKeys(WindowResult window, List<String> keys) {
     if (keys.isEmpty()) {
       return window;
     }
-    int[] rows = keys.stream().mapToInt(key -> Arrays.binarySearch(window.keys(), key, KeyOrder::compare)).filter(row -> row >= 0).sorted().distinct().toArray();
-    return new WindowResult(window.windowIndex(), window.windowEnd(), window.asOfTime(),
-        Arrays.stream(rows).mapToObj(row -> window.keys()[row]).toArray(String[]::new),
-        Arrays.stream(window.columns()).map(column -> Arrays.stream(rows).mapToDouble(row -> column[row]).toArray()).toArray(double[][]::new));
+    int[] rows =
+        keys.stream()
+            .mapToInt(
+                key -> Collections.binarySearch(window.keys().toList(), key, KeyOrder::compare))
+            .filter(row -> row >= 0)
+            .sorted()
+            .distinct()
+            .toArray();
+    return new WindowResult(
+        window.window(),
+        window.windowEnd(),
+        window.asOfTime(),
+        window.columnNames(),
+        ResultKeys.of(Arrays.stream(rows).mapToObj(window.keys().toList()::get).toList()),
+        Arrays.stream(window.columns())
+            .map(column -> Arrays.stream(rows).mapToDouble(row -> column[row]).toArray())
+            .toArray(double[][]::new));
   }
 
   void addWindow(WindowResult window) throws IOException {
-    if (window.keys().length > 0) {
+    if (window.getRowCount() > 0) {
       windows.add(window);
-      rowCount += window.keys().length;
+      rowCount += window.getRowCount();
     }
     if (rowCount >= BATCH_CELL_COUNT / (FIXED_COLUMNS.size() + window.columns().length)) {
       flushWindows();
@@ -71,8 +96,8 @@ final class ResultTable {
     long[] times = new long[rowCount];
     int row = 0;
     for (WindowResult window : windows) {
-      Arrays.fill(times, row, row + window.keys().length, getTime.applyAsLong(window));
-      row += window.keys().length;
+      Arrays.fill(times, row, row + window.getRowCount(), getTime.applyAsLong(window));
+      row += window.getRowCount();
     }
     return new ValueColumn(ColumnType.INT64, times, null);
   }
@@ -81,8 +106,9 @@ final class ResultTable {
     String[] keys = new String[rowCount];
     int row = 0;
     for (WindowResult window : windows) {
-      System.arraycopy(window.keys(), 0, keys, row, window.keys().length);
-      row += window.keys().length;
+      System.arraycopy(
+          window.keys().toList().toArray(String[]::new), 0, keys, row, window.getRowCount());
+      row += window.getRowCount();
     }
     long[] codes = new long[rowCount];
     Arrays.setAll(codes, index -> index);

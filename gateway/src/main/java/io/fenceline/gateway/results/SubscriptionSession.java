@@ -1,25 +1,26 @@
 package io.fenceline.gateway.results;
 
-import java.time.Duration;
-import io.fenceline.core.ErrorCode;
 import io.fenceline.client.http.ErrorResponse;
-import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.gateway.http.HttpCall;
-import java.io.IOException;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
-import io.fenceline.rpc.gate.Publication;
 import io.fenceline.client.results.ResultApi;
+import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.client.runs.Run;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.result.ResultBlob;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.runs.WindowResolver;
+import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.rpc.gate.GateQuery.RunPage;
+import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunState;
-import java.util.stream.Stream;
-import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.rpc.gate.WindowRange;
-import io.fenceline.gateway.runs.WindowResolver;
-import io.fenceline.rpc.gate.GateQuery.RunPage;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one subscription on its own thread. It pulls from the gate at the speed of its connection
@@ -38,31 +39,46 @@ final class SubscriptionSession {
   private final long endWindow;
   private long nextWindow;
 
-  SubscriptionSession(GateClient gate, WindowReader reader, ResultSource source, ResultApi.SubscribeRequest request) {
+  SubscriptionSession(
+      GateClient gate,
+      WindowReader reader,
+      ResultSource source,
+      ResultApi.SubscribeRequest request) {
     this.gate = gate;
     this.reader = reader;
     this.source = source;
     this.request = request;
-    WindowRange requested = WindowResolver.selectWindows(source.schedule(), request.after(), request.to());
-    boolean canPrecedeRun = source.isFlowVersion() && (request.after() != null || request.stopAtCursor());
-    nextWindow = Math.max(requested.start(), canPrecedeRun ? source.schedule().getFirstWindow() : source.run().windows().start());
+    WindowRange requested =
+        WindowResolver.selectWindows(source.schedule(), request.after(), request.to());
+    boolean canPrecedeRun =
+        source.isFlowVersion() && (request.after() != null || request.stopAtCursor());
+    nextWindow =
+        Math.max(
+            requested.start(),
+            canPrecedeRun ? source.schedule().getFirstWindow() : source.run().windows().start());
     endWindow = requested.end();
   }
 
   void serveSubscriber(HttpCall call) throws IOException {
     try (var events = new EventWriter(call, request, source.columns())) {
-      events.writeStart(new SubscriptionEvent.Start(source.reference(), findResumeTime(), source.run().flowId(), source.columns()));
+      events.writeStart(
+          new SubscriptionEvent.Start(
+              source.reference(), findResumeTime(), source.run().flowId(), source.columns()));
       events.flushEvents();
       try {
         if (request.stopAtCursor()) {
-          reader.readWindows(source, reader.streamPublications(source, request.after(), request.to()), (blob, window) -> sendWindow(events, blob, window));
+          reader.readWindows(
+              source,
+              reader.streamPublications(source, request.after(), request.to()),
+              (blob, window) -> sendWindow(events, blob, window));
         } else {
           sendEarlierRuns(events);
           followRun(call, events);
         }
         events.writeEnd();
       } catch (FencelineException e) {
-        events.writeEvent(SubscriptionEvent.ofError(ErrorResponse.of(e.getErrorCode(), e.getMessage())));
+        events.writeEvent(
+            SubscriptionEvent.ofError(ErrorResponse.of(e.getErrorCode(), e.getMessage())));
       }
     }
   }
@@ -70,7 +86,10 @@ final class SubscriptionSession {
   /** Pins the default start of a flow's subscription, which a newer live run would move. */
   private @Nullable Instant findResumeTime() {
     Instant firstWindowEnd = WindowResolver.findWindowEnd(source.schedule(), nextWindow);
-    return request.after() != null || request.stopAtCursor() || firstWindowEnd == null || nextWindow >= endWindow
+    return request.after() != null
+            || request.stopAtCursor()
+            || firstWindowEnd == null
+            || nextWindow >= endWindow
         ? request.after()
         : firstWindowEnd.minusNanos(1);
   }
@@ -79,7 +98,9 @@ final class SubscriptionSession {
   private void sendEarlierRuns(EventWriter events) throws IOException {
     long runStart = Math.min(endWindow, source.run().windows().start());
     if (nextWindow < runStart) {
-      sendContiguousWindows(events, gate.streamPublications(source.run().flowId(), new WindowRange(nextWindow, runStart)));
+      sendContiguousWindows(
+          events,
+          gate.streamPublications(source.run().flowId(), new WindowRange(nextWindow, runStart)));
       checkNoGapBefore(runStart);
     }
   }
@@ -87,11 +108,18 @@ final class SubscriptionSession {
   private void followRun(HttpCall call, EventWriter events) throws IOException {
     RunId runId = source.run().runId();
     while (nextWindow < endWindow) {
-      RunPage page = gate.readRun(runId, new WindowRange(nextWindow, endWindow), PAGE_SIZE, HEARTBEAT_INTERVAL);
+      RunPage page =
+          gate.readRun(
+              runId, new WindowRange(nextWindow, endWindow), PAGE_SIZE, HEARTBEAT_INTERVAL);
       sendContiguousWindows(events, page.publications().stream());
-      if (page.state() != RunState.RUNNING && nextWindow >= page.cursor() && nextWindow < endWindow) {
+      if (page.state() != RunState.RUNNING
+          && nextWindow >= page.cursor()
+          && nextWindow < endWindow) {
         RunFailure failure = page.failure();
-        Run.checkOutcome(runId.text(), Run.State.valueOf(page.state().name()), failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
+        Run.checkOutcome(
+            runId.text(),
+            Run.State.valueOf(page.state().name()),
+            failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
         return;
       }
       if (page.publications().isEmpty()) {
@@ -102,23 +130,33 @@ final class SubscriptionSession {
     }
   }
 
-  private void sendContiguousWindows(EventWriter events, Stream<Publication> publications) throws IOException {
-    reader.readWindows(source, publications, (blob, window) -> {
-      checkNoGapBefore(window);
-      sendWindow(events, blob, window);
-      nextWindow++;
-    });
+  private void sendContiguousWindows(EventWriter events, Stream<Publication> publications)
+      throws IOException {
+    reader.readWindows(
+        source,
+        publications,
+        (blob, window) -> {
+          checkNoGapBefore(window);
+          sendWindow(events, blob, window);
+          nextWindow++;
+        });
   }
 
   private void sendWindow(EventWriter events, ResultBlob blob, long window) throws IOException {
-    events.writeWindow(ResultTable.selectKeys(blob.readWindow(window), request.key()), blob.getContentHash(window), source.columns());
+    events.writeWindow(
+        ResultTable.selectKeys(blob.readWindow(window), request.key()),
+        blob.getEntry(window).contentHash());
   }
 
   private void checkNoGapBefore(long window) {
     if (window != nextWindow) {
-      throw new FencelineException(ErrorCode.INVALID_STATE,
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
           "No run has published the windows of %s that end from %s to %s. Run the flow over them, or subscribe after them"
-              .formatted(source.reference(), source.getWindowEnd(nextWindow), source.getWindowEnd(window - 1)));
+              .formatted(
+                  source.reference(),
+                  source.getWindowEnd(nextWindow),
+                  source.getWindowEnd(window - 1)));
     }
   }
 }

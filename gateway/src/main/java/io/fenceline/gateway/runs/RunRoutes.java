@@ -96,7 +96,8 @@ public final class RunRoutes implements RouteGroup {
         new FlowFiles(source.text(), source.fileName(), source.includes()),
         metadata.params(),
         List.copyOf(definition.datasets().keySet()),
-        metadata.columns());
+        metadata.columns(),
+        Duration.ofNanos(metadata.windowDuration()));
   }
 
   private RunStatus submitAndAwaitRun(Principal user, RunRequest request) {
