@@ -1,35 +1,31 @@
 package io.fenceline.flow.check;
 
+import io.fenceline.flow.kernel.ElementwiseKernel;
+import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.RecordExpression;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Evaluates an element-wise call whose arguments are all constant. */
 final class ConstantFolder {
   private ConstantFolder() {}
 
-  static @Nullable RecordExpression foldCall(BoundCall call) {
+  static RecordExpression foldCall(BoundCall call) {
     List<RecordExpression> literals =
         call.getOperands().stream().map(Argument::findConstant).toList();
     // Equal strings get equal codes.
-    double[] values =
+    double[][] arguments =
         literals.stream()
-            .mapToDouble(literal ->
-                literal instanceof RecordExpression.Constant(double number)
-                    ? number
-                    : literals.indexOf(literal))
-            .toArray();
-    Double result =
-        switch (call.getOperator().getName()) {
-          case "+" -> values[0] + values[1];
-          case "-" -> values[0] - values[1];
-          case "*" -> values[0] * values[1];
-          case "/" -> values[0] / values[1];
-          case "negate" -> -values[0];
-          default -> null;
-        };
-    return result == null
-        ? null
-        : new RecordExpression.Constant(Double.isFinite(result) ? result : Double.NaN);
+            .map(literal ->
+                new double[] {
+                  literal instanceof RecordExpression.Constant(double number)
+                      ? number
+                      : literals.indexOf(literal)
+                })
+            .toArray(double[][]::new);
+    double[] result = new double[1];
+    call.getOperator()
+        .createKernel(Options.NONE, ElementwiseKernel.class)
+        .apply(arguments, result, 1);
+    return new RecordExpression.Constant(result[0]);
   }
 }

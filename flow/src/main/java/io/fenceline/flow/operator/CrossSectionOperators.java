@@ -1,38 +1,54 @@
 package io.fenceline.flow.operator;
 
+import io.fenceline.flow.kernel.CrossSectionKernel;
+import io.fenceline.flow.kernel.CrossSectionKernels;
+import io.fenceline.flow.kernel.MomentStatistic;
 import java.util.List;
 
 /** Defines the operators that read all keys of one bar. */
 final class CrossSectionOperators {
   static final List<OperatorDefinition> DEFINITIONS =
       OperatorDefinition.buildAll(
-          defineStatistic("cs_sum", "The sum.", "x"),
-          defineStatistic("cs_mean", "The mean.", "x"),
-          defineStatistic("cs_min", "The minimum.", "x"),
-          defineStatistic("cs_max", "The maximum.", "x"),
+          defineStatistic("cs_sum", "The sum.", "x")
+              .kernel(_ -> CrossSectionKernels.createReduction(Double::sum)),
+          defineStatistic("cs_mean", "The mean.", "x")
+              .kernel(_ -> (CrossSectionKernel.Statistic) CrossSectionKernels::computeMean),
+          defineStatistic("cs_min", "The minimum.", "x")
+              .kernel(_ -> CrossSectionKernels.createReduction(Math::min)),
+          defineStatistic("cs_max", "The maximum.", "x")
+              .kernel(_ -> CrossSectionKernels.createReduction(Math::max)),
           defineStatistic(
-              "cs_std",
-              "The sample standard deviation; null below 2 members, exactly 0 if x is constant.",
-              "x"),
-          defineStatistic("cs_count", "The number of members.", "x"),
+                  "cs_std",
+                  "The sample standard deviation; null below 2 members, exactly 0 if x is constant.",
+                  "x")
+              .kernel(_ -> CrossSectionKernels.createMomentStatistic(MomentStatistic.DEVIATION)),
+          defineStatistic("cs_count", "The number of members.", "x")
+              .kernel(_ -> (CrossSectionKernel.Statistic) (_, count) -> count),
           defineStatistic(
                   "cs_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
+              .kernel(CrossSectionKernels::createQuantile)
               .parameters(Parameter.QUANTILE),
-          defineStatistic(
-              "cs_corr", "Pearson's correlation; null if x or y is constant.", "x", "y"),
+          defineStatistic("cs_corr", "Pearson's correlation; null if x or y is constant.", "x", "y")
+              .kernel(_ -> CrossSectionKernels.createMomentStatistic(MomentStatistic.CORRELATION)),
           defineStatistic("cs_slope", "Slope i, from 1, of the regression of y on the x.", "y")
+              .kernel(CrossSectionKernels::createSlope)
               .parameters(Parameter.REGRESSORS, Parameter.of("i", Parameter.Kind.LIST_POSITION))
               .parameters(Parameter.INTERCEPT, Parameter.RIDGE),
-          defineTransform("cs_demean", "x - mean.", "x"),
-          defineTransform("cs_zscore", "(x - mean) / standard deviation.", "x"),
+          defineTransform("cs_demean", "x - mean.", "x")
+              .kernel(_ -> CrossSectionKernels.createCentering(false)),
+          defineTransform("cs_zscore", "(x - mean) / standard deviation.", "x")
+              .kernel(_ -> CrossSectionKernels.createCentering(true)),
           defineTransform(
-              "cs_rank", "The average rank (from 1), divided by the number of members.", "x"),
+                  "cs_rank", "The average rank (from 1), divided by the number of members.", "x")
+              .kernel(_ -> CrossSectionKernels.createRank()),
           defineTransform(
                   "cs_top",
                   "1 for the n greatest, with ties resolved by ascending key; 0 for the other members.",
                   "x")
+              .kernel(CrossSectionKernels::createTop)
               .parameters(Parameter.integer("n", 0, Integer.MAX_VALUE)),
           defineTransform("cs_residual", "The residual of the regression of y on the x.", "y")
+              .kernel(CrossSectionKernels::createResidual)
               .parameters(Parameter.REGRESSORS, Parameter.INTERCEPT, Parameter.RIDGE));
 
   private CrossSectionOperators() {}

@@ -1,49 +1,79 @@
 package io.fenceline.flow.operator;
 
+import io.fenceline.flow.kernel.MomentStatistic;
+import io.fenceline.flow.kernel.series.ExponentialDecayKernel;
+import io.fenceline.flow.kernel.series.ExtremeAgeKernel;
+import io.fenceline.flow.kernel.series.LinearDecayKernel;
+import io.fenceline.flow.kernel.series.MomentKernel;
+import io.fenceline.flow.kernel.series.SimpleReduction;
+import io.fenceline.flow.kernel.series.WindowKernels;
 import java.util.List;
 
 /** Defines the operators that read the last bars. */
 final class TimeSeriesOperators {
   static final List<OperatorDefinition> DEFINITIONS =
       OperatorDefinition.buildAll(
-          defineShift("lag", "x at age n."),
-          defineShift("diff", "`x - lag(x, n)`."),
-          defineShift("ffill", "The newest x of age 0 to n that is not null."),
-          defineRolling("ts_sum", "The sum.", "x"),
-          defineRolling("ts_product", "The product.", "x"),
-          defineRolling("ts_mean", "The mean.", "x"),
-          defineRolling("ts_min", "The minimum.", "x"),
-          defineRolling("ts_max", "The maximum.", "x"),
-          defineRolling("ts_count", "The number of observations.", "x"),
+          defineShift("lag", "x at age n.")
+              .kernel(options -> new WindowKernels.Lag(options.getInt("n"))),
+          defineShift("diff", "`x - lag(x, n)`.")
+              .kernel(options -> new WindowKernels.Difference(options.getInt("n"))),
+          defineShift("ffill", "The newest x of age 0 to n that is not null.")
+              .kernel(options -> new WindowKernels.ForwardFill(options.getInt("n"))),
+          defineRolling("ts_sum", "The sum.", "x").kernel(_ -> SimpleReduction.SUM),
+          defineRolling("ts_product", "The product.", "x").kernel(_ -> SimpleReduction.PRODUCT),
+          defineRolling("ts_mean", "The mean.", "x").kernel(_ -> SimpleReduction.MEAN),
+          defineRolling("ts_min", "The minimum.", "x").kernel(_ -> SimpleReduction.MIN),
+          defineRolling("ts_max", "The maximum.", "x").kernel(_ -> SimpleReduction.MAX),
+          defineRolling("ts_count", "The number of observations.", "x")
+              .kernel(_ -> SimpleReduction.COUNT),
           defineRolling(
-              "ts_var",
-              "The sample variance; null below 2 observations, exactly 0 if x is constant.",
-              "x"),
-          defineRolling("ts_std", "The square root of `ts_var`.", "x"),
+                  "ts_var",
+                  "The sample variance; null below 2 observations, exactly 0 if x is constant.",
+                  "x")
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.VARIANCE)),
+          defineRolling("ts_std", "The square root of `ts_var`.", "x")
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.DEVIATION)),
           defineRolling(
-              "ts_cov",
-              "The sample covariance; null below 2 observations, exactly 0 if x or y is constant.",
-              "x",
-              "y"),
-          defineRolling("ts_corr", "Pearson's correlation; null if x or y is constant.", "x", "y"),
-          defineRolling("ts_beta", "cov(y, x) / var(x); null if x is constant.", "y", "x"),
+                  "ts_cov",
+                  "The sample covariance; null below 2 observations, exactly 0 if x or y is constant.",
+                  "x",
+                  "y")
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.COVARIANCE)),
+          defineRolling("ts_corr", "Pearson's correlation; null if x or y is constant.", "x", "y")
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.CORRELATION)),
+          defineRolling("ts_beta", "cov(y, x) / var(x); null if x is constant.", "y", "x")
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.BETA)),
           defineRolling(
                   "ts_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
+              .kernel(options ->
+                  new WindowKernels.Quantile(
+                      options.getInt("n"), options.getInt("min_count"), options.getDouble("q")))
               .parameters(Parameter.QUANTILE),
-          defineRolling("ts_median", "The quantile 0.5.", "x"),
+          defineRolling("ts_median", "The quantile 0.5.", "x")
+              .kernel(options ->
+                  new WindowKernels.Quantile(
+                      options.getInt("n"), options.getInt("min_count"), 0.5)),
           defineRolling(
-              "ts_rank",
-              "The average rank (from 1) of the current x, divided by the number of observations.",
-              "x"),
-          defineRolling("ts_argmin", "The age of the minimum; the newest on a tie.", "x"),
-          defineRolling("ts_argmax", "The age of the maximum; the newest on a tie.", "x"),
+                  "ts_rank",
+                  "The average rank (from 1) of the current x, divided by the number of observations.",
+                  "x")
+              .kernel(options ->
+                  new WindowKernels.Rank(options.getInt("n"), options.getInt("min_count"))),
+          defineRolling("ts_argmin", "The age of the minimum; the newest on a tie.", "x")
+              .kernel(_ -> new ExtremeAgeKernel(SimpleReduction.MIN)),
+          defineRolling("ts_argmax", "The age of the maximum; the newest on a tie.", "x")
+              .kernel(_ -> new ExtremeAgeKernel(SimpleReduction.MAX)),
           defineRolling("ts_ewma", "The mean weighted by 0.5^(age / half_life).", "x")
+              .kernel(options ->
+                  new ExponentialDecayKernel(options.getInt("n"), options.getDouble("half_life")))
               .parameters(Parameter.number("half_life", Double.MIN_VALUE, Double.MAX_VALUE)),
-          defineRolling("ts_decay_linear", "The mean weighted by n - age.", "x"),
+          defineRolling("ts_decay_linear", "The mean weighted by n - age.", "x")
+              .kernel(options -> new LinearDecayKernel(options.getInt("n"))),
           defineForecast(
-              Family.TIME_SERIES,
-              "ts_forecast",
-              "Fits y on `lag(x, horizon)` over the key's complete rows in the last n bars, and applies the fit to the current x."),
+                  Family.TIME_SERIES,
+                  "ts_forecast",
+                  "Fits y on `lag(x, horizon)` over the key's complete rows in the last n bars, and applies the fit to the current x.")
+              .kernel(MomentKernel::forForecast),
           defineForecast(
                   Family.PANEL,
                   "panel_forecast",

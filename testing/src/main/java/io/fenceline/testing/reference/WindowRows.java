@@ -1,6 +1,9 @@
 package io.fenceline.testing.reference;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.result.WindowResult;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -9,6 +12,15 @@ import java.util.SequencedMap;
 /** One window's result: a row of output values by key, in key order. NaN is null. */
 public record WindowRows(
     long windowEnd, long asOfTime, List<String> columns, SequencedMap<String, double[]> rows) {
+  public static WindowRows fromResult(WindowResult result) {
+    SequencedMap<String, double[]> rows = new LinkedHashMap<>();
+    for (String key : result.keys().toList()) {
+      int row = rows.size();
+      rows.put(key, Arrays.stream(result.columns()).mapToDouble(column -> column[row]).toArray());
+    }
+    return new WindowRows(result.windowEnd(), result.asOfTime(), result.columnNames(), rows);
+  }
+
   /**
    * Describes the first difference of {@code actual} from these expected rows. Nulls must be equal,
    * and numbers must agree within 1e-9 + 1e-7 * |expected|.

@@ -1,0 +1,58 @@
+package io.fenceline.engine.graph;
+
+import io.fenceline.flow.kernel.Nulls;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.ObjLongConsumer;
+
+/** Multiplies the non-null values of the later bars, from the newest to the oldest. */
+final class AdjustmentFactorState extends NodeState {
+  AdjustmentFactorState(NodeSpec spec) {
+    super(spec);
+  }
+
+  @Override
+  void reviseBars(long firstBar, long previousStep, long step) {
+    BitSet affected = new BitSet();
+    arguments.getFirst().getChanges().values().forEach(affected::or);
+    for (long bar = previousStep + 1; bar <= step; bar++) {
+      double[] ratios = arguments.getFirst().getRow(bar);
+      for (int slot = 0; slot < ratios.length; slot++) {
+        if (!Double.isNaN(ratios[slot])) {
+          affected.set(slot);
+        }
+      }
+    }
+    if (!affected.isEmpty()) {
+      selection.selectSlots(affected);
+      computeFactors(
+          firstBar,
+          step,
+          (factors, bar) -> {
+            if (bar <= previousStep) {
+              reviseRow(bar, factors);
+            }
+          });
+    }
+  }
+
+  @Override
+  void appendBars(long firstBar, long step) {
+    selection.selectAll();
+    computeFactors(firstBar, step, (factors, bar) -> selection.scatterRow(factors, getRow(bar)));
+  }
+
+  private void computeFactors(long firstBar, long step, ObjLongConsumer<double[]> consumer) {
+    double[] factors = selection.allocateRow();
+    Arrays.fill(factors, 1);
+    for (long bar = step; bar >= firstBar; bar--) {
+      consumer.accept(factors, bar);
+      double[] ratios = arguments.getFirst().getRow(bar);
+      for (int index = 0; index < selection.getCount(); index++) {
+        double ratio = ratios[selection.getSlot(index)];
+        factors[index] =
+            Nulls.toFiniteOrNull(factors[index] * Nulls.replaceIfNull(ratio, ratio, 1));
+      }
+    }
+  }
+}

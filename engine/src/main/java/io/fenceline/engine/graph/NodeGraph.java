@@ -1,0 +1,99 @@
+package io.fenceline.engine.graph;
+
+import io.fenceline.engine.bars.BarSource;
+import io.fenceline.flow.kernel.ElementwiseKernel;
+import io.fenceline.flow.kernel.series.ReductionKernel;
+import io.fenceline.flow.kernel.series.WindowKernel;
+import io.fenceline.flow.model.PredictionKernel;
+import io.fenceline.flow.operator.Kernel;
+import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The states of all nodes of a plan, which move together from window to window. Not thread-safe.
+ */
+public final class NodeGraph {
+  private final GraphContext context;
+  private final List<NodeState> states = new ArrayList<>();
+
+  /** The number of steps before a window's own whose values {@code first_release} keeps. */
+  private int releaseHistory;
+
+  private int aggregateCount;
+  private long lastStep = Long.MIN_VALUE;
+
+  public NodeGraph(Plan plan, BarSource source) {
+    context = new GraphContext(plan.getSchedule(), source);
+    for (Node node : plan.getNodes()) {
+      int id = states.size();
+      var spec =
+          new NodeSpec(
+              context,
+              node.arguments().stream().map(states::get).toList(),
+              plan.getHistory(id),
+              plan.getReach(id));
+      states.add(createState(node, spec));
+      if (node instanceof Node.FirstRelease) {
+        releaseHistory = Math.max(releaseHistory, spec.history());
+      }
+    }
+  }
+
+  private NodeState createState(Node node, NodeSpec spec) {
+    return switch (node) {
+      case Node.Constant constant -> new ScalarState(spec, _ -> constant.value());
+      case Node.Text text -> new ScalarState(spec, _ -> context.source.internString(text.value()));
+      case Node.BarIndex _ -> new ScalarState(spec, bar -> (double) bar);
+      case Node.BarOfSession _ -> new ScalarState(spec, context.schedule::getBarOfSession);
+      case Node.AtKey atKey -> ScalarState.createAtKey(spec, atKey.key());
+      case Node.Aggregate _ -> new AggregateState(spec, aggregateCount++);
+      case Node.Elementwise call ->
+          new ElementwiseState(
+              spec, call.operator().createKernel(Options.NONE, ElementwiseKernel.class));
+      case Node.Predict _ ->
+          new ElementwiseState(spec, new PredictionKernel(context.source::getString));
+      case Node.TimeSeries call -> {
+        Kernel kernel = call.operator().createKernel(call.options(), Kernel.class);
+        yield kernel instanceof ReductionKernel reduction
+            ? new ReductionState(spec, reduction, call.options())
+            : new WindowState(spec, (WindowKernel) kernel, call.options().getScope());
+      }
+      case Node.Panel call -> new PanelState(spec, call.options());
+      case Node.CrossSection call -> new CrossSectionState(spec, call);
+      case Node.FirstRelease _ -> new FirstReleaseState(spec);
+      case Node.AdjustmentFactor _ -> new AdjustmentFactorState(spec);
+    };
+  }
+
+  /** Moves to the window whose last bar is {@code windowBar}, which must be later than the last. */
+  public void advanceTo(long windowBar) {
+    if (windowBar <= lastStep) {
+      throw new IllegalArgumentException(
+          "windowBar=%s is not after lastStep=%s".formatted(windowBar, lastStep));
+    }
+    if (context.updateKeys()) {
+      states.forEach(NodeState::widenRows);
+    }
+    for (long step = Math.max(lastStep + 1, windowBar - releaseHistory);
+        step <= windowBar;
+        step++) {
+      for (NodeState state : states) {
+        state.advanceTo(step, windowBar);
+      }
+    }
+    lastStep = windowBar;
+  }
+
+  /** Returns a node's value for each slot at the current window. The row is reused later. */
+  public double[] getRow(int nodeId) {
+    return states.get(nodeId).getRow(lastStep);
+  }
+
+  /** Returns the slots of all keys, in key order. */
+  public int[] getSortedSlots() {
+    return context.keys.getSortedSlots();
+  }
+}

@@ -1,0 +1,45 @@
+package io.fenceline.engine.graph;
+
+import io.fenceline.engine.bars.BarSource;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.LongToDoubleFunction;
+
+/** A node that has one value for all keys: a literal, a bar's number or {@code at_key}. */
+final class ScalarState extends DerivedState {
+  private final LongToDoubleFunction valueOfBar;
+
+  ScalarState(NodeSpec spec, LongToDoubleFunction valueOfBar) {
+    super(spec);
+    this.valueOfBar = valueOfBar;
+  }
+
+  /** While {@code key} is absent, the search stops at a spare slot, whose value is null. */
+  static ScalarState createAtKey(NodeSpec spec, String key) {
+    BarSource source = spec.context().source;
+    return new ScalarState(
+        spec,
+        new LongToDoubleFunction() {
+          private int slot;
+
+          @Override
+          public double applyAsDouble(long bar) {
+            while (slot < spec.context().keys.getSortedSlots().length
+                && !source.getKey(slot).equals(key)) {
+              slot++;
+            }
+            return spec.arguments().getFirst().getRow(bar)[slot];
+          }
+        });
+  }
+
+  @Override
+  void selectDependentSlots(BitSet changedSlots) {
+    selection.selectAll();
+  }
+
+  @Override
+  void computeRow(long bar, double[] result) {
+    Arrays.fill(result, valueOfBar.applyAsDouble(bar));
+  }
+}

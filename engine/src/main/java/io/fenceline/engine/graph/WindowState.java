@@ -1,0 +1,27 @@
+package io.fenceline.engine.graph;
+
+import io.fenceline.flow.kernel.series.WindowKernel;
+import io.fenceline.flow.operator.Scope;
+import java.util.List;
+
+/** Applies a time-series kernel that reads its arguments directly. */
+final class WindowState extends DerivedState {
+  private final WindowKernel kernel;
+  private final Scope scope;
+
+  WindowState(NodeSpec spec, WindowKernel kernel, Scope scope) {
+    super(spec);
+    this.kernel = kernel;
+    this.scope = scope;
+  }
+
+  @Override
+  List<Integer> getAges() {
+    return scope == Scope.TIME_OF_DAY ? List.of() : kernel.getAges();
+  }
+
+  @Override
+  void computeRow(long bar, double[] result) {
+    kernel.apply(getHistory(bar, scope), result, selection.getCount());
+  }
+}

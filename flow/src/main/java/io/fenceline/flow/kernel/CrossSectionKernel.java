@@ -1,0 +1,19 @@
+package io.fenceline.flow.kernel;
+
+import io.fenceline.flow.operator.Kernel;
+
+/**
+ * An operator over one group of one bar. {@code members} holds each argument's values for at least
+ * one member, in key order, and may be overwritten. The engine makes infinite results null.
+ */
+public sealed interface CrossSectionKernel extends Kernel {
+  /** Gives one value to every key of the group. */
+  non-sealed interface Statistic extends CrossSectionKernel {
+    double computeValue(double[][] members, int count);
+  }
+
+  /** Gives each member its own value. */
+  non-sealed interface Transform extends CrossSectionKernel {
+    void apply(double[][] members, double[] result, int count);
+  }
+}

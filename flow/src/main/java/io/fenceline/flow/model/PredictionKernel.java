@@ -1,0 +1,31 @@
+package io.fenceline.flow.model;
+
+import io.fenceline.flow.kernel.ElementwiseKernel;
+import java.util.Arrays;
+import java.util.function.DoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Scores features. The first argument is the string code of the model. Not thread-safe. */
+public final class PredictionKernel implements ElementwiseKernel {
+  private final DoubleFunction<String> stringDecoder;
+  private double modelCode;
+  private @Nullable TreeModel model;
+
+  public PredictionKernel(DoubleFunction<String> stringDecoder) {
+    this.stringDecoder = stringDecoder;
+  }
+
+  @Override
+  public void apply(double[][] arguments, double[] result, int count) {
+    double code = arguments[0][0];
+    if (Double.isNaN(code)) {
+      Arrays.fill(result, 0, count, Double.NaN);
+      return;
+    }
+    if (model == null || code != modelCode) {
+      model = TreeModel.decode(stringDecoder.apply(code));
+      modelCode = code;
+    }
+    model.scoreRows(Arrays.copyOfRange(arguments, 1, arguments.length), result, count);
+  }
+}
