@@ -15,6 +15,7 @@ import io.fenceline.gateway.http.RequestDispatcher;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.ingest.IngestRoutes;
+import io.fenceline.gateway.results.ResultRoutes;
 import io.fenceline.gateway.runs.RunRoutes;
 import io.fenceline.gateway.status.StatusRoutes;
 import io.fenceline.rpc.cluster.NodeContext;
@@ -66,7 +67,7 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
     routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry));
     routeGroups.add(new RunRoutes(cluster, binder, calendars, flowRegistry));
-routeGroups.add(new ResultRoutes(cluster, calendars, flowRegistry, scanner));
+    routeGroups.add(new ResultRoutes(cluster, calendars, flowRegistry, scanner));
   }
 
   public static GatewayNode start(NodeContext context, GatewayOptions options) {

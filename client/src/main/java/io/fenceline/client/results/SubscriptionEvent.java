@@ -31,7 +31,8 @@ public record SubscriptionEvent(
    * @param source the source to resume with; it names a flow's owner and exact version
    * @param after the {@code after} to resume with if no window has arrived yet
    */
-  public record Start(String source, @Nullable Instant after, ContentHash flowId, List<String> columns) {}
+  public record Start(
+      String source, @Nullable Instant after, ContentHash flowId, List<String> columns) {}
 
   public static SubscriptionEvent ofStart(Start start, byte @Nullable [] data) {
     return new SubscriptionEvent(start, null, null, null, data);

@@ -55,12 +55,12 @@ public record Run(
 
   /** Returns this run, or throws its error if it failed or was cancelled. */
   public Run checkNotFailed() {
-  checkOutcome(runId, state, error);
-  return this;
-}
+    checkOutcome(runId, state, error);
+    return this;
+  }
 
-/** Throws {@code RUN_FAILED} or {@code CANCELLED} if {@code state} is that. */
-public static void checkOutcome(String runId, State state, @Nullable ErrorResponse error) {
+  /** Throws {@code RUN_FAILED} or {@code CANCELLED} if {@code state} is that. */
+  public static void checkOutcome(String runId, State state, @Nullable ErrorResponse error) {
     if (state == State.CANCELLED) {
       throw new FencelineException(ErrorCode.CANCELLED, "Run %s was cancelled".formatted(runId));
     }
@@ -70,6 +70,6 @@ public static void checkOutcome(String runId, State state, @Nullable ErrorRespon
           ErrorCode.RUN_FAILED,
           "Run %s failed with %s: %s".formatted(runId, cause.getErrorCode(), cause.getMessage()),
           cause);
-}
+    }
   }
 }

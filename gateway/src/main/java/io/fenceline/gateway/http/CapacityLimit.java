@@ -13,12 +13,12 @@ public final class CapacityLimit {
 
   private final String resourceName;
   private final int capacity;
-private final Semaphore permits;
+  private final Semaphore permits;
 
   public CapacityLimit(String resourceName, int capacity) {
     this.resourceName = resourceName;
     this.capacity = capacity;
-permits = new Semaphore(capacity);
+    permits = new Semaphore(capacity);
   }
 
   /** Waits briefly for capacity, and then refuses with {@code OVERLOADED}. */
@@ -34,11 +34,11 @@ permits = new Semaphore(capacity);
   }
 
   /** Acquires capacity for optional work, only if half of it stays free. */
-public boolean tryAcquireSpareCapacity(int weight) {
-  return permits.availablePermits() - weight >= capacity / 2 && permits.tryAcquire(weight);
-}
+  public boolean tryAcquireSpareCapacity(int weight) {
+    return permits.availablePermits() - weight >= capacity / 2 && permits.tryAcquire(weight);
+  }
 
-public void releaseCapacity(int weight) {
+  public void releaseCapacity(int weight) {
     permits.release(weight);
   }
 }

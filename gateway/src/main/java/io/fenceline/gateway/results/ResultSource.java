@@ -1,13 +1,14 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.gateway.runs.WindowResolver;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.fenceline.rpc.gate.RunStatus;
-import io.fenceline.core.schedule.Schedule;
-import io.fenceline.core.Times;
-import io.fenceline.rpc.gate.WindowRange;
-import io.fenceline.gateway.runs.WindowResolver;
+
 /**
  * What a results request names.
  *
@@ -16,11 +17,18 @@ import io.fenceline.gateway.runs.WindowResolver;
  * @param isFlowVersion whether the source has all the flow's published windows, whichever runs
  *     published them, instead of one run's windows before its cursor
  */
-record ResultSource(String reference, RunStatus run, boolean isFlowVersion, Schedule schedule, List<String> columns) {
+record ResultSource(
+    String reference,
+    RunStatus run,
+    boolean isFlowVersion,
+    Schedule schedule,
+    List<String> columns) {
   /** Returns the windows that end in (from, to], without those that a run has not finished. */
   WindowRange selectReadableWindows(@Nullable Instant from, @Nullable Instant to) {
     WindowRange requested = WindowResolver.selectWindows(schedule, from, to);
-    return isFlowVersion ? requested : requested.intersect(new WindowRange(run.windows().start(), run.cursor()));
+    return isFlowVersion
+        ? requested
+        : requested.intersect(new WindowRange(run.windows().start(), run.cursor()));
   }
 
   Instant getWindowEnd(long window) {

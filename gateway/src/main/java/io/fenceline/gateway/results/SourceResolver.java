@@ -1,22 +1,24 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.gateway.http.Arguments;
-import io.fenceline.gateway.flows.CalendarRegistry;
+import io.fenceline.client.flows.FlowApi;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.client.flows.FlowApi;
+import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowRegistry;
-import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.HttpCall;
-import java.util.regex.Matcher;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import io.fenceline.rpc.gate.RunId;
 import io.fenceline.gateway.runs.RunMetadata;
+import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunStatus;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** Resolves a run id, or {@code [OWNER:]NAME@VERSION}, to a {@link ResultSource}. Thread-safe. */
 final class SourceResolver {
-  private static final Pattern FLOW_REFERENCE = Pattern.compile("(?:(?<owner>[^:@/]+):)?(?<name>[^:@/]+)@(?<version>[0-9]{1,9}|latest)");
+  private static final Pattern FLOW_REFERENCE =
+      Pattern.compile("(?:(?<owner>[^:@/]+):)?(?<name>[^:@/]+)@(?<version>[0-9]{1,9}|latest)");
 
   private final GateClient gate;
   private final CalendarRegistry calendars;
@@ -33,10 +35,18 @@ final class SourceResolver {
       return loadSource(reference, reference, false);
     }
     Matcher matcher = FLOW_REFERENCE.matcher(reference);
-    Arguments.checkArgument(matcher.matches(), "Invalid flow '" + reference + "': expected [OWNER:]NAME@VERSION, with a number or 'latest'");
-    var flow = new FlowApi.NamedFlow(Objects.requireNonNullElse(matcher.group("owner"), call.getPrincipal().name()), matcher.group("name"));
+    Arguments.checkArgument(
+        matcher.matches(),
+        "Invalid flow '"
+            + reference
+            + "': expected [OWNER:]NAME@VERSION, with a number or 'latest'");
+    var flow =
+        new FlowApi.NamedFlow(
+            Objects.requireNonNullElse(matcher.group("owner"), call.getPrincipal().name()),
+            matcher.group("name"));
     FlowApi.FlowVersion version = getVersion(flow, matcher.group("version"));
-    return loadSource(flow.owner() + ":" + flow.name() + "@" + version.version(), version.runId(), true);
+    return loadSource(
+        flow.owner() + ":" + flow.name() + "@" + version.version(), version.runId(), true);
   }
 
   private FlowApi.FlowVersion getVersion(FlowApi.NamedFlow flow, String versionText) {
@@ -44,13 +54,19 @@ final class SourceResolver {
       return flowRegistry.listVersions(flow, Long.MAX_VALUE, 1).getFirst();
     }
     long version = Long.parseLong(versionText);
-    return flowRegistry.listVersions(flow, version + 1, 1).stream().filter(found -> found.version() == version).findFirst()
-        .orElseThrow(() -> new FencelineException(ErrorCode.NOT_FOUND, "Flow %s:%s has no version %d".formatted(flow.owner(), flow.name(), version)));
+    return flowRegistry.listVersions(flow, version + 1, 1).stream()
+        .filter(found -> found.version() == version)
+        .findFirst()
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.NOT_FOUND,
+                "Flow %s:%s has no version %d".formatted(flow.owner(), flow.name(), version)));
   }
 
   private ResultSource loadSource(String reference, String runId, boolean isFlowVersion) {
     RunStatus run = gate.getRun(RunId.parse(runId));
     RunMetadata metadata = RunMetadata.decode(run.metadata());
-    return new ResultSource(reference, run, isFlowVersion, metadata.createSchedule(calendars), metadata.columns());
+    return new ResultSource(
+        reference, run, isFlowVersion, metadata.createSchedule(calendars), metadata.columns());
   }
 }

@@ -1,17 +1,17 @@
 package io.fenceline.gateway.results;
 
-import java.util.ArrayDeque;
-import io.fenceline.core.ContentHash;
 import io.fenceline.client.datasets.Dataset;
-import java.util.Deque;
 import io.fenceline.client.results.Explanation;
+import io.fenceline.client.results.Explanation.InputVersion;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.fenceline.core.record.RecordBatch;
-import io.fenceline.core.Times;
-import io.fenceline.client.results.Explanation.InputVersion;
 
 /**
  * Splits one key's versions, ordered by record and known time, into those visible at an as-of time
@@ -53,7 +53,9 @@ final class VersionCollector {
   void addBatch(RecordBatch batch) {
     for (int row = 0; row < batch.rowCount(); row++) {
       InputVersion version = describeVersion(batch, row);
-      if (candidate != null && !(candidate.eventTime().equals(version.eventTime()) && candidate.recordId() == version.recordId())) {
+      if (candidate != null
+          && !(candidate.eventTime().equals(version.eventTime())
+              && candidate.recordId() == version.recordId())) {
         finishRecord();
       }
       if (batch.knownTimes()[row] <= asOfTime) {
@@ -66,8 +68,15 @@ final class VersionCollector {
 
   Explanation.InputUsage buildUsage(Dataset dataset, Instant from, Instant to) {
     finishRecord();
-    return new Explanation.InputUsage(dataset.name(), dataset.assumedKnownDelay(), from, to,
-        visibleVersions.count, List.copyOf(visibleVersions.versions), laterVersions.count, List.copyOf(laterVersions.versions));
+    return new Explanation.InputUsage(
+        dataset.name(),
+        dataset.assumedKnownDelay(),
+        from,
+        to,
+        visibleVersions.count,
+        List.copyOf(visibleVersions.versions),
+        laterVersions.count,
+        List.copyOf(laterVersions.versions));
   }
 
   private void finishRecord() {
@@ -86,6 +95,11 @@ final class VersionCollector {
       }
       values.put(batch.schema().columns().get(index).name(), value);
     }
-    return new InputVersion(Times.toInstant(batch.eventTimes()[row]), batch.recordIds()[row], Times.toInstant(batch.knownTimes()[row]), batch.deleted()[row], values);
+    return new InputVersion(
+        Times.toInstant(batch.eventTimes()[row]),
+        batch.recordIds()[row],
+        Times.toInstant(batch.knownTimes()[row]),
+        batch.deleted()[row],
+        values);
   }
 }

@@ -1,27 +1,30 @@
 package io.fenceline.gateway.results;
 
-import java.util.ArrayDeque;
-import io.fenceline.core.BlobRef;
+import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.fenceline.gateway.http.CapacityLimit;
-import io.fenceline.gateway.ClusterClients;
-import java.util.concurrent.CompletableFuture;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.concurrent.Future;
 import io.fenceline.core.Futures;
+import io.fenceline.core.result.ResultBlob;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.http.CapacityLimit;
 import io.fenceline.rpc.gate.GateClient;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
 import io.fenceline.rpc.gate.Provenance;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.PublicationReader;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import io.fenceline.rpc.gate.WindowRange;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reads the windows of publications in order, fetching blobs ahead of the consumer.
  *
@@ -39,8 +42,12 @@ final class WindowReader {
 
   /** Lets all the subscribers of a stream share one read of each new window. */
   private final AsyncCache<Publication, byte[]> recentBlobs =
-      Caffeine.newBuilder().executor(Thread::startVirtualThread).expireAfterWrite(Duration.ofSeconds(2))
-          .maximumWeight(MAX_PREFETCH_BYTES).weigher((Publication _, byte[] blob) -> blob.length).buildAsync();
+      Caffeine.newBuilder()
+          .executor(Thread::startVirtualThread)
+          .expireAfterWrite(Duration.ofSeconds(2))
+          .maximumWeight(MAX_PREFETCH_BYTES)
+          .weigher((Publication _, byte[] blob) -> blob.length)
+          .buildAsync();
 
   /** Receives a window, which it decodes from {@code blob} as far as it needs. */
   interface WindowConsumer {
@@ -56,11 +63,16 @@ final class WindowReader {
   WindowReader(ClusterClients cluster) {
     gate = cluster.gate();
     publicationReader = new PublicationReader(gate, cluster.blobs());
-    memory = new CapacityLimit("result downloads", Math.clamp(Runtime.getRuntime().maxMemory() / 3, BlobRef.MAX_BYTE_COUNT, Integer.MAX_VALUE));
+    memory =
+        new CapacityLimit(
+            "result downloads",
+            Math.clamp(
+                Runtime.getRuntime().maxMemory() / 3, BlobRef.MAX_BYTE_COUNT, Integer.MAX_VALUE));
   }
 
   /** Lists the publications of the source's windows that end in (from, to]. */
-  Stream<Publication> streamPublications(ResultSource source, @Nullable Instant from, @Nullable Instant to) {
+  Stream<Publication> streamPublications(
+      ResultSource source, @Nullable Instant from, @Nullable Instant to) {
     return gate.streamPublications(source.run().flowId(), source.selectReadableWindows(from, to));
   }
 
@@ -68,7 +80,8 @@ final class WindowReader {
     return publicationReader.readProvenance(publication).getFirst();
   }
 
-  void readWindows(ResultSource source, Stream<Publication> publications, WindowConsumer consumer) throws IOException {
+  void readWindows(ResultSource source, Stream<Publication> publications, WindowConsumer consumer)
+      throws IOException {
     var fetches = new ArrayDeque<Fetch>();
     try {
       for (Iterator<Publication> remaining = publications.iterator(); remaining.hasNext(); ) {
@@ -85,9 +98,11 @@ final class WindowReader {
   }
 
   /** Waits for memory only while it holds none, so readers cannot deadlock. */
-  private void reserveMemory(int byteCount, Deque<Fetch> fetches, WindowConsumer consumer) throws IOException {
+  private void reserveMemory(int byteCount, Deque<Fetch> fetches, WindowConsumer consumer)
+      throws IOException {
     while (!fetches.isEmpty()) {
-      if (fetches.size() < MAX_PREFETCH_COUNT && fetches.stream().mapToInt(Fetch::getByteCount).sum() < MAX_PREFETCH_BYTES
+      if (fetches.size() < MAX_PREFETCH_COUNT
+          && fetches.stream().mapToInt(Fetch::getByteCount).sum() < MAX_PREFETCH_BYTES
           && memory.tryAcquireSpareCapacity(byteCount)) {
         return;
       }
@@ -107,7 +122,8 @@ final class WindowReader {
 
   private Future<byte[]> fetchBlob(ContentHash flowId, Publication publication) {
     Supplier<byte[]> read = () -> publicationReader.readResultBlob(flowId, publication);
-    return publication.windows().getWindowCount() == 1 && publication.blob().byteCount() <= MAX_SHARED_BLOB_BYTES
+    return publication.windows().getWindowCount() == 1
+            && publication.blob().byteCount() <= MAX_SHARED_BLOB_BYTES
         ? recentBlobs.get(publication, _ -> read.get())
         : CompletableFuture.supplyAsync(read, Thread::startVirtualThread);
   }
