@@ -1,0 +1,159 @@
+package io.fenceline.benchmarks.gate;
+
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.rpc.lease.LeaseKeeper;
+import io.fenceline.testing.cluster.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/**
+ * Measures fenced commits through three coordinator processes, and then a coordinator's restart.
+ */
+@CommandLine.Command(
+    name = "GateCommitBenchmark",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class GateCommitBenchmark implements Runnable {
+  private static final int WARM_UP_SECONDS = 10;
+
+  @Option(names = "--shards", description = "The number of the 8 shards that receive commits.")
+  private int shardCount = 1;
+
+  @Option(names = "--streams", description = "Concurrent streams; each has one commit in flight.")
+  private int streamCount = 1_000;
+
+  @Option(names = "--commits", description = "The number of timed commits.")
+  private long commitCount = 1_000_000;
+
+  @Option(names = "--rate", description = "Commits a second, sent open-loop; 0 sends flat out.")
+  private int commitsPerSecond = 0;
+
+  @Option(names = "--intervals", description = "The number of equal parts that are reported.")
+  private int intervalCount = 5;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new GateCommitBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public void run() {
+    TestCluster.Builder builder =
+        TestCluster.builder()
+            .forBenchmark()
+            .coordinators(3)
+            .gateShards(8)
+            .stores(1)
+            .gateways(0)
+            .workers(0);
+    try (TestCluster cluster = builder.start();
+        var keeper = new LeaseKeeper(cluster.getContext().getGroupClient())) {
+      List<CommitStream> streams =
+          CommitStream.openStreams(cluster.getContext(), keeper, shardCount, streamCount);
+      long warmUpEndNanos = System.nanoTime() + WARM_UP_SECONDS * Times.SECOND;
+      forEachStream(
+          streams,
+          stream -> {
+            while (System.nanoTime() < warmUpEndNanos) {
+              stream.commitWindow();
+            }
+          });
+      System.out.println(
+          "publications  commits/s  p50 ms  p99 ms  max ms  coordinator CPU us/commit  least heap MB");
+      for (int index = 0; index < intervalCount; index++) {
+        measureInterval(cluster, streams);
+      }
+      measureRestart(cluster);
+      forEachStream(streams, CommitStream::verifyPublications);
+      System.out.println("Every cursor and sampled hash is correct");
+    }
+  }
+
+  /** The least heap use during an interval approximates the live heap. */
+  private void measureInterval(TestCluster cluster, List<CommitStream> streams) {
+    var latencies = new ConcurrentHistogram(3);
+    var leastHeapBytes = new AtomicLong(Long.MAX_VALUE);
+    NodeProcess leader = cluster.awaitLeader(GroupId.ofGateShard(0));
+    long startCpuNanos = readCoordinatorCpuNanos(cluster);
+    long startNanos = System.nanoTime();
+    try (var _ =
+        PeriodicTask.start(
+            "heap-sample",
+            Duration.ofMillis(20),
+            () ->
+                leastHeapBytes.accumulateAndGet(
+                    cluster.readMetric(leader, "heap_used_bytes"), Math::min))) {
+      forEachStream(streams, stream -> sendCommits(stream, startNanos, latencies));
+    }
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    System.out.printf(
+        "%12d %10.0f %7.1f %7.1f %7.0f %26.1f %14d%n",
+        new GateClient(cluster.getContext()).getStatistics().commitCount(),
+        latencies.getTotalCount() / seconds,
+        latencies.getValueAtPercentile(50) / 1e6,
+        latencies.getValueAtPercentile(99) / 1e6,
+        latencies.getMaxValue() / 1e6,
+        (readCoordinatorCpuNanos(cluster) - startCpuNanos) / 1e3 / latencies.getTotalCount(),
+        leastHeapBytes.get() >> 20);
+  }
+
+  private void sendCommits(CommitStream stream, long startNanos, Histogram latencies) {
+    long periodNanos = commitsPerSecond == 0 ? 0 : Times.SECOND * streamCount / commitsPerSecond;
+    long dueNanos = startNanos + ThreadLocalRandom.current().nextLong(periodNanos + 1);
+    for (long count = commitCount / intervalCount / streamCount; count > 0; count--) {
+      if (periodNanos > 0) {
+        Futures.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
+      }
+      stream.commitWindow();
+      long endNanos = System.nanoTime();
+      latencies.recordValue(endNanos - dueNanos);
+      dueNanos = periodNanos == 0 ? endNanos : dueNanos + periodNanos;
+    }
+  }
+
+  private static void measureRestart(TestCluster cluster) {
+    NodeProcess leader = cluster.awaitLeader(GroupId.ofGateShard(0));
+    long startNanos = System.nanoTime();
+    leader.kill();
+    cluster.startNode(leader);
+    while (cluster.readMetric(leader, "recovering_group_count") > 0) {
+      Futures.sleep(Duration.ofMillis(50));
+    }
+    System.out.printf(
+        "A killed coordinator restarted and caught up in %.1f s%n",
+        (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  private static long readCoordinatorCpuNanos(TestCluster cluster) {
+    return cluster.getContext().getNodeDirectory().getNodes(NodeRole.COORDINATOR).stream()
+        .mapToLong(status ->
+            ProcessHandle.of(status.node().pid())
+                .orElseThrow()
+                .info()
+                .totalCpuDuration()
+                .orElseThrow()
+                .toNanos())
+        .sum();
+  }
+
+  private static void forEachStream(List<CommitStream> streams, Consumer<CommitStream> action) {
+    streams.stream()
+        .map(stream ->
+            CompletableFuture.runAsync(() -> action.accept(stream), Thread::startVirtualThread))
+        .toList()
+        .forEach(Futures::await);
+  }
+}

@@ -1,0 +1,152 @@
+package io.fenceline.testing.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.coordinator.catalog.CatalogEntry;
+import io.fenceline.coordinator.gate.GateEntry;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.catalog.CatalogCommand.AppendBatch;
+import io.fenceline.rpc.catalog.ProducerInfo;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.GateCommand.CommitOutput;
+import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
+import io.fenceline.rpc.gate.GateCommand.FailAttempt;
+import io.fenceline.rpc.gate.OutputPart;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.lease.RenewLeases;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+
+/**
+ * Checks each accepted write against its own model of leases and cursors. The model is built from
+ * the order and times of the logged requests, and shares no code with the state machines.
+ */
+final class LogChecker {
+  private record Token(GroupId groupId, long fenceToken) {
+    static Token of(BlobId blobId) {
+      return new Token(blobId.groupId(), blobId.fenceToken());
+    }
+  }
+
+  private final Violations violations;
+  private final Set<Token> endedTokens = new HashSet<>();
+
+  /** An upper bound of each token's expiry: 10 s after its last renewal, or after its first use. */
+  private final Map<Token, Long> expiryNanos = new HashMap<>();
+
+  private final Map<String, Token> producerTokens = new HashMap<>();
+  private final Map<Lease, Assignment> assignments = new HashMap<>();
+  private final Map<ContentHash, NavigableSet<Long>> committedWindows = new HashMap<>();
+  private final Set<BlobId> committedBlobIds = new HashSet<>();
+  private final Set<String> appendedBatches = new HashSet<>();
+
+  LogChecker(Violations violations) {
+    this.violations = violations;
+  }
+
+  void observeAssignment(Assignment assignment) {
+    assignments.put(assignment.lease(), assignment);
+  }
+
+  /**
+   * Observes a blob's arrival at a store, and returns the check to run if the store signs for it.
+   */
+  Runnable observeStaging(BlobId blobId) {
+    boolean hasEnded = endedTokens.contains(Token.of(blobId));
+    return () ->
+        violations.check(
+            !hasEnded, Invariant.STALE_TOKEN_IS_REJECTED, "A store signed for %s", blobId);
+  }
+
+  void observeGateEntry(GroupId groupId, GateEntry entry, LogTime time) {
+    switch (entry) {
+      case GateEntry.Dispatch dispatch ->
+          dispatch
+              .revocations()
+              .forEach(revocation -> endedTokens.add(new Token(groupId, revocation.fenceToken())));
+      case GateEntry.Renewal(RenewLeases request) ->
+          request
+              .fenceTokens()
+              .forEach(fenceToken -> renewToken(new Token(groupId, fenceToken), time));
+      case GateEntry.Command(FailAttempt failure) ->
+          endedTokens.add(new Token(groupId, failure.lease().fenceToken()));
+      case GateEntry.Command(CommitOutput commit) ->
+          commit.parts().forEach(part -> observePart(commit.lease(), part, time));
+      case GateEntry.Command(CommitRollUps commit) ->
+          commit.rollUps().forEach(rollUp -> observeBlob(rollUp.blob().blobId(), time));
+      default -> {}
+    }
+  }
+
+  void observeCatalogEntry(CatalogEntry entry, Object reply, LogTime time) {
+    if (reply instanceof ProducerInfo producer) {
+      var token = new Token(GroupId.CATALOG, producer.lease().fenceToken());
+      Token previous = producerTokens.put(producer.producerId(), token);
+      if (previous != null && !previous.equals(token)) {
+        endedTokens.add(previous);
+      }
+      renewToken(token, time);
+    } else if (entry instanceof CatalogEntry.Command(AppendBatch batch)
+        && appendedBatches.add(batch.producerId() + "/" + batch.sequence())) {
+      observeBlob(batch.segment().blob().blobId(), time);
+      renewToken(new Token(GroupId.CATALOG, batch.fenceToken()), time);
+    }
+  }
+
+  boolean wasCommitted(BlobId blobId) {
+    return committedBlobIds.contains(blobId);
+  }
+
+  NavigableSet<Long> copyCommittedWindows(ContentHash flowId, WindowRange windows) {
+    return new TreeSet<>(getCommittedWindows(flowId).subSet(windows.start(), windows.end()));
+  }
+
+  private void observePart(Lease lease, OutputPart part, LogTime time) {
+    observeBlob(part.blob().blobId(), time);
+    Assignment assignment = requireNonNull(assignments.get(lease));
+    NavigableSet<Long> windows = getCommittedWindows(assignment.run().flow().flowId());
+    long start = part.windows().start();
+    boolean isInOrder = start == assignment.windows().start() || windows.contains(start - 1);
+    violations.check(
+        isInOrder,
+        Invariant.STREAM_HAS_NO_GAP,
+        "%s published window %d before its predecessor",
+        lease,
+        start);
+    LongStream.range(start, part.windows().end()).forEach(windows::add);
+  }
+
+  private void observeBlob(BlobId blobId, LogTime time) {
+    boolean isRepeat = !committedBlobIds.add(blobId);
+    violations.check(
+        isRepeat || !isStale(Token.of(blobId), time),
+        Invariant.STALE_TOKEN_IS_REJECTED,
+        "%s was committed",
+        blobId);
+  }
+
+  private void renewToken(Token token, LogTime time) {
+    if (!isStale(token, time)) {
+      expiryNanos.put(token, time.elapsedNanos() + Lease.DURATION.toNanos());
+    }
+  }
+
+  private boolean isStale(Token token, LogTime time) {
+    return endedTokens.contains(token)
+        || expiryNanos.computeIfAbsent(token, _ -> time.elapsedNanos() + Lease.DURATION.toNanos())
+            <= time.elapsedNanos();
+  }
+
+  private NavigableSet<Long> getCommittedWindows(ContentHash flowId) {
+    return committedWindows.computeIfAbsent(flowId, _ -> new TreeSet<>());
+  }
+}

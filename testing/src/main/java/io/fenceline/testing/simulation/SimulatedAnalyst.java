@@ -1,0 +1,169 @@
+package io.fenceline.testing.simulation;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.rpc.gate.CostEstimate;
+import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.rpc.gate.GateCommand.CancelRun;
+import io.fenceline.rpc.gate.GateCommand.RetryRun;
+import io.fenceline.rpc.gate.GateCommand.StopStream;
+import io.fenceline.rpc.gate.GateCommand.SubmitRun;
+import io.fenceline.rpc.gate.GateQuery.ReadRun;
+import io.fenceline.rpc.gate.GateQuery.RunPage;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunRequest;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.RunState;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Submits, follows, cancels and retries runs of a few flows, so that their windows overlap. */
+final class SimulatedAnalyst {
+  static final List<ContentHash> FLOW_IDS = Stream.of("a", "b", "c").map(ContentHash::of).toList();
+
+  private final SimulatedProcess process;
+  private final SimulatedCluster cluster;
+  private final EventLoop loop;
+  private final List<RunSpec> submittedRuns = new ArrayList<>();
+  private int submissionCount;
+  private int unfinishedCount;
+  private boolean isStopping;
+
+  SimulatedAnalyst(SimulatedProcess process, SimulatedCluster cluster) {
+    this.process = process;
+    this.cluster = cluster;
+    loop = process.loop;
+  }
+
+  /** Acts at random intervals until {@link #stopActing}. */
+  void act(ContentHash datasetId) {
+    if (isStopping) {
+      return;
+    }
+    if (submittedRuns.isEmpty() || loop.drawBoolean(0.7)) {
+      RunSpec spec = drawSpec(datasetId);
+      startRun(spec, new SubmitRun(spec));
+    } else {
+      RunSpec spec = loop.drawElement(submittedRuns);
+      if (loop.drawBoolean(0.5)) {
+        startRun(spec, new RetryRun(spec.runId()));
+      } else {
+        cluster.network.callGroup(process, new CancelRun(spec.runId()), _ -> {});
+      }
+    }
+    process.schedule(loop.drawDuration(50, 12_000), () -> act(datasetId));
+  }
+
+  /**
+   * Submits no more runs, and stops the live ones. A repeat stops those that a late retry resumed.
+   */
+  void stopActing() {
+    isStopping = true;
+    submittedRuns.stream()
+        .filter(spec -> spec.mode() == RunMode.LIVE)
+        .forEach(spec -> cluster.network.callGroup(process, new StopStream(spec.runId()), _ -> {}));
+  }
+
+  boolean isFinished() {
+    return unfinishedCount == 0;
+  }
+
+  private RunSpec drawSpec(ContentHash datasetId) {
+    ContentHash flowId = loop.drawElement(FLOW_IDS);
+    RunMode mode =
+        loop.drawElement(List.of(RunMode.BATCH, RunMode.BATCH, RunMode.REPLAY, RunMode.LIVE));
+    // A long catch-up makes enough commits for a roll-up.
+    int age = mode == RunMode.LIVE && loop.drawBoolean(0.04) ? 150 : loop.drawInt(0, 12);
+    long start = WindowValues.findWindowAt(process.getWallNanos()) - age;
+    WindowRange windows =
+        mode == RunMode.LIVE
+            ? WindowRange.startingAt(start)
+            : new WindowRange(start, start + loop.drawInt(age / 2, age));
+    var flow =
+        new FlowDescriptor(
+            flowId, new byte[0], 1, datasetId, new CostEstimate(0, loop.drawDuration(0.5, 5), 0));
+    RunId runId =
+        RunId.derive(
+            GateClient.findShard(flowId, cluster.shardCount),
+            flowId,
+            "analyst",
+            "key-" + submissionCount++);
+    double replaySpeed = mode == RunMode.REPLAY ? loop.drawInt(0, 1) : 0;
+    boolean recompute = mode == RunMode.BATCH && loop.drawBoolean(0.3);
+    return new RunSpec(
+        runId,
+        "analyst-" + loop.drawInt(0, 1),
+        flow,
+        null,
+        mode,
+        windows,
+        recompute,
+        replaySpeed,
+        new byte[0]);
+  }
+
+  private void startRun(RunSpec spec, RunRequest<RunStatus> request) {
+    unfinishedCount++;
+    cluster.network.callGroup(
+        process,
+        request,
+        _ -> {
+          if (request instanceof SubmitRun) {
+            submittedRuns.add(spec);
+          }
+          followRun(spec, spec.windows().start());
+        });
+  }
+
+  private void followRun(RunSpec spec, long firstWindow) {
+    var request =
+        new ReadRun(spec.runId(), WindowRange.startingAt(firstWindow), loop.drawInt(1, 20), 2_000);
+    cluster.network.callGroup(
+        process,
+        request,
+        page -> {
+          cluster.readChecker.observePublications(spec.flow().flowId(), page.publications());
+          checkOrder(page, firstWindow);
+          if (page.state() == RunState.RUNNING || page.nextWindow() < page.cursor()) {
+            followRun(spec, page.nextWindow());
+            return;
+          }
+          unfinishedCount--;
+          boolean isComplete =
+              page.state() != RunState.SUCCEEDED
+                  || spec.mode() == RunMode.LIVE
+                  || page.nextWindow() == spec.windows().end();
+          cluster.violations.check(
+              isComplete,
+              Invariant.STREAM_HAS_NO_GAP,
+              "Run over %s succeeded at window %d",
+              spec.windows(),
+              page.nextWindow());
+        });
+  }
+
+  private void checkOrder(RunPage page, long firstWindow) {
+    long expectedStart = firstWindow;
+    for (Publication publication : page.publications()) {
+      WindowRange windows = publication.windows();
+      cluster.violations.check(
+          windows.start() == expectedStart,
+          Invariant.STREAM_HAS_NO_GAP,
+          "Received %s, expected window %d",
+          windows,
+          expectedStart);
+      expectedStart = windows.end();
+    }
+    cluster.violations.check(
+        page.nextWindow() == expectedStart && page.cursor() >= expectedStart,
+        Invariant.STREAM_HAS_NO_GAP,
+        "%s follows window %d",
+        page,
+        firstWindow);
+  }
+}
