@@ -14,7 +14,7 @@ final class SimulatedProducer {
   static final String DATASET_NAME = "ticks";
   static final Schema SCHEMA = Schema.of();
 
-  private static final SegmentStatistics ONE_ROW = new SegmentStatistics(1, 0, 0, 0, 0, 0, 0);
+  private static final SegmentStatistics ONE_ROW = new SegmentStatistics(1, 1, 0, 0, 0, 0, 0, 0);
 
   private final SimulatedProcess process;
   private final SimulatedCluster cluster;
