@@ -2,6 +2,7 @@ package io.fenceline.gateway;
 
 import io.fenceline.gateway.access.Tokens;
 import io.fenceline.gateway.access.UserRoutes;
+import io.fenceline.gateway.cluster.CacheRoutes;
 import io.fenceline.gateway.console.ConsoleRoutes;
 import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.gateway.datasets.RecordRoutes;
@@ -36,6 +37,7 @@ public final class GatewayNode implements AutoCloseable {
     var users = new UserRoutes(cluster, Tokens.readTokenFile(options.adminTokenFile()));
     routeGroups.add(users);
     routeGroups.add(new StatusRoutes(context));
+    routeGroups.add(new CacheRoutes(context));
     routeGroups.add(new ConsoleRoutes());
     addAnalystRoutes(cluster);
 

@@ -38,6 +38,7 @@ public final class JsonLogConfigurator extends ContextAwareBase implements Confi
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(appender);
     root.setLevel(Level.WARN);
+    loggerContext.getLogger("com.alipay.sofa.jraft").setLevel(Level.ERROR);
     loggerContext
         .getLogger("io.fenceline")
         .setLevel(Level.toLevel(System.getenv("FENCELINE_LOG_LEVEL"), Level.INFO));

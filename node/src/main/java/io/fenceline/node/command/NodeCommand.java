@@ -20,6 +20,8 @@ import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.transport.Address;
 import io.fenceline.store.StoreNode;
 import io.fenceline.store.StoreOptions;
+import io.fenceline.worker.WorkerNode;
+import io.fenceline.worker.WorkerOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -146,7 +148,13 @@ public final class NodeCommand implements Callable<Integer> {
     return switch (role) {
       case COORDINATOR ->
           CoordinatorNode.start(context, new RaftSettings(snapshotEntryCount, trustsDisk));
-      case WORKER -> throw new UnsupportedOperationException(role.toString());
+      case WORKER ->
+          WorkerNode.start(
+              context,
+              new WorkerOptions(
+                  slotCount,
+                  requireNonNullElse(
+                      capacityByteCount, WorkerOptions.DEFAULT_SEGMENT_CACHE_BYTE_COUNT)));
       case STORE ->
           StoreNode.start(
               context,

@@ -7,9 +7,12 @@ import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.rpc.cluster.ClusterConfig;
 import io.fenceline.rpc.cluster.GroupClient;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
+import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.rpc.cluster.MembershipProtocol.Leadership;
 import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.transport.Address;
 import io.fenceline.rpc.transport.SocketTransport;
 import java.time.Duration;
@@ -36,7 +39,9 @@ final class ReadinessProbe implements AutoCloseable {
     Map<NodeId, Long> missingNodes = new TreeMap<>(expectedPids);
     try {
       for (NodeStatus status : groupClient.call(new ListNodes(null), Duration.ZERO)) {
-        if (status.isUp()) {
+        if (status.isUp()
+            && missingNodes.containsKey(status.node().nodeId())
+            && !isRecovering(status.node())) {
           missingNodes.remove(status.node().nodeId(), status.node().pid());
         }
       }
@@ -44,7 +49,7 @@ final class ReadinessProbe implements AutoCloseable {
       return Optional.of(e.getMessage());
     }
     if (!missingNodes.isEmpty()) {
-      return Optional.of("nodes %s have not registered".formatted(missingNodes.keySet()));
+      return Optional.of("nodes %s are not up".formatted(missingNodes.keySet()));
     }
     List<GroupId> leaderlessGroups = new ArrayList<>(config.listGroupIds());
     for (Address address : groupClient.listCoordinatorAddresses()) {
@@ -58,6 +63,14 @@ final class ReadinessProbe implements AutoCloseable {
   @Override
   public void close() {
     transport.close();
+  }
+
+  private boolean isRecovering(NodeInfo node) {
+    return node.role() == NodeRole.COORDINATOR
+        && transport
+                .call(node.address(), new GetMetrics())
+                .getOrDefault("recovering_group_count", 0L)
+            > 0;
   }
 
   private List<GroupId> listLedGroups(Address address) {

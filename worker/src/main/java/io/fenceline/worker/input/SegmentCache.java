@@ -1,26 +1,21 @@
 package io.fenceline.worker.input;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.Futures;
+import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
-import java.io.IOException;
-import java.lang.foreign.Arena;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.UUID;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,14 +26,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps verified copies of segments: small ones on the heap, and large ones in mapped files.
  *
- * <p>A file is unlinked as soon as it is created, so no restart can find a torn or stale one. The
- * garbage collector unmaps it once neither the cache nor a task refers to it. Concurrent requests
- * for a segment share one download. Thread-safe.
+ * <p>The garbage collector unmaps a file once neither the cache nor a task refers to it. Concurrent
+ * requests for a segment share one download. Thread-safe.
  */
 public final class SegmentCache implements SegmentLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCache.class);
   static final int MIN_MAPPED_BYTE_COUNT = 512 << 10;
-  private static final int WRITE_BYTE_COUNT = 1 << 20;
 
   /** Linux allows a process 65,530 mappings by default. */
   private static final int MAX_MAPPING_COUNT = 30_000;
@@ -48,7 +41,7 @@ public final class SegmentCache implements SegmentLoader {
       Math.clamp(Runtime.getRuntime().maxMemory() / 12, 1, 256 << 20);
 
   private final Function<BlobRef, byte[]> blobReader;
-  private final Path directory;
+  private final ScratchMemory scratchMemory;
   private final long diskByteLimit;
   private final SingleFlightCache<BlobRef, MemorySegment> heapSegments;
   private final SingleFlightCache<BlobRef, MemorySegment> mappedSegments;
@@ -58,11 +51,11 @@ public final class SegmentCache implements SegmentLoader {
 
   public SegmentCache(
       Function<BlobRef, byte[]> blobReader,
-      Path directory,
+      ScratchMemory scratchMemory,
       long diskByteLimit,
       long heapByteLimit) {
     this.blobReader = blobReader;
-    this.directory = directory;
+    this.scratchMemory = scratchMemory;
     this.diskByteLimit = diskByteLimit;
     heapSegments =
         new SingleFlightCache<>(
@@ -88,6 +81,14 @@ public final class SegmentCache implements SegmentLoader {
   @Override
   public Segment load(SegmentRef segment) {
     return Futures.await(loadAsync(segment));
+  }
+
+  /** Downloads {@code segments} concurrently, and returns a loader that holds all of them. */
+  public SegmentLoader loadAll(List<SegmentRef> segments) {
+    Map<SegmentRef, CompletableFuture<Segment>> loads = new HashMap<>();
+    segments.forEach(segment -> loads.put(segment, loadAsync(segment)));
+    loads.values().forEach(Futures::await);
+    return segment -> requireNonNull(loads.get(segment)).resultNow();
   }
 
   /** Starts a download if one is needed. Never blocks. */
@@ -123,16 +124,10 @@ public final class SegmentCache implements SegmentLoader {
   }
 
   private MemorySegment mapContent(byte[] content) {
-    Path file = directory.resolve("segment-" + UUID.randomUUID());
-    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
-      // The JDK copies each write to a direct buffer of its size, and keeps that buffer.
-      for (int offset = 0; offset < content.length; ) {
-        int length = Math.min(WRITE_BYTE_COUNT, content.length - offset);
-        offset += channel.write(ByteBuffer.wrap(content, offset, length));
-      }
-      return channel.map(FileChannel.MapMode.READ_ONLY, 0, content.length, Arena.ofAuto());
-    } catch (IOException e) {
-      LOGGER.warn("Cannot cache a segment in {}: {}", directory, e.toString());
+    try {
+      return scratchMemory.allocate(content.length).copyFrom(MemorySegment.ofArray(content));
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("Cannot cache a segment in {}: {}", scratchMemory.directory(), e.toString());
       return MemorySegment.ofArray(content);
     }
   }

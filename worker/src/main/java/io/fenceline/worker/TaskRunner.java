@@ -1,0 +1,59 @@
+package io.fenceline.worker;
+
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.session.TaskAttempt;
+import io.fenceline.worker.driver.Driver;
+import io.fenceline.worker.input.ManifestCache;
+import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.task.TaskContext;
+import io.fenceline.worker.task.TaskOutput;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs attempts to their end, resuming a driver after the failures that new manifests cure. */
+record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Driver> drivers) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
+  private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 4;
+
+  void runAttempt(TaskAttempt attempt) {
+    try {
+      RunSpec run = attempt.getAssignment().run();
+      var task = new TaskContext(attempt, plans.getPlan(run.flow()));
+      runDriver(drivers.apply(run.mode()), task);
+      task.getOutput().commitWindows();
+    } catch (RuntimeException | Error e) {
+      attempt.reportFailure(e);
+    }
+  }
+
+  private void runDriver(Driver driver, TaskContext task) {
+    TaskOutput output = task.getOutput();
+    int failureCount = 0;
+    while (!output.isComplete()) {
+      long firstWindow = output.getNextWindow();
+      try {
+        driver.computeWindows(task);
+      } catch (FencelineException e) {
+        failureCount = output.getNextWindow() > firstWindow ? 1 : failureCount + 1;
+        if (!canResume(task, e) || failureCount == MAX_CONSECUTIVE_FAILURE_COUNT) {
+          throw e;
+        }
+        LOGGER.info("Resuming run {}: {}", task.getRun().runId(), e.getMessage());
+        manifests.reloadManifests(task.getPlan());
+      }
+    }
+  }
+
+  /** Compaction retires segments, and a live folder drops a slow stream or loses the catalog. */
+  private static boolean canResume(TaskContext task, FencelineException failure) {
+    return !task.getOutput().hasFailed()
+        && switch (failure.getErrorCode()) {
+          case BLOB_NOT_FOUND -> true;
+          case OVERLOADED, UNAVAILABLE, TIMEOUT -> task.getRun().mode() == RunMode.LIVE;
+          default -> false;
+        };
+  }
+}

@@ -1,0 +1,110 @@
+package io.fenceline.worker;
+
+import io.fenceline.core.segment.ScratchMemory;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.blob.BlobClient;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.gate.WorkerCapacity;
+import io.fenceline.rpc.gate.session.WorkerSession;
+import io.fenceline.worker.bars.BarLoader;
+import io.fenceline.worker.bars.BarService;
+import io.fenceline.worker.driver.BatchDriver;
+import io.fenceline.worker.driver.LiveDriver;
+import io.fenceline.worker.driver.ReplayDriver;
+import io.fenceline.worker.input.InputServices;
+import io.fenceline.worker.input.ManifestCache;
+import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.input.SegmentCache;
+import io.fenceline.worker.live.LiveInputs;
+import io.fenceline.worker.live.ViewMemory;
+import io.fenceline.worker.task.BlobResultFormat;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * A worker: computes the tasks and streams that the scheduler assigns to it, each on a thread of
+ * its own. All its state is a cache, so losing it costs only time.
+ */
+public final class WorkerNode implements AutoCloseable {
+  // The rest of the heap is for blocks in use, downloads, staged parts and the garbage collector.
+  private static final long HEAP_BYTE_COUNT = Runtime.getRuntime().maxMemory();
+  private static final long TASK_STATE_BYTE_COUNT = HEAP_BYTE_COUNT * 40 / 100;
+  private static final long BAR_CACHE_BYTE_COUNT = HEAP_BYTE_COUNT * 22 / 100;
+  private static final long SMALL_SEGMENT_BYTE_COUNT = HEAP_BYTE_COUNT * 8 / 100;
+  private static final long READ_AHEAD_BYTE_COUNT = HEAP_BYTE_COUNT * 16 / 100;
+
+  /** The JVM's limit on native buffers defaults to the heap's. */
+  private static final long NATIVE_VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 60 / 100;
+
+  private final ExecutorService taskThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-", 0).factory());
+  private final BarService barService;
+  private final WorkerSession session;
+
+  private WorkerNode(NodeContext context, WorkerOptions options) {
+    var plans = new PlanCache();
+    var scratchMemory = new ScratchMemory(context.getDataDirectory());
+    InputServices inputs = createInputServices(context, options, scratchMemory);
+    barService = new BarService(context, plans, inputs.segments(), BAR_CACHE_BYTE_COUNT);
+    var barLoader = new BarLoader(barService, READ_AHEAD_BYTE_COUNT / options.slotCount());
+    TaskRunner runner =
+        createRunner(
+            plans, inputs, barLoader, new ViewMemory(scratchMemory, NATIVE_VIEW_BYTE_COUNT));
+    session =
+        WorkerSession.start(
+            context,
+            new WorkerCapacity(
+                options.slotCount(), TASK_STATE_BYTE_COUNT, Set.of(Plan.KERNEL_VERSION)),
+            new BlobResultFormat(),
+            attempt -> taskThreads.execute(() -> runner.runAttempt(attempt)));
+    context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
+    context
+        .getMetrics()
+        .registerGauge(
+            "is_drained", () -> context.isDraining() && session.getAttemptCount() == 0 ? 1 : 0);
+  }
+
+  public static WorkerNode start(NodeContext context, WorkerOptions options) {
+    return new WorkerNode(context, options);
+  }
+
+  @Override
+  public void close() {
+    session.close();
+    taskThreads.shutdown();
+    barService.close();
+  }
+
+  private static InputServices createInputServices(
+      NodeContext context, WorkerOptions options, ScratchMemory scratchMemory) {
+    var catalog = new CatalogClient(context);
+    // Stores and other workers may share the disk.
+    long diskByteLimit =
+        Math.min(
+            options.segmentCacheByteCount(),
+            context.getDataDirectory().toFile().getUsableSpace() / 8);
+    return new InputServices(
+        catalog,
+        new ManifestCache(catalog::getManifest),
+        new SegmentCache(
+            new BlobClient(context)::read, scratchMemory, diskByteLimit, SMALL_SEGMENT_BYTE_COUNT));
+  }
+
+  private static TaskRunner createRunner(
+      PlanCache plans, InputServices inputs, BarLoader barLoader, ViewMemory viewMemory) {
+    var batchDriver = new BatchDriver(inputs.manifests(), barLoader);
+    var replayDriver = new ReplayDriver(inputs, viewMemory);
+    var liveDriver = new LiveDriver(inputs, new LiveInputs(inputs, viewMemory), batchDriver);
+    return new TaskRunner(
+        plans,
+        inputs.manifests(),
+        mode ->
+            switch (mode) {
+              case BATCH -> batchDriver;
+              case REPLAY -> replayDriver;
+              case LIVE -> liveDriver;
+            });
+  }
+}

@@ -1,0 +1,109 @@
+package io.fenceline.worker.bars;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.core.ContentHash;
+import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.flow.plan.Node;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A bounded cache of bar blocks, in which concurrent misses share their work. Thread-safe. */
+final class BarCache {
+  /**
+   * How a missing block is obtained. A computation never joins a fetch, because two workers that
+   * each take the other for a block's owner would then wait for each other.
+   */
+  enum Origin {
+    COMPUTATION,
+    FETCH
+  }
+
+  private record LoadKey(ContentHash blockId, Origin origin) {}
+
+  private record Claim(Node.Aggregate aggregate, LoadKey key, CompletableFuture<BarBlock> block) {}
+
+  private final Cache<ContentHash, BarBlock> blocks;
+  private final Map<LoadKey, CompletableFuture<BarBlock>> pendingBlocks = new HashMap<>();
+
+  BarCache(long maxByteCount) {
+    blocks =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxByteCount)
+            .weigher((ContentHash _, BarBlock block) -> block.getByteCount() + 512)
+            .build();
+  }
+
+  /**
+   * Returns a future for each block of {@code group}. {@code loader} runs on a virtual thread, for
+   * the aggregates whose blocks are neither cached nor pending.
+   */
+  List<CompletableFuture<BarBlock>> getBlocks(
+      BarBlockGroup group, Origin origin, Function<BarBlockGroup, List<BarBlock>> loader) {
+    List<CompletableFuture<BarBlock>> results = new ArrayList<>();
+    List<Claim> claims = new ArrayList<>();
+    for (Node.Aggregate aggregate : group.aggregates()) {
+      results.add(
+          findOrClaimBlock(aggregate, new LoadKey(group.getBlockId(aggregate), origin), claims));
+    }
+    if (!claims.isEmpty()) {
+      BarBlockGroup missing = group.withAggregates(claims.stream().map(Claim::aggregate).toList());
+      CompletableFuture<List<BarBlock>> load =
+          CompletableFuture.supplyAsync(() -> loader.apply(missing), Thread::startVirtualThread);
+      load.whenComplete((_, _) -> settleClaims(claims, load));
+    }
+    return results;
+  }
+
+  /** Returns the blocks if all of them are cached. */
+  Optional<List<BarBlock>> findBlocks(List<ContentHash> blockIds) {
+    List<BarBlock> found =
+        blockIds.stream().map(blocks::getIfPresent).filter(Objects::nonNull).toList();
+    return found.size() == blockIds.size() ? Optional.of(found) : Optional.empty();
+  }
+
+  long getByteCount() {
+    return blocks.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  void clear() {
+    blocks.invalidateAll();
+  }
+
+  private synchronized CompletableFuture<BarBlock> findOrClaimBlock(
+      Node.Aggregate aggregate, LoadKey key, List<Claim> claims) {
+    BarBlock cached = blocks.getIfPresent(key.blockId());
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    return pendingBlocks.computeIfAbsent(
+        key,
+        _ -> {
+          claims.add(new Claim(aggregate, key, new CompletableFuture<>()));
+          return claims.getLast().block();
+        });
+  }
+
+  private synchronized void settleClaims(
+      List<Claim> claims, CompletableFuture<List<BarBlock>> load) {
+    for (int index = 0; index < claims.size(); index++) {
+      Claim claim = claims.get(index);
+      pendingBlocks.remove(claim.key());
+      if (load.isCompletedExceptionally()) {
+        claim.block().completeExceptionally(load.exceptionNow());
+      } else {
+        BarBlock block = load.resultNow().get(index);
+        blocks.put(claim.key().blockId(), block);
+        claim.block().complete(block);
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.fenceline.worker.bars;
+
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.BarBlockPlanner;
+import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.worker.task.TaskContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** Collects the bar blocks for a prefix of a task's windows, in bounded memory. Thread-safe. */
+public final class BarLoader {
+  /** Bounds how long one task can keep others waiting for the scan threads. */
+  private static final int MAX_PENDING_GROUP_COUNT = 32;
+
+  /** The size of a bar of 8,192 keys, which is assumed until a block has arrived. */
+  private static final long ASSUMED_BAR_BYTE_COUNT = 64 << 10;
+
+  /** The bars of the windows up to {@code lastWindow}, with their lookback. */
+  public record LoadedBars(BarSource source, long lastWindow) {}
+
+  private final BarService service;
+  private final long maxByteCount;
+
+  /** {@code maxByteCount} limits the blocks that a task holds beyond those that it must have. */
+  public BarLoader(BarService service, long maxByteCount) {
+    this.service = service;
+    this.maxByteCount = maxByteCount;
+  }
+
+  /** Loads from {@code firstWindow} to a window in [minLastWindow, maxLastWindow]. */
+  public LoadedBars loadBars(
+      TaskContext task,
+      Map<String, List<SegmentRef>> segments,
+      long firstWindow,
+      long minLastWindow,
+      long maxLastWindow) {
+    Plan plan = task.getPlan();
+    List<BarBlockGroup> groups =
+        BarBlockPlanner.planGroups(plan, segments, firstWindow, maxLastWindow);
+    List<List<BarBlock>> blocks =
+        loadPrefix(task, groups, plan.getSchedule().getLastBarOfWindow(minLastWindow));
+    long lastWindow = maxLastWindow;
+    if (blocks.size() < groups.size()) {
+      long firstMissingBar = groups.get(blocks.size()).extent().firstBar();
+      lastWindow =
+          plan.getSchedule().findWindowAtOrBefore(plan.getSchedule().getBarStart(firstMissingBar));
+    }
+    return new LoadedBars(
+        new BlockBarSource(plan, groups.subList(0, blocks.size()), blocks), lastWindow);
+  }
+
+  private List<List<BarBlock>> loadPrefix(
+      TaskContext task, List<BarBlockGroup> groups, long lastRequiredBar) {
+    List<List<BarBlock>> blocks = new ArrayList<>();
+    Queue<List<CompletableFuture<BarBlock>>> pendingGroups = new ArrayDeque<>();
+    long byteCount = 0;
+    while (true) {
+      int nextIndex = blocks.size() + pendingGroups.size();
+      if (nextIndex < groups.size()
+          && pendingGroups.size() < MAX_PENDING_GROUP_COUNT
+          && byteCount < maxByteCount) {
+        BarBlockGroup group = groups.get(nextIndex);
+        pendingGroups.add(service.getBlocks(task.getRun().flow(), group));
+        byteCount += group.extent().firstBar() > lastRequiredBar ? estimateByteCount(group) : 0;
+      } else if (pendingGroups.isEmpty()) {
+        return blocks;
+      } else {
+        BarBlockGroup group = groups.get(blocks.size());
+        blocks.add(pendingGroups.remove().stream().map(block -> awaitBlock(task, block)).toList());
+        if (group.extent().firstBar() > lastRequiredBar) {
+          byteCount += blocks.getLast().stream().mapToLong(BarBlock::getByteCount).sum();
+          byteCount -= estimateByteCount(group);
+        }
+      }
+    }
+  }
+
+  private BarBlock awaitBlock(TaskContext task, CompletableFuture<BarBlock> pendingBlock) {
+    BarBlock block = task.awaitWork(pendingBlock, service::getFinishedBlockCount);
+    task.addProgress(block.getByteCount());
+    return block;
+  }
+
+  private static long estimateByteCount(BarBlockGroup group) {
+    return ASSUMED_BAR_BYTE_COUNT * group.extent().barCount() * group.aggregates().size();
+  }
+}

@@ -1,0 +1,120 @@
+package io.fenceline.worker.driver;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.bars.live.LiveBarSource;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.worker.input.InputServices;
+import io.fenceline.worker.live.LiveInputs;
+import io.fenceline.worker.live.Subscription;
+import io.fenceline.worker.task.TaskContext;
+import io.fenceline.worker.task.TaskOutput;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs a live stream. It catches up from bar blocks, subscribes to the shared folder, and takes the
+ * steps before the subscription from bar blocks too, so no step is missed or read twice.
+ */
+public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDriver batchDriver)
+    implements Driver {
+  /** A stream subscribes once it is at most this many bars, or one lookback, behind. */
+  private static final int MAX_JOIN_LAG_BARS = 32;
+
+  @Override
+  public void computeWindows(TaskContext task) {
+    List<Manifest> manifests = catchUp(task);
+    if (task.getOutput().isComplete()) {
+      return;
+    }
+    checkCalendar(task);
+    downloadLookback(task, LiveInputs.findFrontier(manifests));
+    try (var membership = liveInputs.joinFolder(task.getPlan(), manifests)) {
+      Subscription subscription = task.await(membership.subscription());
+      copyHistory(task, subscription);
+      followFolder(task, subscription);
+    }
+  }
+
+  /** Returns current manifests whose frontier is close to the stream's next window. */
+  private List<Manifest> catchUp(TaskContext task) {
+    Plan plan = task.getPlan();
+    TaskOutput output = task.getOutput();
+    while (true) {
+      List<Manifest> manifests = inputs.manifests().reloadManifests(plan);
+      long lastWindow =
+          Math.min(
+              output.getLastWindow(),
+              plan.getSchedule().findLastSealedWindow(LiveInputs.findFrontier(manifests)));
+      if (!isFarBehind(plan, output.getNextWindow(), lastWindow)) {
+        return manifests;
+      }
+      // The producers that are silent now say nothing about the past.
+      output.setLiveInputs(
+          new InputState(LiveInputs.describeInputs(manifests).snapshotId(), List.of()));
+      batchDriver.computeWindowsThrough(task, lastWindow);
+      output.commitWindows();
+    }
+  }
+
+  private static boolean isFarBehind(Plan plan, long nextWindow, long lastSealedWindow) {
+    Schedule schedule = plan.getSchedule();
+    return lastSealedWindow > nextWindow
+        && schedule.getLastBarOfWindow(lastSealedWindow) - schedule.getLastBarOfWindow(nextWindow)
+            > Math.max(MAX_JOIN_LAG_BARS, plan.getLookbackBars());
+  }
+
+  /** Keeps the downloads off the folder's thread, where they would delay the other streams. */
+  private void downloadLookback(TaskContext task, long frontier) {
+    var segments = inputs.manifests().getSegments(task.getPlan(), frontier);
+    new ReadAheadLoader(task, inputs.segments(), segments, frontier).downloadAll();
+  }
+
+  private void copyHistory(TaskContext task, Subscription subscription) {
+    Schedule schedule = task.getPlan().getSchedule();
+    LiveBarSource source = subscription.getSource();
+    long firstWindow = task.getOutput().getNextWindow();
+    long firstStepStart =
+        schedule.getBarStart(Math.min(source.getFirstStep(), schedule.getLastBar()));
+    long lastWindow = Math.max(firstWindow, schedule.findWindowAtOrBefore(firstStepStart) + 1);
+    BarSource history =
+        batchDriver
+            .barLoader()
+            .loadBars(task, subscription.getHistorySegments(), firstWindow, lastWindow, lastWindow)
+            .source();
+    source.copyHistory(history, firstWindow);
+    awaitStep(task, subscription, source.getFirstStep() - 1);
+  }
+
+  private static void followFolder(TaskContext task, Subscription subscription) {
+    TaskOutput output = task.getOutput();
+    var evaluator =
+        new StepEvaluator(
+            task.getPlan(), subscription.getSource(), step -> awaitStep(task, subscription, step));
+    while (!output.isComplete()) {
+      checkCalendar(task);
+      output.appendWindow(evaluator.evaluateWindow(output.getNextWindow()));
+    }
+  }
+
+  /** A stream that is behind commits several windows at once. */
+  private static void awaitStep(TaskContext task, Subscription subscription, long step) {
+    CompletableFuture<InputState> inputState = subscription.awaitStep(step);
+    if (!inputState.isDone() || inputState.isCompletedExceptionally()) {
+      task.commitBeforeIdling();
+    }
+    task.getOutput().setLiveInputs(task.await(inputState));
+  }
+
+  private static void checkCalendar(TaskContext task) {
+    if (task.getOutput().getNextWindow() > task.getPlan().getSchedule().getLastWindow()) {
+      task.getOutput().commitWindows();
+      throw new FencelineException(
+          ErrorCode.OUTSIDE_CALENDAR, "The stream has passed the last session of its calendar");
+    }
+  }
+}

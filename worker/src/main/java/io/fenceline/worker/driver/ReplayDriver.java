@@ -1,0 +1,69 @@
+package io.fenceline.worker.driver;
+
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.live.LiveBarSource;
+import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.worker.input.InputServices;
+import io.fenceline.worker.live.ViewMemory;
+import io.fenceline.worker.task.TaskContext;
+import io.fenceline.worker.task.TaskOutput;
+import java.lang.foreign.Arena;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Feeds recorded versions in known-time order through a live folder of the task's own, flat out or
+ * at the run's speed. It uses no cached bars, so it verifies stage 1 too.
+ */
+public record ReplayDriver(InputServices inputs, ViewMemory memory) implements Driver {
+  @Override
+  public void computeWindows(TaskContext task) {
+    Schedule schedule = task.getPlan().getSchedule();
+    TaskOutput output = task.getOutput();
+    double speed = task.getRun().replaySpeed();
+    try (Arena arena = Arena.ofConfined()) {
+      StepEvaluator evaluator = createEvaluator(task, arena);
+      long firstAsOfTime = schedule.getAsOfTime(output.getNextWindow());
+      output.appendWindow(evaluator.evaluateWindow(output.getNextWindow()));
+      long startNanos = System.nanoTime();
+      while (!output.isComplete()) {
+        if (speed > 0) {
+          long recordedNanos = schedule.getAsOfTime(output.getNextWindow()) - firstAsOfTime;
+          awaitDeadline(task, startNanos + (long) (recordedNanos / speed));
+        }
+        output.appendWindow(evaluator.evaluateWindow(output.getNextWindow()));
+      }
+    }
+  }
+
+  private static void awaitDeadline(TaskContext task, long deadlineNanos) {
+    if (deadlineNanos - System.nanoTime() > 0) {
+      task.commitBeforeIdling();
+      task.sleepUntil(deadlineNanos);
+    }
+  }
+
+  private StepEvaluator createEvaluator(TaskContext task, Arena arena) {
+    Plan plan = task.getPlan();
+    Schedule schedule = plan.getSchedule();
+    long firstWindow = task.getOutput().getNextWindow();
+    long lastAsOfTime = schedule.getAsOfTime(task.getOutput().getLastWindow());
+    Map<String, List<SegmentRef>> segments = inputs.manifests().getSegments(plan, lastAsOfTime);
+    var folder =
+        new LiveFolder(
+            LiveFolder.findWarmUpTime(plan, firstWindow),
+            new ReadAheadLoader(task, inputs.segments(), segments, lastAsOfTime),
+            (byteCount, _) -> memory.allocate(byteCount, arena));
+    LiveBarSource source = folder.subscribe(plan, segments);
+    segments.forEach((name, list) -> list.forEach(segment -> folder.append(name, segment)));
+    return new StepEvaluator(
+        plan,
+        source,
+        step -> {
+          folder.advanceTo(schedule.getBarEnd(step) + schedule.getDelay());
+          task.addProgress(1);
+        });
+  }
+}

@@ -1,0 +1,37 @@
+package io.fenceline.worker.driver;
+
+import io.fenceline.core.result.WindowResult;
+import io.fenceline.engine.Evaluator;
+import io.fenceline.engine.bars.live.LiveBarSource;
+import io.fenceline.flow.plan.Plan;
+import java.util.function.LongConsumer;
+
+/** Evaluates windows over steps that a folder computes one by one. Not thread-safe. */
+final class StepEvaluator {
+  private final Plan plan;
+  private final LiveBarSource source;
+  private final LongConsumer stepProvider;
+  private final Evaluator evaluator;
+  private long nextStep;
+
+  /** {@code stepProvider} returns once the folder has computed the given step. */
+  StepEvaluator(Plan plan, LiveBarSource source, LongConsumer stepProvider) {
+    this.plan = plan;
+    this.source = source;
+    this.stepProvider = stepProvider;
+    evaluator = new Evaluator(plan, source);
+    nextStep = source.getFirstStep();
+  }
+
+  WindowResult evaluateWindow(long window) {
+    long lastStep = plan.getSchedule().getLastBarOfWindow(window);
+    for (; nextStep <= lastStep; nextStep++) {
+      stepProvider.accept(nextStep);
+      source.acceptSteps();
+      source.releaseSteps(lastStep - plan.getLookbackBars() - 1);
+    }
+    WindowResult result = evaluator.evaluateWindow(window);
+    source.releaseSteps(lastStep);
+    return result;
+  }
+}

@@ -1,0 +1,73 @@
+package io.fenceline.worker.input;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.catalog.Manifest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Caches each dataset's manifest. A view never changes once it is sealed, so any manifest whose
+ * frontier has reached a window's as-of time serves that window, in any snapshot. Thread-safe.
+ */
+public final class ManifestCache {
+  private static final int MAX_SEGMENT_COUNT = 50_000;
+
+  /** The first attempt can hit an old entry, and the second a load that began before the seal. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  private final SingleFlightCache<ContentHash, Manifest> manifests;
+
+  public ManifestCache(Function<ContentHash, Manifest> manifestReader) {
+    manifests =
+        new SingleFlightCache<>(
+            Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(MAX_SEGMENT_COUNT)
+                .weigher((ContentHash _, Manifest manifest) -> 1 + manifest.segments().size())
+                .build(),
+            manifestReader);
+  }
+
+  /** Returns, by dataset name, segments that hold all that was known by {@code asOfTime}. */
+  public Map<String, List<SegmentRef>> getSegments(Plan plan, long asOfTime) {
+    Map<String, List<SegmentRef>> segments = new HashMap<>();
+    for (Input input : plan.getInputs()) {
+      segments.put(input.name(), getManifest(input.datasetId(), asOfTime).segments());
+    }
+    return segments;
+  }
+
+  /** Replaces the manifests of the plan's inputs, which may name segments that are retired. */
+  public List<Manifest> reloadManifests(Plan plan) {
+    plan.getInputs().forEach(input -> manifests.invalidateKey(input.datasetId()));
+    return plan.getInputs().stream()
+        .map(input -> getManifest(input.datasetId(), Long.MIN_VALUE))
+        .toList();
+  }
+
+  private Manifest getManifest(ContentHash datasetId, long minFrontier) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      Manifest manifest = Futures.await(manifests.getValue(datasetId));
+      if (manifest.dataset().frontier() >= minFrontier) {
+        return manifest;
+      }
+      if (attemptCount == MAX_ATTEMPT_COUNT) {
+        throw new FencelineException(
+            ErrorCode.BEYOND_FRONTIER,
+            "Dataset '%s' is not sealed up to %s"
+                .formatted(manifest.dataset().name(), Times.format(minFrontier)));
+      }
+      manifests.invalidateKey(datasetId);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package io.fenceline.worker.live;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.worker.input.InputServices;
+import java.lang.foreign.Arena;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one {@link LiveFolder} for all of a worker's streams over the same datasets.
+ *
+ * <p>The folder is confined to one thread, which never waits for a stream: a stream that falls far
+ * behind is unsubscribed, and catches up from bar blocks. After any failure the folder is closed
+ * for good, and its streams subscribe to a new one. Thread-safe.
+ */
+final class SharedFolder {
+  private static final int MAX_QUEUED_ADVANCE_COUNT = 32;
+  private static final int MAX_UNREAD_STEP_COUNT = 128;
+
+  /** A longer advance, as after a pause, would queue too many segments and steps. */
+  private static final int MAX_PREFETCHED_SEGMENT_COUNT = 256;
+
+  private final InputServices inputs;
+  private final LiveFolder folder;
+  private final Map<String, Manifest> lastAdvances = new TreeMap<>();
+  private final Map<Subscription, Schedule> subscriptions = new ConcurrentHashMap<>();
+  private final Semaphore advancePermits = new Semaphore(MAX_QUEUED_ADVANCE_COUNT);
+  // Its one thread ends when idle, so the executor needs no shutdown and rejects no task.
+  private final Executor thread =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("live-folder").factory());
+  private volatile @Nullable FencelineException failure;
+
+  private SharedFolder(InputServices inputs, ViewMemory memory, List<Manifest> manifests) {
+    this.inputs = inputs;
+    manifests.forEach(manifest -> lastAdvances.put(manifest.dataset().name(), manifest));
+    folder =
+        new LiveFolder(
+            findFrontier(),
+            inputs.segments(),
+            (byteCount, _) -> memory.allocate(byteCount, Arena.ofAuto()));
+    lastAdvances.forEach(
+        (name, manifest) -> manifest.segments().forEach(segment -> folder.append(name, segment)));
+  }
+
+  /** Starts at the least frontier of {@code manifests}, which list all segments. */
+  static SharedFolder start(InputServices inputs, ViewMemory memory, List<Manifest> manifests) {
+    var folder = new SharedFolder(inputs, memory, manifests);
+    for (Manifest manifest : manifests) {
+      Thread.ofVirtual()
+          .name("chain-tail")
+          .start(new ChainTail(inputs.catalog(), manifest.dataset(), folder));
+    }
+    return folder;
+  }
+
+  CompletableFuture<Subscription> subscribe(Plan plan) {
+    return CompletableFuture.supplyAsync(() -> addSubscription(plan), thread);
+  }
+
+  void unsubscribe(Subscription subscription) {
+    thread.execute(() -> removeSubscription(subscription));
+  }
+
+  boolean isClosed() {
+    return failure != null;
+  }
+
+  /** Returns the first as-of time of any subscriber's step after {@code time}. */
+  long findNextAsOfTime(long time) {
+    long nextTime = Long.MAX_VALUE;
+    for (Schedule schedule : subscriptions.values()) {
+      long step = Math.max(schedule.getFirstBar(), findLastStep(schedule, time) + 1);
+      if (step <= schedule.getLastBar()) {
+        nextTime = Math.min(nextTime, schedule.getBarEnd(step) + schedule.getDelay());
+      }
+    }
+    return nextTime;
+  }
+
+  /** Starts downloading the new segments and queues them. Blocks while the folder is far behind. */
+  void submitAdvance(Manifest advance) {
+    advancePermits.acquireUninterruptibly();
+    List<CompletableFuture<Segment>> downloads =
+        advance.segments().stream()
+            .limit(MAX_PREFETCHED_SEGMENT_COUNT)
+            .map(inputs.segments()::loadAsync)
+            .toList();
+    thread.execute(() -> {
+      try {
+        if (!isClosed()) {
+          applyAdvance(advance, downloads);
+        }
+      } catch (RuntimeException | Error e) {
+        closeFolder(FencelineException.from(e));
+      } finally {
+        advancePermits.release();
+      }
+    });
+  }
+
+  /** Closes the folder after the advances that are queued. */
+  void submitFailure(FencelineException cause) {
+    thread.execute(() -> closeFolder(cause));
+  }
+
+  private Subscription addSubscription(Plan plan) {
+    FencelineException cause = failure;
+    if (cause != null) {
+      throw cause;
+    }
+    Map<String, List<SegmentRef>> segments = inputs.manifests().getSegments(plan, folder.getTime());
+    var subscription = new Subscription(folder.subscribe(plan, segments), segments);
+    subscription.addSteps(subscription.getNextStep() - 1, describeInputs());
+    subscriptions.put(subscription, plan.getSchedule());
+    return subscription;
+  }
+
+  private void removeSubscription(Subscription subscription) {
+    if (subscriptions.remove(subscription) != null) {
+      folder.unsubscribe(subscription.getSource());
+    }
+  }
+
+  private void applyAdvance(Manifest advance, List<CompletableFuture<Segment>> downloads) {
+    String name = advance.dataset().name();
+    downloads.forEach(segment -> folder.append(name, Futures.await(segment)));
+    advance.segments().stream()
+        .skip(downloads.size())
+        .forEach(segment -> folder.append(name, segment));
+    lastAdvances.put(name, advance);
+    long frontier = findFrontier();
+    subscriptions.forEach(
+        (subscription, schedule) -> dropIfLagging(subscription, schedule, frontier));
+    folder.advanceTo(frontier);
+    InputState inputState = null;
+    for (Map.Entry<Subscription, Schedule> entry : subscriptions.entrySet()) {
+      long lastStep = findLastStep(entry.getValue(), frontier);
+      if (lastStep >= entry.getKey().getNextStep()) {
+        inputState = inputState == null ? describeInputs() : inputState;
+        entry.getKey().addSteps(lastStep, inputState);
+      }
+    }
+  }
+
+  private void dropIfLagging(Subscription subscription, Schedule schedule, long frontier) {
+    long unreadStepCount = findLastStep(schedule, frontier) - subscription.getAwaitedStep();
+    if (unreadStepCount > MAX_UNREAD_STEP_COUNT) {
+      removeSubscription(subscription);
+      subscription.fail(
+          new FencelineException(
+              ErrorCode.OVERLOADED, "The stream is %d bars behind".formatted(unreadStepCount)));
+    }
+  }
+
+  private void closeFolder(FencelineException cause) {
+    if (!isClosed()) {
+      failure = cause;
+      subscriptions.keySet().forEach(subscription -> subscription.fail(cause));
+      subscriptions.clear();
+    }
+  }
+
+  private InputState describeInputs() {
+    return LiveInputs.describeInputs(lastAdvances.values());
+  }
+
+  private long findFrontier() {
+    return LiveInputs.findFrontier(lastAdvances.values());
+  }
+
+  /** Returns the last step whose as-of time is at most {@code time}. */
+  private static long findLastStep(Schedule schedule, long time) {
+    return schedule.findBar(Schedule.subtractSaturating(time, schedule.getDelay()) + 1) - 1;
+  }
+}

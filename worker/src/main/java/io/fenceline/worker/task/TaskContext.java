@@ -1,0 +1,81 @@
+package io.fenceline.worker.task;
+
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.session.TaskAttempt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * One attempt as its driver sees it: its plan, its output, and waits that end when the attempt is
+ * revoked. Confined to the thread that creates it.
+ */
+public final class TaskContext {
+  private static final long PROGRESS_INTERVAL_NANOS = 200 * Times.MILLISECOND;
+
+  private final TaskAttempt attempt;
+  private final Plan plan;
+  private final TaskOutput output;
+  private final Thread thread = Thread.currentThread();
+
+  public TaskContext(TaskAttempt attempt, Plan plan) {
+    this.attempt = attempt;
+    this.plan = plan;
+    output = new TaskOutput(attempt);
+    attempt.onRevoked(() -> LockSupport.unpark(thread));
+  }
+
+  public Plan getPlan() {
+    return plan;
+  }
+
+  public RunSpec getRun() {
+    return attempt.getAssignment().run();
+  }
+
+  public TaskOutput getOutput() {
+    return output;
+  }
+
+  public void addProgress(long byteCount) {
+    attempt.addProgress(byteCount);
+  }
+
+  /** Commits a stream's windows, and tells the gate that it waits only for its next as-of time. */
+  public void commitBeforeIdling() {
+    output.commitWindows();
+    attempt.reportCaughtUp();
+  }
+
+  public <T> T await(CompletableFuture<T> future) {
+    return awaitWork(future, () -> 0);
+  }
+
+  /** Waits for work that is shared with other tasks, and reports the growth of its progress. */
+  public <T> T awaitWork(CompletableFuture<T> future, LongSupplier sharedProgress) {
+    if (!future.isDone()) {
+      future.whenComplete((_, _) -> LockSupport.unpark(thread));
+    }
+    while (!future.isDone()) {
+      long startProgress = sharedProgress.getAsLong();
+      parkThread(PROGRESS_INTERVAL_NANOS);
+      attempt.addProgress(sharedProgress.getAsLong() - startProgress);
+    }
+    return Futures.await(future);
+  }
+
+  /** Sleeps until {@link System#nanoTime} reaches {@code deadlineNanos}. */
+  public void sleepUntil(long deadlineNanos) {
+    while (deadlineNanos - System.nanoTime() > 0) {
+      parkThread(deadlineNanos - System.nanoTime());
+    }
+  }
+
+  private void parkThread(long timeoutNanos) {
+    output.checkNotRevoked();
+    LockSupport.parkNanos(timeoutNanos);
+  }
+}
