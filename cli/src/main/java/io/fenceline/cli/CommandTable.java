@@ -7,9 +7,11 @@ import io.fenceline.cli.datasets.DatasetCommands;
 import io.fenceline.cli.datasets.SnapshotCommands;
 import io.fenceline.cli.flows.CalendarCommands;
 import io.fenceline.cli.flows.FlowCommands;
+import io.fenceline.cli.ingest.CompactCommand;
 import io.fenceline.cli.ingest.FeedSendCommand;
 import io.fenceline.cli.ingest.GenerateCommand;
 import io.fenceline.cli.ingest.ImportCommand;
+import io.fenceline.cli.ingest.KafkaCommands;
 import io.fenceline.cli.results.DriftCommand;
 import io.fenceline.cli.results.ExplainCommand;
 import io.fenceline.cli.results.GetResultsCommand;
@@ -71,6 +73,10 @@ final class CommandTable {
     COMMANDS.put("feed send", FeedSendCommand.class);
     COMMANDS.put("generate", GenerateCommand.class);
     COMMANDS.put("import", ImportCommand.class);
+    COMMANDS.put("dataset compact", CompactCommand.class);
+    COMMANDS.put("kafka add", KafkaCommands.Add.class);
+    COMMANDS.put("kafka list", KafkaCommands.ListSources.class);
+    COMMANDS.put("kafka remove", KafkaCommands.Remove.class);
 
     // Operators and models
 

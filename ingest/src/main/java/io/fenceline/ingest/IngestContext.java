@@ -1,5 +1,6 @@
 package io.fenceline.ingest;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
@@ -8,8 +9,13 @@ import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.cluster.MembershipProtocol;
 import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.cluster.Rendezvous;
 import io.fenceline.rpc.lease.LeaseKeeper;
+import java.util.List;
 import java.util.Optional;
 
 /** What a gateway's imports, feeds and compactions share. Thread-safe. */
@@ -41,6 +47,17 @@ public record IngestContext(
 
   public Segment loadSegment(SegmentRef segment) {
     return Segment.open(blobs.read(segment.blob()), segment.statistics());
+  }
+
+  /** Tells whether this gateway, of those that are up, should do the work called {@code key}. */
+  public boolean isAssigned(String key) {
+    List<NodeInfo> gateways =
+        node.getNodeDirectory().getNodes(NodeRole.GATEWAY).stream()
+            .filter(MembershipProtocol.NodeStatus::isUp)
+            .map(MembershipProtocol.NodeStatus::node)
+            .toList();
+    List<NodeInfo> ranked = Rendezvous.rankNodes(ContentHash.of(key).toLong(), gateways);
+    return !ranked.isEmpty() && ranked.getFirst().nodeId().equals(node.getNodeId());
   }
 
   public void addToCounter(String name, long increment) {

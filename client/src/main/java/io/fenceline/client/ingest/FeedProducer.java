@@ -27,9 +27,6 @@ public final class FeedProducer implements AutoCloseable {
   private static final int MAX_UNACKNOWLEDGED_ROW_COUNT = 1 << 20;
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
-  /** Bounds the rate of catalog entries and small blobs. */
-  private static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(10);
-
   /** Rows of a caller's batch. Only its last slice has the caller's {@code acknowledgement}. */
   private record Slice(
       RecordBatch batch, int fromRow, int toRow, CompletableFuture<Long> acknowledgement) {}
@@ -120,7 +117,7 @@ public final class FeedProducer implements AutoCloseable {
           session.renewLease();
         } else {
           sendSlices(slices);
-          Thread.sleep(MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - startNanos));
+          Thread.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - startNanos));
         }
       }
       session.releaseLease();

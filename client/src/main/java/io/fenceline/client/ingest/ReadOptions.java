@@ -72,6 +72,10 @@ public record ReadOptions(
     return fromJson("{}");
   }
 
+  public static ReadOptions orDefault(@Nullable ReadOptions options) {
+    return options == null ? createDefault() : options;
+  }
+
   public String getEventTimeName() {
     return requireNonNullElse(eventTime, EVENT_TIME);
   }

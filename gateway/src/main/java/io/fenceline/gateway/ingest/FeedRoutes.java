@@ -24,7 +24,6 @@ import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.ProducerInfo;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
 
 /** Serves {@link FeedApi}. */
@@ -97,8 +96,7 @@ final class FeedRoutes implements RouteGroup {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT, "sequence=%d is negative".formatted(request.sequence()));
     }
-    ReadOptions options =
-        Objects.requireNonNullElseGet(request.options(), ReadOptions::createDefault);
+    ReadOptions options = ReadOptions.orDefault(request.options());
     // A native batch declares exact types, which the commit checks: that saves a catalog read.
     Schema datasetSchema =
         options.format() == InputFormat.NATIVE ? Schema.of() : context.getSchema(request.dataset());

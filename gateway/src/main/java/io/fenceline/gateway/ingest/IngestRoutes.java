@@ -1,21 +1,27 @@
 package io.fenceline.gateway.ingest;
 
+import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.ImportApi;
+import io.fenceline.client.ingest.KafkaApi;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.compaction.Compactor;
 import io.fenceline.ingest.history.Importer;
+import io.fenceline.ingest.kafka.KafkaRegistry;
+import io.fenceline.ingest.kafka.KafkaSupervisor;
 import io.fenceline.rpc.cluster.NodeContext;
 
-/** The routes that bring data in, and the background compaction of what they append. */
+/** The routes that bring data in, and their background work: Kafka sources and compaction. */
 public final class IngestRoutes implements RouteGroup {
   private final IngestContext context;
   private final Compactor compactor;
+  private final KafkaSupervisor kafkaSupervisor;
 
   public IngestRoutes(NodeContext node) {
     context = IngestContext.open(node);
     compactor = new Compactor(context);
+    kafkaSupervisor = new KafkaSupervisor(context);
   }
 
   @Override
@@ -27,10 +33,29 @@ public final class IngestRoutes implements RouteGroup {
         ImportApi.COMPACT,
         (_, request) -> new ImportApi.CompactResult(compactor.compactDataset(request.dataset())));
     new FeedRoutes(context).registerRoutes(router);
+    registerKafkaRoutes(router);
+  }
+
+  private void registerKafkaRoutes(Router router) {
+    var registry = new KafkaRegistry(context.catalog());
+    router.add(KafkaApi.LIST, (_, _) -> new KafkaApi.KafkaSourceList(registry.listStatuses()));
+    router.add(
+        KafkaApi.ADD,
+        (_, source) -> {
+          registry.addSource(source);
+          return new Empty();
+        });
+    router.add(
+        KafkaApi.REMOVE,
+        (_, source) -> {
+          registry.removeSource(source.dataset(), source.name());
+          return new Empty();
+        });
   }
 
   @Override
   public void close() {
+    kafkaSupervisor.close();
     compactor.close();
     context.close();
   }

@@ -8,14 +8,9 @@ import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.Manifest;
-import io.fenceline.rpc.cluster.MembershipProtocol;
-import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.cluster.PeriodicTask;
-import io.fenceline.rpc.cluster.Rendezvous;
 import io.fenceline.rpc.lease.Lease;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,7 +65,7 @@ public final class Compactor implements AutoCloseable {
   private void runPass() {
     try (TaskGroup tasks = context.workspace().createTaskGroup()) {
       for (DatasetInfo dataset : context.catalog().call(new CatalogQuery.ListDatasets())) {
-        if (isAssigned(dataset)) {
+        if (context.isAssigned(dataset.name())) {
           tasks.submitTask(() -> compactObservedRows(dataset));
         }
       }
@@ -121,18 +116,5 @@ public final class Compactor implements AutoCloseable {
   private static FencelineException createBusyError(DatasetInfo dataset) {
     return new FencelineException(
         ErrorCode.OVERLOADED, "Dataset '%s' is being compacted".formatted(dataset.name()));
-  }
-
-  private boolean isAssigned(DatasetInfo dataset) {
-    List<NodeInfo> gateways =
-        context.node().getNodeDirectory().getNodes(NodeRole.GATEWAY).stream()
-            .filter(MembershipProtocol.NodeStatus::isUp)
-            .map(MembershipProtocol.NodeStatus::node)
-            .toList();
-    return !gateways.isEmpty()
-        && Rendezvous.rankNodes(dataset.datasetId().toLong(), gateways)
-            .getFirst()
-            .nodeId()
-            .equals(context.node().getNodeId());
   }
 }

@@ -10,7 +10,6 @@ import io.fenceline.core.Times;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.KnownTimeRule;
 import io.fenceline.ingest.table.SourceFile;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ record ImportRules(ReadOptions options, @Nullable Long knownDelayNanos, @Nullabl
               + " early as its original. Revisions need a --known-time column");
     }
     return new ImportRules(
-        Objects.requireNonNullElseGet(request.options(), ReadOptions::createDefault),
+        ReadOptions.orDefault(request.options()),
         knownDelay == null ? null : parseDelay(knownDelay),
         request.repeats());
   }

@@ -52,6 +52,12 @@ public final class RecordConverter {
     }
   }
 
+  /** Refuses invalid options now, and not at the first file. */
+  public static void checkOptions(ReadOptions options) {
+    var _ = new TimeConverter(options);
+    var _ = options.getCharset();
+  }
+
   /** Numbers the rows from {@code firstOrdinal}. A bad cell refuses the whole chunk. */
   public RecordBatch convertChunk(SourceChunk chunk, long firstOrdinal) {
     int rowCount = chunk.rowCount();

@@ -55,6 +55,6 @@ class CompactionPolicyTest {
     var blobId = new BlobId(GroupId.CATALOG, "test", 1, firstOrdinal);
     return new SegmentRef(
         new BlobRef(blobId, ContentHash.ZERO, 0, List.of()),
-        new SegmentStatistics(rowCount, 0, 0, 0, 0, firstOrdinal, firstOrdinal + rowCount - 1));
+        new SegmentStatistics(rowCount, 1, 0, 0, 0, 0, firstOrdinal, firstOrdinal + rowCount - 1));
   }
 }

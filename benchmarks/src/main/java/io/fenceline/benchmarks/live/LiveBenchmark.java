@@ -1,0 +1,238 @@
+package io.fenceline.benchmarks.live;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.runs.Run;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
+import io.fenceline.ingest.market.MarketDataset;
+import io.fenceline.ingest.market.MarketFeed;
+import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Measures the time from a window's as-of time until a subscriber has decoded it, under an
+ * open-loop feed. Afterwards it checks that no row was lost and that batch and replay give the same
+ * hashes.
+ */
+@Command(name = "LiveBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class LiveBenchmark implements Runnable {
+  private static final int BURST_FACTOR = 10;
+  private static final int BURST_SECONDS = 10;
+  private static final int RECOVERY_SECONDS = 15;
+  private static final long NORMAL_LAG = 250 * Times.MILLISECOND;
+
+  private enum Phase {
+    STEADY,
+    BURST,
+    KILL,
+    PAUSE
+  }
+
+  @Option(
+      names = "--phases",
+      split = ",",
+      description = "Any of ${COMPLETION-CANDIDATES}, in order.")
+  private List<Phase> phases = List.of(Phase.values());
+
+  @Option(names = "--seconds", description = "The length of a steady phase.")
+  private int steadySeconds = 120;
+
+  @Option(names = "--warm-up", description = "Seconds before the first phase; the lookback is 41.")
+  private int warmUpSeconds = 45;
+
+  @Option(names = "--rate", description = "Trades and quotes a second.")
+  private double eventRate = 150_000;
+
+  @Option(names = "--instruments", description = "The instruments in the feed.")
+  private int instrumentCount = 8_000;
+
+  @Option(names = "--full-streams", description = "Streams over all instruments; at least 1.")
+  private int fullStreamCount = 1;
+
+  @Option(names = "--narrow-streams", description = "Further streams over random instruments.")
+  private int narrowStreamCount;
+
+  @Option(names = "--keys-per-stream", description = "The instruments of a narrow stream.")
+  private int narrowKeyCount = 300;
+
+  @Option(names = "--workers", description = "The workers of the temporary cluster.")
+  private int workerCount = 2;
+
+  @Option(
+      names = "--config",
+      description =
+          "Use this running cluster, which has no market datasets; KILL and PAUSE are skipped.")
+  private @Nullable Path configFile;
+
+  @Option(names = "--seed", description = "The seed of the market and of the streams' keys.")
+  private long seed = 1;
+
+  private final LatencyLog lags = new LatencyLog();
+  private final LatencyLog appendLatencies = new LatencyLog();
+  private final List<MeasuredStream> streams = new ArrayList<>();
+
+  /** Printed once every window has arrived. */
+  private final List<Runnable> reports = new ArrayList<>();
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new LiveBenchmark())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+
+  @Override
+  public void run() {
+    if (configFile != null) {
+      runBenchmark(new FencelineClient(ClientConfig.read(configFile)), null);
+      return;
+    }
+    try (TestCluster cluster = TestCluster.builder().forBenchmark().workers(workerCount).start()) {
+      runBenchmark(cluster.getClient(), cluster);
+    }
+  }
+
+  private void runBenchmark(FencelineClient client, @Nullable TestCluster cluster) {
+    var market = new MarketOptions(seed, instrumentCount, eventRate, 0.5, getTime(), Times.HOUR);
+    var feed =
+        new MarketFeed(client, market, Set.of(MarketDataset.values()), appendLatencies::addSample);
+    try (feed) {
+      feed.awaitFirstRows(MarketDataset.TRADES);
+      feed.awaitFirstRows(MarketDataset.QUOTES);
+      startStreams(client);
+      measurePhase("WARM-UP", () -> Futures.sleep(Duration.ofSeconds(warmUpSeconds)));
+      for (Phase phase : phases) {
+        runPhase(phase, feed, cluster);
+      }
+      long endTime = getTime();
+      streams.forEach(stream -> stream.stopAfter(endTime));
+    } finally {
+      reports.forEach(Runnable::run);
+    }
+    verifyResults(client, feed.getGeneratedRowCount());
+  }
+
+  private void startStreams(FencelineClient client) {
+    var random = new SplittableRandom(seed);
+    for (int index = 0; index < fullStreamCount + narrowStreamCount; index++) {
+      int keyCount = index < fullStreamCount ? 0 : Math.min(narrowKeyCount, instrumentCount);
+      List<String> keys =
+          random
+              .ints(0, instrumentCount)
+              .distinct()
+              .limit(keyCount)
+              .mapToObj(MarketOptions::getSymbol)
+              .toList();
+      streams.add(new MeasuredStream(client, index, keys, lags));
+    }
+  }
+
+  private void runPhase(Phase phase, MarketFeed feed, @Nullable TestCluster cluster) {
+    if (phase == Phase.STEADY) {
+      measurePhase(phase.name(), () -> runSteadily(cluster));
+    } else if (phase == Phase.BURST) {
+      measurePhase(phase.name(), () -> runBurst(feed));
+    } else if (cluster != null) {
+      NodeProcess owner = cluster.getNode(streams.getFirst().findOwner());
+      measurePhase(
+          phase.name(), () -> injectFault(phase == Phase.KILL ? owner::kill : owner::pause));
+      if (phase == Phase.KILL) {
+        cluster.startNode(owner);
+      } else {
+        owner.resume();
+      }
+    }
+  }
+
+  private void measurePhase(String name, Runnable phase) {
+    long startTime = getTime();
+    phase.run();
+    long endTime = getTime();
+    reports.add(() ->
+        System.out.printf(
+            "%s lag: %s%n%s append: %s%n",
+            name,
+            lags.formatSummary(startTime, endTime),
+            name,
+            appendLatencies.formatSummary(startTime, endTime)));
+  }
+
+  private void runSteadily(@Nullable TestCluster cluster) {
+    for (int second = 0; second < steadySeconds; second += 60) {
+      long startTime = getTime();
+      Futures.sleep(Duration.ofSeconds(Math.min(60, steadySeconds - second)));
+      System.out.printf(
+          "Minute %d: lag %s; %s%n",
+          second / 60 + 1,
+          lags.formatSummary(startTime, getTime()),
+          cluster == null ? "remote cluster" : ResourceUsage.describeCluster(cluster));
+    }
+  }
+
+  private void runBurst(MarketFeed feed) {
+    long startTime = getTime();
+    feed.setEventRate(BURST_FACTOR * eventRate);
+    Futures.sleep(Duration.ofSeconds(BURST_SECONDS));
+    feed.setEventRate(eventRate);
+    long burstEndTime = getTime();
+    Futures.sleep(Duration.ofSeconds(RECOVERY_SECONDS));
+    long endTime = getTime();
+    reports.add(() -> {
+      long normalTime =
+          Stream.of(lags, appendLatencies)
+              .flatMapToLong(log -> log.findLastSlowEnd(startTime, endTime, NORMAL_LAG).stream())
+              .reduce(burstEndTime, Math::max);
+      System.out.printf(
+          "BURST: lags and appends stay under %d ms from %.2f s after its end (observed for %d s)%n",
+          NORMAL_LAG / Times.MILLISECOND, (normalTime - burstEndTime) / 1e9, RECOVERY_SECONDS);
+    });
+  }
+
+  /** Strikes just before an as-of time, so that the phase's greatest lag is the whole gap. */
+  private static void injectFault(Runnable fault) {
+    Futures.sleep(
+        Duration.ofNanos(Math.floorMod(-20 * Times.MILLISECOND - getTime(), Times.SECOND)));
+    fault.run();
+    Futures.sleep(Duration.ofSeconds(8));
+  }
+
+  private void verifyResults(FencelineClient client, long sentRowCount) {
+    List<String> names =
+        Stream.of(MarketDataset.values()).map(MarketDataset::getDatasetName).toList();
+    long recordedRowCount =
+        names.stream().mapToLong(name -> client.getDataset(name).rowCount()).sum();
+    if (recordedRowCount != sentRowCount) {
+      throw new IllegalStateException(
+          "Sent %d rows, but %s hold %d".formatted(sentRowCount, names, recordedRowCount));
+    }
+    ContentHash snapshotId = client.sealSnapshot(names, null).snapshotId();
+    MeasuredStream first = streams.getFirst();
+    double seconds = first.verifyWindows(Run.Mode.REPLAY, snapshotId);
+    System.out.printf(
+        "REPLAY: %d windows in %.2f s, %.0fx real time%n",
+        first.getWindowCount(), seconds, first.getWindowCount() / seconds);
+    streams.forEach(stream -> stream.verifyWindows(Run.Mode.BATCH, snapshotId));
+    System.out.printf(
+        "Verified %d rows, and every window of %d streams against batch%n",
+        sentRowCount, streams.size());
+  }
+
+  private static long getTime() {
+    return TimeSource.SYSTEM.getWallNanos();
+  }
+}

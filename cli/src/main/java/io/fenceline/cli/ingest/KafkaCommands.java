@@ -1,0 +1,118 @@
+package io.fenceline.cli.ingest;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.cli.ClientCommand;
+import io.fenceline.cli.JsonOption;
+import io.fenceline.cli.TextTable;
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.ingest.KafkaApi;
+import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import io.fenceline.client.ingest.KafkaApi.KafkaSourceList;
+import io.fenceline.client.ingest.KafkaApi.KafkaSourceStatus;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code kafka} commands. */
+public final class KafkaCommands {
+  private KafkaCommands() {}
+
+  @Command(
+      description =
+          "Append a topic's JSON records to a dataset exactly once, from the topic's beginning. Repeat the command to change a source's settings.")
+  public static final class Add extends ClientCommand {
+    @Parameters(paramLabel = "DATASET", description = "Created and opened at first use.")
+    private String dataset;
+
+    @Option(
+        names = "--bootstrap-servers",
+        required = true,
+        paramLabel = "HOST:PORT,...",
+        description = "The brokers, as the gateways reach them.")
+    private String bootstrapServers;
+
+    @Option(names = "--topic", required = true, paramLabel = "TOPIC", description = "The topic.")
+    private String topic;
+
+    @Option(
+        names = "--name",
+        paramLabel = "NAME",
+        description = "Identifies the source and its offsets. Default: the topic.")
+    private @Nullable String name;
+
+    @Option(
+        names = "--properties-file",
+        paramLabel = "PATH",
+        description = "Consumer properties, such as credentials, at this path on every gateway.")
+    private @Nullable Path propertiesFile;
+
+    @Option(
+        names = "--skip-invalid",
+        description = "Drop and count invalid records, instead of stopping at the first.")
+    private boolean skipsInvalid;
+
+    @Mixin private ReadFlags readFlags;
+
+    @Override
+    protected void execute() {
+      var source =
+          new KafkaSource(
+              dataset,
+              requireNonNullElse(name, topic),
+              bootstrapServers,
+              topic,
+              readFlags.toOptions(),
+              propertiesFile == null ? null : propertiesFile.toAbsolutePath().toString(),
+              skipsInvalid);
+      callEndpoint(KafkaApi.ADD, source);
+      printStatus("Source %s feeds %s from topic %s".formatted(source.name(), dataset, topic));
+    }
+  }
+
+  @Command(description = "Stop a source. Added again under its name, it resumes at its offsets.")
+  public static final class Remove extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "DATASET", description = "The dataset's name.")
+    private String dataset;
+
+    @Parameters(index = "1", paramLabel = "NAME", description = "The source's name.")
+    private String name;
+
+    @Override
+    protected void execute() {
+      if (callEndpoint(KafkaApi.LIST, new Empty()).sources().stream()
+          .map(KafkaSourceStatus::source)
+          .noneMatch(source -> source.dataset().equals(dataset) && source.name().equals(name))) {
+        throw new FencelineException(
+            ErrorCode.NOT_FOUND, "Dataset '%s' has no Kafka source '%s'".formatted(dataset, name));
+      }
+      callEndpoint(KafkaApi.REMOVE, new KafkaApi.KafkaSourceName(dataset, name));
+    }
+  }
+
+  @Command(description = "List the sources with their committed offsets and errors.")
+  public static final class ListSources extends ClientCommand {
+    @Mixin private JsonOption json;
+
+    @Override
+    protected void execute() throws IOException {
+      KafkaSourceList list = callEndpoint(KafkaApi.LIST, new Empty());
+      var table = new TextTable("DATASET", "NAME", "NEXT OFFSETS", "SKIPPED", "ERROR");
+      for (KafkaSourceStatus status : list.sources()) {
+        table.addRow(
+            status.source().dataset(),
+            status.source().name(),
+            status.nextOffsets(),
+            status.skippedRecordCount(),
+            status.error());
+      }
+      printLine(json.formatOutput(list, table));
+    }
+  }
+}

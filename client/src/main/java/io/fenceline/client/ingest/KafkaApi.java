@@ -1,0 +1,71 @@
+package io.fenceline.client.ingest;
+
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.Permission;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP operations that feed datasets from Kafka topics. */
+public final class KafkaApi {
+  private static final String PATH = "/v1/datasets/{dataset}/kafka-sources/{name}";
+
+  /** Only administrators add sources, because a source makes gateways connect to any address. */
+  public static final Endpoint<KafkaSource, Empty> ADD =
+      Endpoint.post(
+          PATH,
+          Permission.ADMIN,
+          "Add or reconfigure a Kafka source",
+          KafkaSource.class,
+          Empty.class);
+
+  public static final Endpoint<KafkaSourceName, Empty> REMOVE =
+      Endpoint.delete(
+          PATH,
+          Permission.ADMIN,
+          "Stop a Kafka source, keeping its offsets",
+          KafkaSourceName.class,
+          Empty.class);
+  public static final Endpoint<Empty, KafkaSourceList> LIST =
+      Endpoint.get(
+          "/v1/kafka-sources",
+          Permission.READ,
+          "List the Kafka sources with their offsets and errors",
+          Empty.class,
+          KafkaSourceList.class);
+
+  private KafkaApi() {}
+
+  /**
+   * A topic whose record values are JSON objects, each one row.
+   *
+   * @param name identifies the source, and its committed offsets, within the dataset
+   * @param propertiesFile a file of consumer properties, such as credentials, on every gateway
+   * @param skipInvalid drop a record that is not a valid row, instead of stopping before it
+   */
+  public record KafkaSource(
+      String dataset,
+      String name,
+      String bootstrapServers,
+      String topic,
+      @Nullable ReadOptions options,
+      @Nullable String propertiesFile,
+      boolean skipInvalid) {}
+
+  public record KafkaSourceName(String dataset, String name) {}
+
+  /**
+   * A source's committed position.
+   *
+   * @param nextOffsets by topic and partition, as in {@code trades-0}
+   * @param error why it is not consuming; it keeps retrying
+   */
+  public record KafkaSourceStatus(
+      KafkaSource source,
+      Map<String, Long> nextOffsets,
+      long skippedRecordCount,
+      @Nullable String error) {}
+
+  public record KafkaSourceList(List<KafkaSourceStatus> sources) {}
+}

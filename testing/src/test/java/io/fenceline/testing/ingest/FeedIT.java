@@ -1,0 +1,167 @@
+package io.fenceline.testing.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.client.ingest.FeedApi.AppendRequest;
+import io.fenceline.client.ingest.FeedApi.AppendResult;
+import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
+import io.fenceline.client.ingest.FeedProducer;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class FeedIT {
+  private static final String BATCH =
+      "symbol,event_time,known_time,price\nA,2024-01-01T00:00:00Z,ignored,";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().gateways(2).workers(0).start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void commitsEachSequenceOnceAndFencesAReplacedProducer() {
+    long token = openProducer("first");
+    AppendResult first = appendText(token, 0, BATCH + "1");
+
+    assertThat(appendText(token, 0, BATCH + "1")).isEqualTo(first);
+    assertRefused(ErrorCode.SEQUENCE_CONFLICT, () -> appendText(token, 0, BATCH + "9"));
+    assertRefused(ErrorCode.OUT_OF_ORDER, () -> appendText(token, 5, BATCH + "9"));
+    assertRefused(ErrorCode.INVALID_INPUT, () -> appendText(token, 1, BATCH + "nine"));
+    assertThat(appendText(token, 1, BATCH + "2").knownTime()).isAfter(first.knownTime());
+    long newToken = openProducer("second");
+    assertRefused(ErrorCode.STALE_FENCE_TOKEN, () -> appendText(token, 2, BATCH + "9"));
+    assertThat(appendText(token, 0, BATCH + "1")).isEqualTo(first);
+    assertThat(appendText(newToken, 0, BATCH + "1")).isEqualTo(first);
+    appendText(
+        newToken, 2, "{\"symbol\": \"A\", \"event_time\": \"2024-01-01T00:00:00Z\", \"price\": 3}");
+
+    assertThat(Recordings.exportColumn(cluster, "protocol", "price"))
+        .map(Double::valueOf)
+        .containsExactly(1.0, 2.0, 3.0);
+  }
+
+  @Test
+  void failsAProducerWhoseIdAnotherProcessTook() {
+    FeedProducer zombie = cluster.getClient().openProducer("fenced", "p");
+    try (FeedProducer successor = cluster.getClient().openProducer("fenced", "p")) {
+      assertRefused(
+          ErrorCode.STALE_FENCE_TOKEN, () -> Futures.await(zombie.appendBatch(createRow(1))));
+      successor.appendBatch(createRow(2));
+    }
+
+    assertThat(Recordings.exportColumn(cluster, "fenced", "record_id")).containsExactly("2");
+  }
+
+  @Test
+  void sendsStdinWithArrivalTimes() {
+    Instant startTime = Instant.now().minusSeconds(60);
+    var stdin = new ByteArrayInputStream((BATCH + "1").getBytes(UTF_8));
+    Path config = cluster.getDirectory().getClientConfigFile();
+
+    CliResult.runCommand(
+            stdin, List.of("feed", "send", "piped", "-", "--rate=100", "--config", config))
+        .requireOutput();
+
+    assertThat(cluster.getClient().getDataset("piped").isLive()).isTrue();
+    assertThat(Recordings.exportColumn(cluster, "piped", "known_time"))
+        .map(Instant::parse)
+        .hasSize(1)
+        .allMatch(startTime::isBefore);
+  }
+
+  @Test
+  void recordsEveryRowOnceAndInOrderThroughFaultsAndCompaction() {
+    var isStopped = new AtomicBoolean();
+    CompletableFuture<Integer> sentCount =
+        CompletableFuture.supplyAsync(() -> sendRows(isStopped), Thread::startVirtualThread);
+    Recordings.waitUntil(() ->
+        cluster.getClient().listDatasets().stream()
+            .anyMatch(dataset -> dataset.name().equals("faulted") && dataset.rowCount() > 100));
+    List<Supplier<NodeProcess>> victims =
+        List.of(
+            () -> Recordings.findFeedGateway(cluster),
+            () -> cluster.getNode("store-1"),
+            () -> cluster.awaitLeader(GroupId.CATALOG));
+
+    for (Supplier<NodeProcess> victim : victims) {
+      NodeProcess killed = victim.get();
+      killed.kill();
+      Recordings.awaitGrowth(cluster, "faulted");
+      cluster.startNode(killed);
+      NodeProcess paused = victim.get();
+      paused.pause();
+      Recordings.awaitGrowth(cluster, "faulted");
+      paused.resume();
+    }
+    isStopped.set(true);
+    List<Integer> expectedIds = IntStream.range(0, Futures.await(sentCount)).boxed().toList();
+    Recordings.waitUntil(() -> Recordings.countSegments(cluster, "faulted") < 40);
+
+    assertThat(Recordings.exportColumn(cluster, "faulted", "record_id"))
+        .map(Integer::valueOf)
+        .isEqualTo(expectedIds);
+  }
+
+  private static int sendRows(AtomicBoolean isStopped) {
+    int rowCount = 0;
+    try (FeedProducer producer = cluster.getClient().openProducer("faulted", "p")) {
+      while (!isStopped.get()) {
+        producer.appendBatch(createRow(rowCount++));
+        Futures.sleep(Duration.ofMillis(2));
+      }
+    }
+    return rowCount;
+  }
+
+  private static RecordBatch createRow(long recordId) {
+    return new RecordBatchBuilder(Schema.of())
+        .addRow("K" + recordId % 7, -recordId, recordId, 0, false)
+        .build();
+  }
+
+  private static long openProducer(String sessionId) {
+    var request = new OpenProducerRequest("protocol", "p", sessionId, false);
+    return cluster.getClient().getConnection().call(FeedApi.OPEN, request).fenceToken();
+  }
+
+  private static AppendResult appendText(long fenceToken, long sequence, String text) {
+    var request = new AppendRequest("protocol", "p", fenceToken, sequence, null);
+    return cluster
+        .getClient()
+        .getConnection()
+        .upload(FeedApi.APPEND, request, text.getBytes(UTF_8));
+  }
+
+  private static void assertRefused(ErrorCode expectedCode, Runnable request) {
+    assertThatThrownBy(request::run).hasFieldOrPropertyWithValue("errorCode", expectedCode);
+  }
+}

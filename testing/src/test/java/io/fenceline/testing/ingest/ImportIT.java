@@ -1,0 +1,162 @@
+package io.fenceline.testing.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.datasets.Dataset;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class ImportIT {
+  private static final String HEADER = "symbol,event_time,known_time,price\n";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).gateways(2).workers(0).start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void readsItsOwnExportBackExactly() {
+    String text =
+        """
+        symbol,event_time,known_time,record_id,deleted,price,code,is_open,note
+        NA,2024-01-02T00:00:00.000000001Z,2024-01-03T00:00:00Z,-5,false,0.1,"10",true,""
+        " 07,00",2024-01-01T00:00:00Z,2024-01-03T00:00:00Z,0,false,1e300,"null",,"a ""b""
+        c"
+        NA,2024-01-02T00:00:00.000000001Z,2024-01-03T00:00:00Z,-5,true,,,false,
+        """;
+    importText("original", text).requireOutput();
+    String export = Recordings.exportDataset(cluster, "original");
+
+    importText("copy", export).requireOutput();
+
+    assertThat(Recordings.exportDataset(cluster, "copy")).isEqualTo(export);
+    assertThat(export).contains(text.lines().limit(2).toList());
+    assertThat(cluster.getClient().getDataset("copy").columns())
+        .isEqualTo(cluster.getClient().getDataset("original").columns());
+  }
+
+  @Test
+  void refusesAllFilesForOneBadRow() {
+    Path good = cluster.writeFile("good.csv", HEADER + formatRow("A", 1, "1"));
+    Path bad =
+        cluster.writeFile("bad.csv", HEADER + formatRow("A", 2, "2") + formatRow("A", 3, "3x"));
+
+    CliResult result = cluster.runCli("import", "atomic", good, bad);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).contains("bad.csv, line 3, column 'price': '3x'");
+    assertThat(cluster.getClient().listDatasets()).map(Dataset::name).doesNotContain("atomic");
+  }
+
+  @Test
+  void acceptsSealedHistoryOnlyAsARepeatOrABackfill() {
+    String sealed = HEADER + formatRow("A", 5, "1");
+    String late = HEADER + formatRow("B", 4, "2");
+    importText("sealed", sealed).requireOutput();
+    String export = Recordings.exportDataset(cluster, "sealed");
+    ContentHash snapshotId = cluster.getClient().sealSnapshot(List.of("sealed"), null).snapshotId();
+    Dataset before = cluster.getClient().getDataset("sealed");
+
+    assertThat(importText("sealed", sealed).stderr()).contains("already imported");
+    assertThat(importText("sealed", late).stderr()).contains("line 2", "--backfill");
+    assertThat(cluster.getClient().getDataset("sealed")).isEqualTo(before);
+    importText("sealed", late, "--backfill").requireOutput();
+    cluster.runCli("dataset", "compact", "sealed").requireOutput();
+
+    assertThat(cluster.getClient().getDataset("sealed").datasetId())
+        .isNotEqualTo(before.datasetId());
+    assertThat(Recordings.exportColumn(cluster, "sealed", "symbol")).containsExactly("A", "B");
+    assertThat(
+            cluster.runCli("dataset", "export", "sealed", "--snapshot", snapshotId).requireOutput())
+        .isEqualTo(export);
+  }
+
+  @Test
+  void recordsEachOfManyConcurrentImportsOnce() {
+    List<CliResult> results =
+        importConcurrently("parallel", index -> formatRow("A", 1 + index / 2, "1"));
+
+    assertThat(results).map(CliResult::exitCode).as("%s", results).containsOnly(0);
+    assertThat(Recordings.exportColumn(cluster, "parallel", "event_time"))
+        .hasSize(6)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void findsRepeatsBetweenConcurrentImports() {
+    List<CliResult> results =
+        importConcurrently("ambiguous", index -> formatRow("A", 1, "" + index));
+
+    assertThat(results)
+        .filteredOn(result -> result.exitCode() != 0)
+        .hasSize(results.size() - 1)
+        .allMatch(result -> result.stderr().contains("--repeats"));
+  }
+
+  @Test
+  void numbersTheRecordsOfConcurrentImportsApart() {
+    importConcurrently("numbered", index -> formatRow("A", 1, "" + index), "--repeats=records");
+
+    assertThat(Recordings.exportColumn(cluster, "numbered", "record_id"))
+        .hasSize(12)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void widensAndAddsColumns() {
+    String wider = HEADER.replace("price", "Price,size") + formatRow("A", 2, "1.5,7");
+    importText("evolving", HEADER + formatRow("A", 1, "1"), "--type=price=int64").requireOutput();
+
+    assertThat(importText("evolving", wider).stderr()).contains("--type COLUMN=float64");
+    importText("evolving", wider, "--type=price=float64").requireOutput();
+    cluster.runCli("dataset", "compact", "evolving").requireOutput();
+
+    assertThat(Recordings.exportColumn(cluster, "evolving", "price"))
+        .map(Double::valueOf)
+        .containsExactly(1.0, 1.5);
+    assertThat(Recordings.exportColumn(cluster, "evolving", "size").getFirst()).isEmpty();
+  }
+
+  private static List<CliResult> importConcurrently(
+      String dataset, IntFunction<String> rows, String... flags) {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<CliResult>> imports =
+          IntStream.range(0, 12)
+              .mapToObj(index ->
+                  threads.submit(() -> importText(dataset, HEADER + rows.apply(index), flags)))
+              .toList();
+      return imports.stream().map(Futures::await).toList();
+    }
+  }
+
+  private static CliResult importText(String dataset, String text, String... flags) {
+    Path file = cluster.writeFile(UUID.randomUUID() + ".csv", text);
+    return cluster.runCli(
+        Stream.concat(Stream.of("import", dataset, file), Stream.of(flags)).toArray());
+  }
+
+  private static String formatRow(String key, int day, String values) {
+    return "%s,2024-01-0%2$dT00:00:00Z,2024-01-0%2$dT01:00:00Z,%3$s\n".formatted(key, day, values);
+  }
+}

@@ -1,0 +1,154 @@
+package io.fenceline.testing.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.ingest.KafkaApi;
+import io.fenceline.core.Futures;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KafkaIT {
+  private static KafkaBroker broker;
+  private static KafkaProducer<String, String> producer;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws IOException {
+    broker = new KafkaBroker(directory);
+    var serializer = new StringSerializer();
+    producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", broker.getAddress()), serializer, serializer);
+    cluster = TestCluster.builder().coordinators(1).gateways(2).workers(0).start();
+  }
+
+  @AfterAll
+  static void stopServers() {
+    cluster.close();
+    producer.close();
+    broker.close();
+  }
+
+  @Test
+  void recordsEachRecordOnceAndInPartitionOrderWhileGatewaysAreKilled() {
+    sendRecord("trades", 0, formatRecord(0));
+    addSource("trades");
+    var isStopped = new AtomicBoolean();
+    CompletableFuture<Integer> sentCount =
+        CompletableFuture.supplyAsync(() -> sendRecords(isStopped), Thread::startVirtualThread);
+    Recordings.awaitGrowth(cluster, "trades");
+
+    for (int faultIndex = 0; faultIndex < 2; faultIndex++) {
+      NodeProcess gateway = Recordings.findFeedGateway(cluster);
+      gateway.kill();
+      Recordings.awaitGrowth(cluster, "trades");
+      Recordings.awaitGrowth(cluster, "trades");
+      cluster.startNode(gateway);
+    }
+    isStopped.set(true);
+    int recordCount = Futures.await(sentCount);
+    Recordings.waitUntil(() ->
+        getStatus("trades").nextOffsets().values().stream().mapToLong(Long::longValue).sum()
+            == recordCount);
+
+    List<Integer> ids =
+        Recordings.exportColumn(cluster, "trades", "record_id").stream()
+            .map(Integer::valueOf)
+            .toList();
+    assertThat(ids.stream().collect(Collectors.groupingBy(id -> id % 3)))
+        .isEqualTo(
+            IntStream.range(0, recordCount).boxed().collect(Collectors.groupingBy(id -> id % 3)));
+  }
+
+  @Test
+  void stopsBeforeAnInvalidRecordUntilToldToSkipIt() {
+    for (String value :
+        List.of(formatRecord(1), formatRecord(2), "{\"symbol\":", formatRecord(3))) {
+      sendRecord("dirty", 0, value);
+    }
+
+    addSource("dirty");
+    Recordings.waitUntil(
+        () -> String.valueOf(getStatus("dirty").error()).contains("dirty-0 offset 2"));
+    assertThat(Recordings.exportColumn(cluster, "dirty", "record_id")).containsExactly("1", "2");
+    addSource("dirty", "--skip-invalid");
+    Recordings.waitUntil(
+        () -> getStatus("dirty").skippedRecordCount() == 1 && getStatus("dirty").error() == null);
+
+    assertThat(Recordings.exportColumn(cluster, "dirty", "record_id"))
+        .containsExactly("1", "2", "3");
+    assertThat(cluster.runCli("kafka", "list").requireOutput()).contains("dirty-0=4");
+    cluster.runCli("kafka", "remove", "dirty", "dirty").requireOutput();
+    assertThat(cluster.runCli("kafka", "list").requireOutput()).doesNotContain("dirty");
+  }
+
+  @Test
+  void refusesATopicThatDoesNotExist() {
+    CliResult result =
+        cluster.runCli(
+            "kafka", "add", "absent", "--topic=absent", "--bootstrap-servers", broker.getAddress());
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).contains("does not exist");
+  }
+
+  private static int sendRecords(AtomicBoolean isStopped) {
+    int id = 1;
+    for (; !isStopped.get(); id++) {
+      producer.send(new ProducerRecord<>("trades", id % 3, null, formatRecord(id)));
+      Futures.sleep(Duration.ofMillis(1));
+    }
+    producer.flush();
+    return id;
+  }
+
+  private static void sendRecord(String topic, int partition, String value) {
+    Futures.await(producer.send(new ProducerRecord<>(topic, partition, null, value)));
+  }
+
+  private static String formatRecord(int id) {
+    return "{\"ticker\": \"A\",\n \"event_time\": 1700000000000, \"record_id\": %d, \"price\": 1.5}"
+        .formatted(id);
+  }
+
+  private static void addSource(String topic, String... flags) {
+    var arguments =
+        Stream.of(
+            "kafka",
+            "add",
+            topic,
+            "--topic",
+            topic,
+            "--bootstrap-servers",
+            broker.getAddress(),
+            "--key=ticker",
+            "--time-unit=ms");
+    cluster.runCli(Stream.concat(arguments, Stream.of(flags)).toArray()).requireOutput();
+  }
+
+  private static KafkaApi.KafkaSourceStatus getStatus(String topic) {
+    return cluster.getClient().getConnection().call(KafkaApi.LIST, new Empty()).sources().stream()
+        .filter(status -> status.source().topic().equals(topic))
+        .findFirst()
+        .orElseThrow();
+  }
+}
