@@ -22,4 +22,21 @@ public final class BinarySearch {
     }
     return low;
   }
+
+  /** As {@link #findFirst}, in time logarithmic in the distance from {@code hint} in [from, to]. */
+  public static int findFirstNear(int from, int to, int hint, IntPredicate predicate) {
+    int low = from;
+    int high = to;
+    int probe = Math.min(hint, to - 1);
+    for (int stride = 1; low < high; stride = Math.min(2 * stride, 1 << 29)) {
+      if (predicate.test(probe)) {
+        high = probe;
+        probe = Math.max(probe - stride, (low + high) >>> 1);
+      } else {
+        low = probe + 1;
+        probe = Math.min(probe + stride, (low + high) >>> 1);
+      }
+    }
+    return low;
+  }
 }

@@ -35,7 +35,7 @@ final class ColumnEncoder {
             : new String[0];
     return List.of(
         MemorySegment.ofArray(new double[] {scale}),
-        PackedLongsEncoder.encode(values),
+        PackedLongsEncoder.encodeForScans(values),
         Bitmap.encode(nulls).memory(),
         StringTable.encode(dictionary).memory());
   }

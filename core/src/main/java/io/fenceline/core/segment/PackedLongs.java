@@ -1,8 +1,11 @@
 package io.fenceline.core.segment;
 
+import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 
 /**
  * An immutable array of integers with random access, read in place. A value is {@code base +
@@ -19,6 +22,7 @@ public final class PackedLongs {
   private final int bitWidth;
   private final long mask;
   private final int exceptionCount;
+  private final boolean hasSmallValues;
 
   public PackedLongs(MemorySegment memory) {
     base = memory.getAtIndex(JAVA_LONG_UNALIGNED, 0);
@@ -26,6 +30,7 @@ public final class PackedLongs {
     bitWidth = (int) memory.getAtIndex(JAVA_LONG_UNALIGNED, 2);
     exceptionCount = (int) memory.getAtIndex(JAVA_LONG_UNALIGNED, 3);
     mask = getMask(bitWidth);
+    hasSmallValues = exceptionCount == 0 && base > -(1L << 50) && getMaxCodedValue() < 1L << 50;
     exceptions = memory.asSlice(8L * HEADER_WORDS, 16L * exceptionCount);
     codes = memory.asSlice(8L * HEADER_WORDS + exceptions.byteSize());
   }
@@ -62,6 +67,47 @@ public final class PackedLongs {
   /** Returns the first row of the ascending range [fromRow, toRow) above {@code value}. */
   public int findFirstAbove(int fromRow, int toRow, long value) {
     return BinarySearch.findFirst(fromRow, toRow, row -> get(row) > value);
+  }
+
+  /** Converts at most {@link DecodeBuffer#ROW_COUNT} rows to the nearest doubles. */
+  void readDoubles(int fromRow, int count, double[] target, int offset, DecodeBuffer buffer) {
+    // The first two loops are vectorized by the compiler, and exact in double arithmetic.
+    double doubleBase = (double) base;
+    double doubleMultiplier = (double) multiplier;
+    if (bitWidth == Character.SIZE && hasSmallValues) {
+      char[] chars = buffer.chars;
+      MemorySegment.copy(codes, JAVA_CHAR_UNALIGNED, 2L * fromRow, chars, 0, count);
+      for (int index = 0; index < count; index++) {
+        target[offset + index] = doubleBase + doubleMultiplier * chars[index];
+      }
+    } else if (bitWidth == Integer.SIZE && hasSmallValues) {
+      int[] ints = buffer.ints;
+      MemorySegment.copy(codes, JAVA_INT_UNALIGNED, 4L * fromRow, ints, 0, count);
+      double middle = doubleBase + doubleMultiplier * 0x1p31;
+      for (int index = 0; index < count; index++) {
+        target[offset + index] = middle + doubleMultiplier * (ints[index] ^ Integer.MIN_VALUE);
+      }
+    } else {
+      read(fromRow, fromRow + count, buffer.longs, 0);
+      for (int index = 0; index < count; index++) {
+        target[offset + index] = (double) buffer.longs[index];
+      }
+    }
+  }
+
+  /** Returns an upper bound of the values that are not exceptions. */
+  long getMaxCodedValue() {
+    return Math.unsignedMultiplyHigh(multiplier, mask) == 0 && base + multiplier * mask >= base
+        ? base + multiplier * mask
+        : Long.MAX_VALUE;
+  }
+
+  BitSet listExceptionRows() {
+    var rows = new BitSet();
+    for (int index = 0; index < exceptionCount; index++) {
+      rows.set(getExceptionRow(index));
+    }
+    return rows;
   }
 
   private long getCode(long bitOffset) {

@@ -2,6 +2,7 @@ package io.fenceline.core.segment;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.util.function.ToIntFunction;
 
 /** Chooses the parameters of {@link PackedLongs} and writes its section. */
 public final class PackedLongsEncoder {
@@ -11,12 +12,17 @@ public final class PackedLongsEncoder {
   /** An exception takes 128 bits and is charged twice that, because it also slows reading. */
   private static final int EXCEPTION_COST_BITS = 256;
 
+  private static final int MAX_UNWIDENED_BIT_WIDTH = 5;
   private static final int SAMPLE_STRIDE = 31;
 
   private PackedLongsEncoder() {}
 
   /** Encodes {@code values}, and overwrites them with their codes. */
   public static MemorySegment encode(long[] values) {
+    return encode(values, PackedLongsEncoder::chooseBitWidth);
+  }
+
+  private static MemorySegment encode(long[] values, ToIntFunction<long[]> widthChooser) {
     long base = Long.MAX_VALUE;
     for (long value : values) {
       base = Math.min(base, value);
@@ -30,7 +36,7 @@ public final class PackedLongsEncoder {
         values[row] = Long.divideUnsigned(values[row], multiplier);
       }
     }
-    int bitWidth = chooseBitWidth(values);
+    int bitWidth = widthChooser.applyAsInt(values);
     long mask = PackedLongs.getMask(bitWidth);
     var prefix = LongArrayList.of(base, multiplier, bitWidth, 0);
     for (int row = 0; row < values.length; row++) {
@@ -46,6 +52,27 @@ public final class PackedLongsEncoder {
     prefix.toArray(words);
     packCodes(values, bitWidth, words, prefix.size());
     return MemorySegment.ofArray(words);
+  }
+
+  /** As {@link #encode}, but widens codes to 16 or 32 bits, which decode several times faster. */
+  static MemorySegment encodeForScans(long[] values) {
+    return encode(values, PackedLongsEncoder::chooseScanBitWidth);
+  }
+
+  private static int chooseScanBitWidth(long[] codes) {
+    int fullWidth = findFullWidth(codes);
+    if (fullWidth <= MAX_UNWIDENED_BIT_WIDTH || fullWidth > Integer.SIZE) {
+      return fullWidth;
+    }
+    return fullWidth <= Character.SIZE ? Character.SIZE : Integer.SIZE;
+  }
+
+  private static int findFullWidth(long[] codes) {
+    long allBits = 0;
+    for (long code : codes) {
+      allBits |= code;
+    }
+    return getBitLength(allBits) > MAX_UNALIGNED_BIT_WIDTH ? Long.SIZE : getBitLength(allBits);
   }
 
   private static long findCommonDivisor(long[] unsignedValues) {
@@ -64,11 +91,7 @@ public final class PackedLongsEncoder {
 
   /** Returns the full width, unless exceptions save a quarter of it on a sample of the codes. */
   private static int chooseBitWidth(long[] codes) {
-    long allBits = 0;
-    for (long code : codes) {
-      allBits |= code;
-    }
-    int fullWidth = getBitLength(allBits) > MAX_UNALIGNED_BIT_WIDTH ? 64 : getBitLength(allBits);
+    int fullWidth = findFullWidth(codes);
     int[] countByLength = new int[65];
     for (int row = 0; row < codes.length; row += SAMPLE_STRIDE) {
       countByLength[getBitLength(codes[row])]++;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * keys. The bytes are trusted, because the caller has verified their hash.
  */
 public final class Segment {
-  static final SectionFormat FORMAT = new SectionFormat("FLSG", 1);
+  static final SectionFormat FORMAT = new SectionFormat("FLSG", 2);
 
   private final MemorySegment memory;
   private final SegmentStatistics statistics;
@@ -33,7 +33,8 @@ public final class Segment {
   private final MemorySegment keyStarts;
   private final PackedLongs eventTimes;
   private final PackedLongs recordIds;
-  private final Bitmap supersededRows;
+  private final RevisionIndex revisionIndex;
+  private final long maxUnindexedDelay;
   private final Bitmap deletedRows;
   private final @Nullable PackedLongs knownDelays;
   private final PackedLongs ordinals;
@@ -56,10 +57,12 @@ public final class Segment {
     keyStarts = sections.next();
     eventTimes = new PackedLongs(sections.next());
     recordIds = new PackedLongs(sections.next());
-    supersededRows = new Bitmap(sections.next());
     deletedRows = new Bitmap(sections.next());
     MemorySegment delays = sections.next();
     knownDelays = delays.byteSize() == 0 ? null : new PackedLongs(delays);
+    revisionIndex =
+        new RevisionIndex(sections.next(), knownDelays == null ? statistics.minKnownTime() : 0);
+    maxUnindexedDelay = findMaxUnindexedDelay(statistics, knownDelays);
     ordinals = new PackedLongs(sections.next());
     for (Schema.Column column : schema.columns()) {
       columns.add(new SegmentColumn(column.type(), sections));
@@ -99,22 +102,28 @@ public final class Segment {
 
   /** Returns the first row of a key with an event time above {@code time}, or the key's end. */
   public int findFirstRowAfter(int keyIndex, long time) {
-    if (time < statistics.minEventTime()) {
-      return getKeyStart(keyIndex);
+    return findFirstRowAfter(getKeyStart(keyIndex), getKeyStart(keyIndex + 1), time);
+  }
+
+  /** Returns the first of one key's rows [fromRow, toRow), at least one, after {@code time}. */
+  public int findFirstRowAfter(int fromRow, int toRow, long time) {
+    if (time >= statistics.maxEventTime()) {
+      return toRow;
     }
-    int end = getKeyStart(keyIndex + 1);
-    return time >= statistics.maxEventTime()
-        ? end
-        : eventTimes.findFirstAbove(getKeyStart(keyIndex), end, time);
+    long firstTime = time < statistics.minEventTime() ? Long.MAX_VALUE : eventTimes.get(fromRow);
+    if (time < firstTime) {
+      return fromRow;
+    }
+    // Interpolation lands near the row, which saves the cache misses of a search from the middle.
+    double fraction = (double) (time - firstTime) / (statistics.maxEventTime() - firstTime);
+    int hint = Math.clamp(fromRow + 1L + (int) (fraction * (toRow - fromRow)), fromRow + 1, toRow);
+    return BinarySearch.findFirstNear(fromRow + 1, toRow, hint, row -> eventTimes.get(row) > time);
   }
 
   /** Returns the index of the key of {@code row}, which is at least {@code minKeyIndex}. */
   public int findKeyIndex(int row, int minKeyIndex) {
-    int end = minKeyIndex + 1;
-    for (int stride = 1; getKeyStart(end) <= row; stride *= 2) {
-      end = Math.min(keys.size(), end + stride);
-    }
-    return BinarySearch.findFirst(minKeyIndex + 1, end, each -> getKeyStart(each) > row) - 1;
+    return BinarySearch.findFirstNear(
+        minKeyIndex, keys.size(), minKeyIndex, each -> getKeyStart(each + 1) > row);
   }
 
   public long getKnownTime(int row) {
@@ -135,9 +144,13 @@ public final class Segment {
     return recordIds;
   }
 
-  /** Returns the rows whose next row in this segment is a later version of the same record. */
-  public Bitmap getSupersededRows() {
-    return supersededRows;
+  public RevisionIndex getRevisionIndex() {
+    return revisionIndex;
+  }
+
+  /** Returns an upper bound, at least 0, of known time minus event time outside that index. */
+  public long getMaxUnindexedDelay() {
+    return maxUnindexedDelay;
   }
 
   public Bitmap getDeletedRows() {
@@ -210,6 +223,18 @@ public final class Segment {
     readKnownTimes(fromRow, toRow, batch.eventTimes(), batch.knownTimes(), 0);
     readOrdinals(fromRow, toRow, batch.ordinals(), 0);
     return batch;
+  }
+
+  private static long findMaxUnindexedDelay(
+      SegmentStatistics statistics, @Nullable PackedLongs knownDelays) {
+    if (statistics.maxKnownTime() <= statistics.minEventTime()) {
+      return 0;
+    }
+    long span = statistics.maxKnownTime() - statistics.minEventTime();
+    if (span < 0) {
+      return Long.MAX_VALUE; // The stored delays may have overflowed too.
+    }
+    return knownDelays == null ? span : Math.clamp(knownDelays.getMaxCodedValue(), 0, span);
   }
 
   private static Schema decodeSchema(StringTable namesAndTypes) {

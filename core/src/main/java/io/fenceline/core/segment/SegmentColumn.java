@@ -40,26 +40,36 @@ public final class SegmentColumn {
   /**
    * Decodes the rows [fromRow, toRow) as the engine's numbers: NaN for a null or non-finite value,
    * and the dictionary index for a string.
-   *
-   * @param scratch has room for {@code toRow - fromRow} values
    */
-  public void readNumbers(int fromRow, int toRow, double[] target, int offset, long[] scratch) {
-    int rowCount = toRow - fromRow;
-    values.read(fromRow, toRow, scratch, 0);
-    if (scale == RAW_BITS_SCALE) {
-      for (int index = 0; index < rowCount; index++) {
-        double value = Double.longBitsToDouble(scratch[index]);
-        target[offset + index] = Double.isFinite(value) ? value : Double.NaN;
-      }
-    } else {
-      for (int index = 0; index < rowCount; index++) {
-        target[offset + index] = scratch[index] / scale;
-      }
+  public void readNumbers(
+      int fromRow, int toRow, double[] target, int offset, DecodeBuffer buffer) {
+    for (int row = fromRow; row < toRow; row += DecodeBuffer.ROW_COUNT) {
+      int count = Math.min(DecodeBuffer.ROW_COUNT, toRow - row);
+      decodeNumbers(row, count, target, offset + row - fromRow, buffer);
     }
     for (int row = nulls.findNext(fromRow, toRow);
         row < toRow;
         row = nulls.findNext(row + 1, toRow)) {
       target[offset + row - fromRow] = Double.NaN;
+    }
+  }
+
+  private void decodeNumbers(
+      int fromRow, int count, double[] target, int offset, DecodeBuffer buffer) {
+    double divisor = scale;
+    if (divisor == RAW_BITS_SCALE) {
+      values.read(fromRow, fromRow + count, buffer.longs, 0);
+      for (int index = 0; index < count; index++) {
+        double value = Double.longBitsToDouble(buffer.longs[index]);
+        target[offset + index] = Double.isFinite(value) ? value : Double.NaN;
+      }
+      return;
+    }
+    values.readDoubles(fromRow, count, target, offset, buffer);
+    if (divisor != 1) {
+      for (int index = offset; index < offset + count; index++) {
+        target[index] /= divisor;
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -79,9 +80,7 @@ public final class SegmentWriter {
     sections.add(StringTable.encode(schema).memory());
     sections.add(StringTable.encode(order.keys()).memory());
     sections.add(MemorySegment.ofArray(order.keyStarts()));
-    addIdentities();
-    sections.add(Bitmap.encode(ColumnEncoder.gatherFlags(batch.deleted(), order.rows())).memory());
-    sections.add(hasKnownTimes ? encodeKnownDelays() : MemorySegment.ofArray(new byte[0]));
+    addVersions(addIdentities(), hasKnownTimes);
     sections.add(PackedLongsEncoder.encode(gather(batch.ordinals())));
     for (ValueColumn column : batch.columns()) {
       sections.addAll(ColumnEncoder.encode(column, order.rows(), gather(column.values())));
@@ -104,8 +103,8 @@ public final class SegmentWriter {
         ordinals.max());
   }
 
-  /** Adds the event times, the record ids, and the rows that the next row supersedes. */
-  private void addIdentities() {
+  /** Adds the event times and record ids, and returns the rows that the next row supersedes. */
+  private BitSet addIdentities() {
     int[] rows = order.rows();
     int[] keyStarts = order.keyStarts();
     long[] eventTimes = gather(batch.eventTimes());
@@ -120,7 +119,17 @@ public final class SegmentWriter {
     }
     sections.add(PackedLongsEncoder.encode(eventTimes));
     sections.add(PackedLongsEncoder.encode(gather(batch.recordIds())));
-    sections.add(Bitmap.encode(superseded).memory());
+    return superseded;
+  }
+
+  private void addVersions(BitSet superseded, boolean hasKnownTimes) {
+    BitSet deleted = ColumnEncoder.gatherFlags(batch.deleted(), order.rows());
+    MemorySegment delays = hasKnownTimes ? encodeKnownDelays() : MemorySegment.ofArray(new byte[0]);
+    BitSet late = hasKnownTimes ? new PackedLongs(delays).listExceptionRows() : new BitSet();
+    IntToLongFunction knownTimes = row -> batch.knownTimes()[order.rows()[row]];
+    sections.add(Bitmap.encode(deleted).memory());
+    sections.add(delays);
+    sections.add(RevisionIndex.encode(late, deleted, superseded, knownTimes));
   }
 
   private MemorySegment encodeKnownDelays() {

@@ -1,38 +1,46 @@
 package io.fenceline.engine.bars.block;
 
+import io.fenceline.core.segment.Bitmap;
+import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.List;
+import java.util.BitSet;
 
 /** Puts the concatenated rows of overlapping runs into segment order. Not thread-safe. */
 final class RunMerger {
+  private final BitSet deleted = new BitSet();
   private int rowCount;
-  private int[] order = {};
-  private int[] mergeBuffer = {};
-  private long[] recordIds = {};
-  private long[] ordinals = {};
-  private double[] valueBuffer = {};
-  private byte[] flagBuffer = {};
 
-  /** Reorders the arrays, and flags the versions that a row of another run supersedes. */
+  /** For each merged row, its index in the concatenation, which indexes the other arrays. */
+  private int[] order = {};
+
+  private int[] mergeBuffer = {};
+  private long[] eventTimes = {};
+  private long[] recordIds = {};
+  private long[] knownTimes = {};
+  private long[] ordinals = {};
+  private long[] mergedEventTimes = {};
+  private double[] valueBuffer = {};
+
+  /** Resets {@code table} to the merged rows of the first {@code runCount} runs. */
   void mergeRuns(
-      List<SegmentCursor> runs, int rowCount, long[] eventTimes, long[] knownTimes, byte[] flags) {
-    resize(rowCount);
-    for (SegmentCursor run : runs) {
-      run.segment.getRecordIds().read(run.fromRow, run.toRow, recordIds, run.offset);
-      run.segment.readOrdinals(run.fromRow, run.toRow, ordinals, run.offset);
-    }
-    sortRows(eventTimes, knownTimes);
-    reorderTimes(eventTimes);
-    reorderTimes(knownTimes);
-    System.arraycopy(flags, 0, flagBuffer, 0, rowCount);
+      SegmentCursor[] runs, int runCount, int totalRowCount, BarRange range, RecordTable table) {
+    resize(totalRowCount);
+    deleted.clear();
+    sortRuns(runs, 0, runCount, rowCount);
     for (int row = 0; row < rowCount; row++) {
-      flags[row] = flagBuffer[order[row]];
-      if (row + 1 < rowCount
-          && eventTimes[row] == eventTimes[row + 1]
-          && recordIds[order[row]] == recordIds[order[row + 1]]) {
-        flags[row] |= RecordTable.SUPERSEDED;
+      mergedEventTimes[row] = eventTimes[order[row]];
+    }
+    table.reset(range, mergedEventTimes, rowCount);
+    int bar = 0;
+    for (int row = 0; row < rowCount; row++) {
+      while (range.getBarEnd(bar) < mergedEventTimes[row]) {
+        bar++;
       }
+      table.setVisibility(
+          row,
+          range.findStep(bar, knownTimes[order[row]]),
+          range.findStep(bar, getHiddenTime(row)));
     }
   }
 
@@ -44,35 +52,65 @@ final class RunMerger {
     }
   }
 
-  private void reorderTimes(long[] times) {
-    long[] buffer = ordinals; // The sort was their last use.
-    System.arraycopy(times, 0, buffer, 0, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      times[row] = buffer[order[row]];
+  private long getHiddenTime(int row) {
+    if (deleted.get(order[row])) {
+      return Long.MIN_VALUE;
+    }
+    boolean isSuperseded =
+        row + 1 < rowCount
+            && mergedEventTimes[row] == mergedEventTimes[row + 1]
+            && recordIds[order[row]] == recordIds[order[row + 1]];
+    return isSuperseded ? knownTimes[order[row + 1]] : Long.MAX_VALUE;
+  }
+
+  /** Decodes and merges the runs [fromRun, toRun), whose rows end at {@code endOffset}. */
+  private void sortRuns(SegmentCursor[] runs, int fromRun, int toRun, int endOffset) {
+    if (toRun - fromRun == 1) {
+      decodeRun(runs[fromRun]);
+      return;
+    }
+    int middleRun = (fromRun + toRun) >>> 1;
+    sortRuns(runs, fromRun, middleRun, runs[middleRun].offset);
+    sortRuns(runs, middleRun, toRun, endOffset);
+    mergeRanges(runs[fromRun].offset, runs[middleRun].offset, endOffset);
+  }
+
+  private void decodeRun(SegmentCursor run) {
+    run.segment.getEventTimes().read(run.fromRow, run.toRow, eventTimes, run.offset);
+    run.segment.getRecordIds().read(run.fromRow, run.toRow, recordIds, run.offset);
+    run.segment.readKnownTimes(run.fromRow, run.toRow, eventTimes, knownTimes, run.offset);
+    run.segment.readOrdinals(run.fromRow, run.toRow, ordinals, run.offset);
+    Bitmap deletedRows = run.segment.getDeletedRows();
+    for (int row = deletedRows.findNext(run.fromRow, run.toRow);
+        row < run.toRow;
+        row = deletedRows.findNext(row + 1, run.toRow)) {
+      deleted.set(run.offset + row - run.fromRow);
+    }
+    for (int index = run.offset; index < run.offset + run.toRow - run.fromRow; index++) {
+      order[index] = index;
     }
   }
 
-  private void sortRows(long[] eventTimes, long[] knownTimes) {
-    for (int row = 0; row < rowCount; row++) {
-      order[row] = row;
-      mergeBuffer[row] = row;
+  private void mergeRanges(int from, int middle, int to) {
+    System.arraycopy(order, from, mergeBuffer, from, middle - from);
+    int left = from;
+    int right = middle;
+    for (int target = from; left < middle; target++) {
+      boolean takesRight = right < to && precedes(order[right], mergeBuffer[left]);
+      order[target] = takesRight ? order[right++] : mergeBuffer[left++];
     }
-    IntArrays.mergeSort(
-        order,
-        0,
-        rowCount,
-        (left, right) -> {
-          if (eventTimes[left] != eventTimes[right]) {
-            return Long.compare(eventTimes[left], eventTimes[right]);
-          }
-          if (recordIds[left] != recordIds[right]) {
-            return Long.compare(recordIds[left], recordIds[right]);
-          }
-          return knownTimes[left] != knownTimes[right]
-              ? Long.compare(knownTimes[left], knownTimes[right])
-              : Long.compare(ordinals[left], ordinals[right]);
-        },
-        mergeBuffer);
+  }
+
+  private boolean precedes(int left, int right) {
+    if (eventTimes[left] != eventTimes[right]) {
+      return eventTimes[left] < eventTimes[right];
+    }
+    if (recordIds[left] != recordIds[right]) {
+      return recordIds[left] < recordIds[right];
+    }
+    return knownTimes[left] != knownTimes[right]
+        ? knownTimes[left] < knownTimes[right]
+        : ordinals[left] < ordinals[right];
   }
 
   private void resize(int newRowCount) {
@@ -80,10 +118,12 @@ final class RunMerger {
     if (rowCount > order.length) {
       order = IntArrays.grow(order, rowCount, 0);
       mergeBuffer = new int[order.length];
+      eventTimes = new long[order.length];
       recordIds = new long[order.length];
+      knownTimes = new long[order.length];
       ordinals = new long[order.length];
+      mergedEventTimes = new long[order.length];
       valueBuffer = new double[order.length];
-      flagBuffer = new byte[order.length];
     }
   }
 }

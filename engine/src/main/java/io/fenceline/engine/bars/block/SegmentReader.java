@@ -2,7 +2,7 @@ package io.fenceline.engine.bars.block;
 
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.StringDictionary;
-import io.fenceline.core.segment.Bitmap;
+import io.fenceline.core.segment.DecodeBuffer;
 import io.fenceline.core.segment.SegmentColumn;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordReader;
@@ -26,15 +26,11 @@ final class SegmentReader extends RecordReader {
   private final SegmentCursor[] runs;
   private final RunMerger merger = new RunMerger();
   private final Map<SegmentColumn, StringCodes> stringCodes = new HashMap<>();
+  private final DecodeBuffer decodeBuffer = new DecodeBuffer();
   private int runCount;
   private int rowCount;
   private boolean isMerged;
   private long[] eventTimes = {};
-
-  /** Holds the known times during a load, and undecoded column values after it. */
-  private long[] scratch = {};
-
-  private byte[] flags = {};
 
   SegmentReader(List<SegmentCursor> cursors, BitSet includedSlots, StringDictionary strings) {
     super(includedSlots::get);
@@ -49,9 +45,23 @@ final class SegmentReader extends RecordReader {
   @Override
   protected void loadRows(int slot, BarRange range, long afterTime) {
     selectRuns(slot, afterTime, range.getEndTime());
-    decodeVersions();
-    getTable().reset(range, eventTimes, rowCount);
-    getTable().resolveVersions(range, scratch, flags);
+    isMerged = false;
+    for (int index = 1; index < runCount && !isMerged; index++) {
+      isMerged = !runs[index - 1].precedes(runs[index]);
+    }
+    if (isMerged) {
+      merger.mergeRuns(runs, runCount, rowCount, range, getTable());
+      return;
+    }
+    eventTimes = LongArrays.grow(eventTimes, needsEventTimes() ? rowCount : 0, 0);
+    getTable().resetWithoutCells(range, eventTimes, rowCount);
+    for (int index = 0; index < runCount; index++) {
+      SegmentCursor run = runs[index];
+      if (needsEventTimes()) {
+        run.segment.getEventTimes().read(run.fromRow, run.toRow, eventTimes, run.offset);
+      }
+      run.describeRun(range, getTable());
+    }
   }
 
   @Override
@@ -79,36 +89,6 @@ final class SegmentReader extends RecordReader {
         runs[runCount++] = cursor;
       }
     }
-    if (rowCount > eventTimes.length) {
-      eventTimes = LongArrays.grow(eventTimes, rowCount, 0);
-      scratch = new long[eventTimes.length];
-      flags = new byte[eventTimes.length];
-    }
-  }
-
-  private void decodeVersions() {
-    Arrays.fill(flags, 0, rowCount, (byte) 0);
-    isMerged = false;
-    for (int index = 0; index < runCount; index++) {
-      SegmentCursor run = runs[index];
-      run.segment.getEventTimes().read(run.fromRow, run.toRow, eventTimes, run.offset);
-      run.segment.readKnownTimes(run.fromRow, run.toRow, eventTimes, scratch, run.offset);
-      setFlags(run, run.segment.getDeletedRows(), RecordTable.DELETED);
-      setFlags(run, run.segment.getSupersededRows(), RecordTable.SUPERSEDED);
-      isMerged |= index > 0 && eventTimes[run.offset] <= eventTimes[run.offset - 1];
-    }
-    if (isMerged) {
-      merger.mergeRuns(
-          Arrays.asList(runs).subList(0, runCount), rowCount, eventTimes, scratch, flags);
-    }
-  }
-
-  private void setFlags(SegmentCursor run, Bitmap rows, byte flag) {
-    for (int row = rows.findNext(run.fromRow, run.toRow);
-        row < run.toRow;
-        row = rows.findNext(row + 1, run.toRow)) {
-      flags[run.offset + row - run.fromRow] |= flag;
-    }
   }
 
   @Override
@@ -128,7 +108,7 @@ final class SegmentReader extends RecordReader {
       Arrays.fill(values, run.offset, end, Double.NaN);
       return;
     }
-    column.readNumbers(run.fromRow, run.toRow, values, run.offset, scratch);
+    column.readNumbers(run.fromRow, run.toRow, values, run.offset, decodeBuffer);
     if (column.getType() == ColumnType.STRING) {
       StringCodes codes =
           stringCodes.computeIfAbsent(

@@ -1,7 +1,6 @@
 package io.fenceline.engine.bars.fold;
 
 import io.fenceline.core.schedule.Schedule;
-import java.util.Arrays;
 
 /**
  * Consecutive bars of a schedule, with their times precomputed. In this package, bars and steps are
@@ -13,17 +12,21 @@ public final class BarRange {
 
   private final Schedule schedule;
   private final long firstBar;
-  private final long startTime;
-  private final long[] barEnds;
+
+  /** The start time, and then each bar's end. */
+  private final long[] boundaries;
+
   private final long lastAsOfTime;
 
   /** Creates a range whose revisions are followed for {@code horizon} steps after its last bar. */
   public BarRange(Schedule schedule, long firstBar, int barCount, int horizon) {
     this.schedule = schedule;
     this.firstBar = firstBar;
-    startTime = schedule.getBarStart(firstBar);
-    barEnds = new long[barCount];
-    Arrays.setAll(barEnds, offset -> schedule.getBarEnd(firstBar + offset));
+    boundaries = new long[barCount + 1];
+    boundaries[0] = schedule.getBarStart(firstBar);
+    for (int bar = 0; bar < barCount; bar++) {
+      boundaries[bar + 1] = schedule.getBarEnd(firstBar + bar);
+    }
     long lastStep = Math.min(schedule.getLastBar(), firstBar + barCount - 1 + horizon);
     lastAsOfTime = addSaturating(schedule.getBarEnd(lastStep), schedule.getDelay());
   }
@@ -38,25 +41,26 @@ public final class BarRange {
   }
 
   public int getBarCount() {
-    return barEnds.length;
+    return boundaries.length - 1;
   }
 
   /** Returns the exclusive lower bound of the range's event times, less {@code reach}. */
   public long getStartTime(long reach) {
-    return Schedule.subtractSaturating(startTime, reach);
+    return Schedule.subtractSaturating(boundaries[0], reach);
   }
 
   public long getEndTime() {
-    return barEnds[barEnds.length - 1];
+    return boundaries[boundaries.length - 1];
   }
 
-  long getBarEnd(int bar) {
-    return barEnds[bar];
+  /** Returns the end of a bar. Bar -1 ends where the range starts. */
+  public long getBarEnd(int bar) {
+    return boundaries[bar + 1];
   }
 
   /** Returns the as-of time of a bar's first release. */
-  long getAsOfTime(int bar) {
-    return addSaturating(barEnds[bar], schedule.getDelay());
+  public long getAsOfTime(int bar) {
+    return addSaturating(getBarEnd(bar), schedule.getDelay());
   }
 
   /** Returns the as-of time of the last step that the range follows. */
@@ -64,8 +68,13 @@ public final class BarRange {
     return lastAsOfTime;
   }
 
-  /** Returns the first step that sees {@code knownTime}, which is after the first as-of time. */
-  int findStep(long knownTime) {
+  /**
+   * Returns the first step that sees {@code knownTime}, or 0 if {@code bar}'s first release does.
+   */
+  public int findStep(int bar, long knownTime) {
+    if (knownTime <= getAsOfTime(bar)) {
+      return 0;
+    }
     return knownTime > lastAsOfTime
         ? NEVER
         : (int) (schedule.findBar(knownTime - schedule.getDelay()) - firstBar);

@@ -9,6 +9,7 @@ import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,9 @@ public final class KeyFolder {
     folders = new AggregateFolder[aggregates.size()];
     for (int index = 0; index < folders.length; index++) {
       folders[index] = createFolder(context, aggregates.get(index), sinks.get(index));
+    }
+    if (!timelines.isEmpty()) {
+      Arrays.stream(readers).forEach(RecordReader::requireEventTimes);
     }
   }
 

@@ -12,6 +12,7 @@ public abstract class RecordReader {
   private final RecordTable table = new RecordTable();
   private final Map<String, ColumnBuffer> columns = new HashMap<>();
   private long loadCount;
+  private boolean needsEventTimes;
 
   /** Creates a reader to which the keys that fail {@code isIncludedSlot} have no records. */
   protected RecordReader(IntPredicate isIncludedSlot) {
@@ -34,6 +35,15 @@ public abstract class RecordReader {
   /** Returns the loaded rows. It is the same object after every load. */
   protected final RecordTable getTable() {
     return table;
+  }
+
+  /** Tells whether the table must have every row's event time. */
+  protected final boolean needsEventTimes() {
+    return needsEventTimes;
+  }
+
+  final void requireEventTimes() {
+    needsEventTimes = true;
   }
 
   /**

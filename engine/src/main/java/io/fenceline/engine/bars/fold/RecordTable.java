@@ -17,17 +17,14 @@ import java.util.Arrays;
  * never visible at the same step. The buffers are reused for every key. Not thread-safe.
  */
 public final class RecordTable {
-  public static final byte DELETED = 1;
-
-  /** Marks a row whose next row is a later version of the same record. */
-  public static final byte SUPERSEDED = 2;
-
   /** Bounds the buffers of one key, which take about 50 bytes a row. */
   private static final int MAX_ROW_COUNT = 1 << 24;
 
   private static final int SEARCH_STRIDE = 16;
 
   int rowCount;
+
+  /** Valid only if the reader was asked for event times. */
   long[] eventTimes = {};
 
   /** Rows at or before this event time may be missing, or have wrong joined values. */
@@ -66,6 +63,18 @@ public final class RecordTable {
 
   /** Replaces the content by regular rows, none of which is after {@code range}. */
   public void reset(BarRange range, long[] eventTimes, int rowCount) {
+    resetWithoutCells(range, eventTimes, rowCount);
+    int row = findFirstRowAfter(0, range.getStartTime(0));
+    for (int bar = 0; row < rowCount; bar++) {
+      if (eventTimes[row] <= range.getBarEnd(bar)) {
+        extendCell(bar, row);
+        row = findFirstRowAfter(row + 1, range.getBarEnd(bar));
+      }
+    }
+  }
+
+  /** As {@link #reset}, but the caller then divides the rows with {@link #extendCell}. */
+  public void resetWithoutCells(BarRange range, long[] eventTimes, int rowCount) {
     this.eventTimes = eventTimes;
     this.rowCount = rowCount;
     completeAfterTime = Long.MIN_VALUE;
@@ -74,15 +83,16 @@ public final class RecordTable {
     cellBars = IntArrays.grow(cellBars, range.getBarCount(), 0);
     cellStarts = IntArrays.grow(cellStarts, range.getBarCount() + 1, 0);
     cellCount = 0;
-    int row = findFirstRowAfter(0, range.getStartTime(0));
-    for (int bar = 0; row < rowCount; bar++) {
-      if (eventTimes[row] <= range.getBarEnd(bar)) {
-        cellBars[cellCount] = bar;
-        cellStarts[cellCount++] = row;
-        row = findFirstRowAfter(row + 1, range.getBarEnd(bar));
-      }
+    cellStarts[0] = rowCount;
+  }
+
+  /** Assigns the rows from {@code firstRow} on to {@code bar}. Neither may decrease. */
+  public void extendCell(int bar, int firstRow) {
+    if (cellCount == 0 || cellBars[cellCount - 1] != bar) {
+      cellBars[cellCount] = bar;
+      cellStarts[cellCount++] = firstRow;
+      cellStarts[cellCount] = rowCount;
     }
-    cellStarts[cellCount] = rowCount;
   }
 
   private int findFirstRowAfter(int fromRow, long time) {
@@ -96,36 +106,13 @@ public final class RecordTable {
     return row;
   }
 
-  /** Marks ascending rows as visible at no step. */
-  public void hideRow(int row) {
-    setVisibility(row, 0, 0);
-  }
-
-  /** Lists the irregular rows, given each row's known time and flags. */
-  public void resolveVersions(BarRange range, long[] knownTimes, byte[] flags) {
-    int row = 0;
-    for (int cell = -1; cell < cellCount; cell++) {
-      long asOfTime = range.getAsOfTime(getBarOfCell(cell));
-      for (int end = cellStarts[cell + 1]; row < end; row++) {
-        if (knownTimes[row] > asOfTime || flags[row] != 0) {
-          int from = knownTimes[row] > asOfTime ? range.findStep(knownTimes[row]) : 0;
-          int until = flags[row] == 0 ? NEVER : 0;
-          if (flags[row] == SUPERSEDED && knownTimes[row + 1] > asOfTime) {
-            until = range.findStep(knownTimes[row + 1]);
-          }
-          setVisibility(row, from, until);
-        }
-      }
-    }
-  }
-
   /** Returns the first step that reads a cell. Cell -1 holds the rows before the range. */
   int getBarOfCell(int cell) {
     return cell < 0 ? 0 : cellBars[cell];
   }
 
   /** Sets the steps of ascending rows. {@code fromStep} is 0, or greater than the row's bar. */
-  void setVisibility(int row, int fromStep, int untilStep) {
+  public void setVisibility(int row, int fromStep, int untilStep) {
     if (fromStep == 0 && untilStep == NEVER) {
       return;
     }

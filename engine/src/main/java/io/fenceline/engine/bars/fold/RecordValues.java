@@ -114,6 +114,7 @@ final class RecordValues {
     if (calendar == null) {
       return compileConstant(1);
     }
+    reader.requireEventTimes();
     int sessionCount = calendar.getSessionCount();
     return new Buffer((result, count) -> {
       int session = 0;

@@ -59,7 +59,7 @@ final class ViewReader extends RecordReader {
     getTable().reset(range, eventTimes, rowCount);
     for (int row = 0; row < rowCount; row++) {
       if ((ordinalsAndDeleted[row] & 1) != 0) {
-        getTable().hideRow(row);
+        getTable().setVisibility(row, 0, 0);
       }
     }
   }

@@ -11,7 +11,13 @@ import java.math.BigDecimal;
  * rounding in doubt, the bar is summed again in arbitrary precision.
  */
 public final class SumFold implements AggregateKernel.Fold {
+  private static final int STRIP_LENGTH = 256;
+
   private final boolean isMean;
+
+  /** A power of two that is expected to exceed every magnitude. It never affects a result. */
+  private double limit = 1;
+
   private double high;
   private double low;
   private double errorBound;
@@ -35,8 +41,11 @@ public final class SumFold implements AggregateKernel.Fold {
     low = 0;
     errorBound = 0;
     count = 0;
-    for (int index = from; index < to; index++) {
-      add(values[index], 1);
+    for (int start = from; start < to; start += STRIP_LENGTH) {
+      int end = Math.min(to, start + STRIP_LENGTH);
+      if (!tryAddStrip(values, start, end)) {
+        addStripWithNewLimit(values, start, end);
+      }
     }
     return finish(isRoundingCertain() ? high + low : sumInArbitraryPrecision(values, from, to));
   }
@@ -50,6 +59,61 @@ public final class SumFold implements AggregateKernel.Fold {
   @Override
   public double refold(double[] values, int from, int to) {
     return isRoundingCertain() ? finish(high + low) : fold(values, from, to);
+  }
+
+  /**
+   * Adds a strip exactly in two fixed-point accumulators, or changes nothing and returns false if a
+   * value reaches {@code limit} or has a bit below 2^-84 of it. The accumulators are doubles whose
+   * bias keeps their exponent constant.
+   */
+  private boolean tryAddStrip(double[] values, int from, int to) {
+    double maxMagnitude = limit;
+    double coarseBias = maxMagnitude * 0x1.8p10;
+    double fineBias = maxMagnitude * 0x1.8p-32;
+    double coarse = coarseBias;
+    double fine = fineBias;
+    int nullCount = 0;
+    for (int index = from; index < to; index++) {
+      double value = values[index];
+      if (Math.abs(value) < maxMagnitude) {
+        double newCoarse = coarse + value;
+        double remainder = value - (newCoarse - coarse);
+        double newFine = fine + remainder;
+        if (newFine - fine != remainder) {
+          return false;
+        }
+        coarse = newCoarse;
+        fine = newFine;
+      } else if (Double.isNaN(value)) {
+        nullCount++;
+      } else {
+        return false;
+      }
+    }
+    if (count == 0) {
+      high = coarse - coarseBias;
+      low = fine - fineBias;
+    } else {
+      add(coarse - coarseBias, 0);
+      add(fine - fineBias, 0);
+    }
+    count += to - from - nullCount;
+    return true;
+  }
+
+  private void addStripWithNewLimit(double[] values, int from, int to) {
+    int maxExponent = Double.MIN_EXPONENT;
+    for (int index = from; index < to; index++) {
+      if (!Double.isNaN(values[index])) {
+        maxExponent = Math.max(maxExponent, Math.getExponent(values[index]));
+      }
+    }
+    limit = Math.scalb(1.0, Math.clamp(maxExponent + 4, -900, 900));
+    if (!tryAddStrip(values, from, to)) {
+      for (int index = from; index < to; index++) {
+        add(values[index], 1);
+      }
+    }
   }
 
   private void add(double value, int countChange) {

@@ -1,0 +1,119 @@
+package io.fenceline.testing.bars;
+
+import io.fenceline.core.Times;
+import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.testing.generator.DataGenerator;
+import io.fenceline.testing.generator.Precision;
+import io.fenceline.testing.generator.TestSegments;
+import io.fenceline.testing.reference.TestCatalog;
+import java.lang.foreign.MemorySegment;
+import java.util.SplittableRandom;
+
+/** Seeded data, and flows whose output number i is one random aggregate at age i. */
+final class AggregateScenario {
+  final SplittableRandom random;
+  final TestCatalog catalog;
+
+  AggregateScenario(long seed, Precision precision) {
+    random = new SplittableRandom(seed);
+    catalog =
+        new DataGenerator(random, precision).generateCatalog(DataGenerator.KEYS.subList(0, 5));
+  }
+
+  TestSegments partitionRandomly() {
+    return TestSegments.partitionRandomly(catalog, random);
+  }
+
+  /** Computes blocks from a new partitioning of the data. */
+  BlockBarSource computeBlocks(Plan plan, long firstWindow, long lastWindow) {
+    TestSegments segments = partitionRandomly();
+    return BlockBarSource.compute(plan, segments.getManifests(), segments, firstWindow, lastWindow);
+  }
+
+  static LiveFolder createFolder(TestSegments segments, long startTime) {
+    var folder =
+        new LiveFolder(
+            startTime, segments, (size, _) -> MemorySegment.ofArray(new byte[(int) size]));
+    segments
+        .getManifests()
+        .forEach((name, list) -> list.forEach(each -> folder.append(name, each)));
+    return folder;
+  }
+
+  static long findWindowAfter(Plan plan, int minutes) {
+    return plan.getSchedule()
+            .findWindowAtOrBefore(DataGenerator.START_TIME + minutes * Times.MINUTE)
+        + 1;
+  }
+
+  String generateFlow() {
+    String function =
+        choose(
+            "first",
+            "last",
+            "min",
+            "max",
+            "sum",
+            "product",
+            "mean",
+            "count",
+            "latest",
+            "latest",
+            "latest_age");
+    String dataset = choose("trades", "trades", "quotes", "splits");
+    String maxAge = function.startsWith("latest") ? ", " + chooseMaxAge() : "";
+    String where = random.nextBoolean() ? "" : ", where = " + generateCondition(dataset, 1);
+    var text = new StringBuilder("flow test\ninput splits\n");
+    text.append("input trades%s\n".formatted(choose("", "", " keys [\"SPY\", \"NA\", \"X\"]")));
+    text.append("input quotes%s\n".formatted(choose("", "", " keys [\"AAA\", \"NA\"]")));
+    text.append(choose("", "calendar TEST\n"));
+    text.append(
+        "bar %s\ndelay %s\n".formatted(choose("20s", "1m", "5m"), choose("0s", "0s", "90s")));
+    text.append(
+        "let x = %s(%s%s%s)\n".formatted(function, generateValue(dataset, 2), maxAge, where));
+    int lookback = random.nextInt(12);
+    for (int age = 0; age <= lookback; age++) {
+      text.append("output age%d = lag(x, %d)\n".formatted(age, age));
+    }
+    return text.toString();
+  }
+
+  private String generateValue(String dataset, int depth) {
+    String column =
+        switch (dataset) {
+          case "trades" -> choose("trades.price", "trades.size");
+          case "quotes" -> choose("quotes.bid", "quotes.ask");
+          default -> "splits.ratio";
+        };
+    return switch (depth == 0 ? 0 : random.nextInt(6)) {
+      case 1 ->
+          "(%s - previous(%s, %s))"
+              .formatted(column, generateValue(dataset, depth - 1), chooseMaxAge());
+      case 2 ->
+          "(%s + coalesce(asof(%s, %s), 7))"
+              .formatted(
+                  column,
+                  generateValue(choose("trades", "quotes", "splits"), depth - 1),
+                  chooseMaxAge());
+      case 3 ->
+          "if(%s, %s, null)"
+              .formatted(generateCondition(dataset, depth - 1), generateValue(dataset, depth - 1));
+      default -> column;
+    };
+  }
+
+  private String generateCondition(String dataset, int depth) {
+    String text = dataset.equals("trades") ? "trades.venue == \"b\"" : dataset + ".in_session";
+    return choose(text, dataset + ".in_session", generateValue(dataset, depth) + " > 2.6");
+  }
+
+  private String chooseMaxAge() {
+    return choose("10s", "1m", "7m", "400d");
+  }
+
+  private String choose(String... options) {
+    return options[random.nextInt(options.length)];
+  }
+}
