@@ -2,7 +2,7 @@ package io.fenceline.core.segment;
 
 /** One thread's working memory for {@link SegmentColumn#readNumbers}. */
 public final class DecodeBuffer {
-  static final int ROW_COUNT = 2048;
+  public static final int ROW_COUNT = 2048;
 
   final char[] chars = new char[ROW_COUNT];
   final int[] ints = new int[ROW_COUNT];

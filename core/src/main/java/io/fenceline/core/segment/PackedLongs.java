@@ -14,6 +14,7 @@ import java.util.BitSet;
  */
 public final class PackedLongs {
   static final int HEADER_WORDS = 4;
+  private static final int WORDS_PER_CACHE_LINE = 8;
 
   private final MemorySegment exceptions;
   private final MemorySegment codes;
@@ -71,21 +72,13 @@ public final class PackedLongs {
 
   /** Converts at most {@link DecodeBuffer#ROW_COUNT} rows to the nearest doubles. */
   void readDoubles(int fromRow, int count, double[] target, int offset, DecodeBuffer buffer) {
-    // The first two loops are vectorized by the compiler, and exact in double arithmetic.
-    double doubleBase = (double) base;
-    double doubleMultiplier = (double) multiplier;
-    if (bitWidth == Character.SIZE && hasSmallValues) {
-      char[] chars = buffer.chars;
-      MemorySegment.copy(codes, JAVA_CHAR_UNALIGNED, 2L * fromRow, chars, 0, count);
+    if (hasSmallValues && (bitWidth == Character.SIZE || bitWidth == Integer.SIZE)) {
+      // The compiler vectorizes this loop, and its double arithmetic is exact.
+      int[] alignedCodes = readAlignedCodes(fromRow, count, buffer);
+      double step = (double) multiplier;
+      double middle = (double) base + step * 0x1p31;
       for (int index = 0; index < count; index++) {
-        target[offset + index] = doubleBase + doubleMultiplier * chars[index];
-      }
-    } else if (bitWidth == Integer.SIZE && hasSmallValues) {
-      int[] ints = buffer.ints;
-      MemorySegment.copy(codes, JAVA_INT_UNALIGNED, 4L * fromRow, ints, 0, count);
-      double middle = doubleBase + doubleMultiplier * 0x1p31;
-      for (int index = 0; index < count; index++) {
-        target[offset + index] = middle + doubleMultiplier * (ints[index] ^ Integer.MIN_VALUE);
+        target[offset + index] = middle + step * (alignedCodes[index] ^ Integer.MIN_VALUE);
       }
     } else {
       read(fromRow, fromRow + count, buffer.longs, 0);
@@ -93,6 +86,21 @@ public final class PackedLongs {
         target[offset + index] = (double) buffer.longs[index];
       }
     }
+  }
+
+  /**
+   * Loads the rows [fromRow, toRow) into the CPU cache with independent reads, whose misses
+   * overlap. The caller stores the meaningless result, so that the compiler keeps the reads.
+   */
+  public long prefetch(int fromRow, int toRow) {
+    long result = 0;
+    int endWord = (int) ((long) toRow * bitWidth / Long.SIZE);
+    for (int word = (int) ((long) fromRow * bitWidth / Long.SIZE);
+        word < endWord;
+        word += WORDS_PER_CACHE_LINE) {
+      result += codes.getAtIndex(JAVA_LONG_UNALIGNED, word);
+    }
+    return result;
   }
 
   /** Returns an upper bound of the values that are not exceptions. */
@@ -108,6 +116,20 @@ public final class PackedLongs {
       rows.set(getExceptionRow(index));
     }
     return rows;
+  }
+
+  private int[] readAlignedCodes(int fromRow, int count, DecodeBuffer buffer) {
+    int[] ints = buffer.ints;
+    if (bitWidth == Integer.SIZE) {
+      MemorySegment.copy(codes, JAVA_INT_UNALIGNED, 4L * fromRow, ints, 0, count);
+      return ints;
+    }
+    char[] chars = buffer.chars;
+    MemorySegment.copy(codes, JAVA_CHAR_UNALIGNED, 2L * fromRow, chars, 0, count);
+    for (int index = 0; index < count; index++) {
+      ints[index] = chars[index];
+    }
+    return ints;
   }
 
   private long getCode(long bitOffset) {

@@ -19,16 +19,30 @@ import java.nio.file.Path;
  * when the memory is garbage collected or the process ends. Thread-safe.
  */
 public record ScratchMemory(Path directory) implements SegmentAllocator {
+  /** The JDK copies each write to a direct buffer of its size, and keeps that buffer. */
+  private static final int WRITE_BYTE_COUNT = 256 << 10;
+
   @Override
   public MemorySegment allocate(long byteCount, long byteAlignment) {
+    return mapFile(new byte[WRITE_BYTE_COUNT], byteCount);
+  }
+
+  /** Returns a copy of {@code content}. */
+  public MemorySegment mapCopy(byte[] content) {
+    return mapFile(content, content.length);
+  }
+
+  /** Maps a new file that repeats {@code pattern} up to {@code byteCount}. */
+  private MemorySegment mapFile(byte[] pattern, long byteCount) {
     try {
       Path file = Files.createTempFile(Files.createDirectories(directory), "scratch", null);
       try (FileChannel channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
         // Writing the file now makes a full disk fail here, and not at a later memory access.
-        ByteBuffer zeros = ByteBuffer.allocate(256 << 10);
-        for (long remaining = byteCount; remaining > 0; ) {
-          remaining -=
-              channel.write(zeros.clear().limit((int) Math.min(remaining, zeros.capacity())));
+        for (long position = 0; position < byteCount; ) {
+          int offset = (int) (position % pattern.length);
+          long length =
+              Math.min(byteCount - position, Math.min(pattern.length - offset, WRITE_BYTE_COUNT));
+          position += channel.write(ByteBuffer.wrap(pattern, offset, (int) length));
         }
         return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto());
       }

@@ -28,10 +28,6 @@ public final class SegmentColumn {
     dictionary = new StringTable(sections.next());
   }
 
-  public ColumnType getType() {
-    return type;
-  }
-
   /** Returns the strings that the values of a STRING column index. */
   public StringTable getDictionary() {
     return dictionary;

@@ -61,9 +61,12 @@ public final class BarBlockPlanner {
       Plan plan, Map<String, List<SegmentRef>> manifests, long firstWindow, long lastWindow) {
     List<BarBlockGroup> groups = new ArrayList<>();
     int size = BarBlock.MAX_BAR_COUNT;
+    // Without a calendar, bar 1 starts at the epoch. Ranges then end at round times, as segments
+    // do.
+    int origin = plan.getSchedule().getCalendar() == null ? 1 : 0;
     for (List<Node.Aggregate> aggregates : InputUsage.groupByScan(plan.getAggregates())) {
       var planner = new BarBlockPlanner(plan, aggregates, firstWindow, lastWindow);
-      long start = Math.floorDiv(planner.firstNeededBar, size) * size;
+      long start = Math.floorDiv(planner.firstNeededBar - origin, size) * size + origin;
       for (; start <= planner.lastNeededBar; start += size) {
         planner.planRange(start, size, manifests);
       }

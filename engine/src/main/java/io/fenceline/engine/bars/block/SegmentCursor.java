@@ -9,6 +9,8 @@ import io.fenceline.engine.bars.fold.RecordTable;
 
 /** A run of one key's rows in a segment. It visits keys in ascending order. Not thread-safe. */
 final class SegmentCursor {
+  private static final int PREFETCH_ROW_COUNT = 2048;
+
   final Segment segment;
   int fromRow;
   int toRow;
@@ -21,6 +23,10 @@ final class SegmentCursor {
   private final RevisionIndex revisions;
   private int keyIndex;
   private int nextEntry;
+  private int prefetchedRow;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching reads.
+  private long prefetchResult;
 
   SegmentCursor(Segment segment, int[] slots) {
     this.segment = segment;
@@ -77,6 +83,10 @@ final class SegmentCursor {
   private int findBar(BarRange range, int row, int minBar) {
     if (range.getBarCount() == 1 && segment.getStatistics().minEventTime() > range.getBarEnd(-1)) {
       return 0;
+    }
+    if (row >= prefetchedRow) {
+      prefetchedRow = Math.min(segment.getStatistics().rowCount(), row + PREFETCH_ROW_COUNT);
+      prefetchResult = eventTimes.prefetch(row, prefetchedRow);
     }
     long time = eventTimes.get(row);
     int bar = minBar;

@@ -1,13 +1,10 @@
 package io.fenceline.engine.bars.block;
 
-import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.DecodeBuffer;
-import io.fenceline.core.segment.SegmentColumn;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordReader;
 import io.fenceline.engine.bars.fold.RecordTable;
-import io.fenceline.engine.bars.fold.StringCodes;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,8 +21,9 @@ final class SegmentReader extends RecordReader {
   private final StringDictionary strings;
   private final SegmentCursor[] cursors;
   private final SegmentCursor[] runs;
+  private final int[] runCursorIndexes;
   private final RunMerger merger = new RunMerger();
-  private final Map<SegmentColumn, StringCodes> stringCodes = new HashMap<>();
+  private final Map<String, ColumnWindow[]> windowsByColumn = new HashMap<>();
   private final DecodeBuffer decodeBuffer = new DecodeBuffer();
   private int runCount;
   private int rowCount;
@@ -39,6 +37,7 @@ final class SegmentReader extends RecordReader {
     Arrays.sort(
         this.cursors,
         Comparator.comparingLong(cursor -> cursor.segment.getStatistics().maxEventTime()));
+    runCursorIndexes = new int[cursors.size()];
     runs = new SegmentCursor[cursors.size()];
   }
 
@@ -82,10 +81,12 @@ final class SegmentReader extends RecordReader {
   private void selectRuns(int slot, long afterTime, long throughTime) {
     runCount = 0;
     rowCount = 0;
-    for (SegmentCursor cursor : cursors) {
+    for (int index = 0; index < cursors.length; index++) {
+      SegmentCursor cursor = cursors[index];
       if (cursor.selectRows(slot, afterTime, throughTime)) {
         cursor.offset = rowCount;
         rowCount = RecordTable.checkRowCount((long) rowCount + cursor.toRow - cursor.fromRow);
+        runCursorIndexes[runCount] = index;
         runs[runCount++] = cursor;
       }
     }
@@ -93,29 +94,18 @@ final class SegmentReader extends RecordReader {
 
   @Override
   protected void readColumn(String name, double[] values) {
+    ColumnWindow[] windows =
+        windowsByColumn.computeIfAbsent(name, _ -> new ColumnWindow[cursors.length]);
     for (int index = 0; index < runCount; index++) {
-      decodeRun(runs[index], name, values);
+      SegmentCursor run = runs[index];
+      int cursorIndex = runCursorIndexes[index];
+      if (windows[cursorIndex] == null) {
+        windows[cursorIndex] = new ColumnWindow(run.segment, name, strings, decodeBuffer);
+      }
+      windows[cursorIndex].read(run.fromRow, run.toRow, values, run.offset);
     }
     if (isMerged) {
       merger.reorder(values);
-    }
-  }
-
-  private void decodeRun(SegmentCursor run, String name, double[] values) {
-    int end = run.offset + run.toRow - run.fromRow;
-    SegmentColumn column = run.segment.findColumn(name);
-    if (column == null) {
-      Arrays.fill(values, run.offset, end, Double.NaN);
-      return;
-    }
-    column.readNumbers(run.fromRow, run.toRow, values, run.offset, decodeBuffer);
-    if (column.getType() == ColumnType.STRING) {
-      StringCodes codes =
-          stringCodes.computeIfAbsent(
-              column, _ -> new StringCodes(column.getDictionary(), strings));
-      for (int index = run.offset; index < end; index++) {
-        values[index] = codes.translate(values[index]);
-      }
     }
   }
 }
