@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 /** Generated histories of trades in 8,000 keys, in the partitions that an import would write. */
 public enum TickShape {
   /** 100 million rows in one session. */
-  INTRADAY(100, Long.getLong("m",400) * Times.MINUTE, "1m", 0.02),
+  INTRADAY(100, Long.getLong("m", 400) * Times.MINUTE, "1m", 0.02),
   /** 100 million rows in 60 days. */
-  DAILY(100, Long.getLong("d",50) * Times.DAY, "1d", 0.02),
+  DAILY(100, Long.getLong("d", 50) * Times.DAY, "1d", 0.02),
   /** As INTRADAY, with 20% of the rows late, revised or cancelled. */
   REVISED(100, 390 * Times.MINUTE, "1m", 0.2),
   /** About one row a key and day, for five years. */
