@@ -49,6 +49,28 @@ public final class Plan {
     }
   }
 
+  private Plan(Header header, Plan other) {
+    this.header = header;
+    this.nodes = other.nodes;
+    this.typings = other.typings;
+    this.outputs = other.outputs;
+    this.filter = other.filter;
+    this.reaches = other.reaches;
+    this.histories = other.histories;
+  }
+
+  /**
+   * Returns this plan with another delay, for analysis. It has no flow id, so it cannot publish.
+   */
+  public Plan withDelay(long delay) {
+    Schedule current = getSchedule();
+    var schedule =
+        new Schedule(
+            current.getCalendar(), current.getBarDuration(), current.getWindowDuration(), delay);
+    return new Plan(
+        new Header(getName(), ContentHash.ZERO, schedule, getInputs(), getParameters()), this);
+  }
+
   /** Returns the name in the {@code flow} statement, which is not part of the flow id. */
   public String getName() {
     return header.name();

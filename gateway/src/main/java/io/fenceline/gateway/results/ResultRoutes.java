@@ -23,6 +23,7 @@ public final class ResultRoutes implements RouteGroup {
   private final SourceResolver sources;
   private final WindowReader reader;
   private final ValueExplainer explainer;
+  private final DriftMeter driftMeter;
 
   public ResultRoutes(
       ClusterClients cluster,
@@ -33,12 +34,17 @@ public final class ResultRoutes implements RouteGroup {
     sources = new SourceResolver(gate, calendars, flowRegistry);
     reader = new WindowReader(cluster);
     explainer = new ValueExplainer(cluster, reader, scanner);
+    driftMeter = new DriftMeter(cluster, reader);
   }
 
   @Override
   public void registerRoutes(Router router) {
     router.addStream(ResultApi.DOWNLOAD_RESULTS, this::sendRows);
     router.addStream(ResultApi.DOWNLOAD_HASHES, this::sendHashes);
+    router.add(
+        ResultApi.MEASURE_DRIFT,
+        (call, request) ->
+            driftMeter.measureDrift(sources.resolveSource(call, request.source()), request));
     router.addStream(
         ResultApi.SUBSCRIBE,
         (call, request) ->

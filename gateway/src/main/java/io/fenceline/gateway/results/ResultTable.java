@@ -49,8 +49,7 @@ final class ResultTable {
     }
     int[] rows =
         keys.stream()
-            .mapToInt(
-                key -> Collections.binarySearch(window.keys().toList(), key, KeyOrder::compare))
+            .mapToInt(key -> findRow(window, key))
             .filter(row -> row >= 0)
             .sorted()
             .distinct()
@@ -64,6 +63,11 @@ final class ResultTable {
         Arrays.stream(window.columns())
             .map(column -> Arrays.stream(rows).mapToDouble(row -> column[row]).toArray())
             .toArray(double[][]::new));
+  }
+
+  /** Returns the row of {@code key}, or a negative number. */
+  static int findRow(WindowResult window, String key) {
+    return Collections.binarySearch(window.keys().toList(), key, KeyOrder::compare);
   }
 
   void addWindow(WindowResult window) throws IOException {

@@ -1,0 +1,102 @@
+package io.fenceline.gateway.results;
+
+import io.fenceline.client.results.DriftReport;
+import io.fenceline.client.results.ResultApi;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.CapacityLimit;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.WindowRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Compares a sample of published windows with hindsight. It runs on the gateway, which holds no
+ * lease on a flow, so a hindsight value cannot be published. Thread-safe.
+ */
+final class DriftMeter {
+  private static final long MAX_SECOND_COUNT = 240;
+
+  private final ClusterClients cluster;
+  private final WindowReader reader;
+  private final CapacityLimit driftLimit = new CapacityLimit("drift reports", 2);
+
+  DriftMeter(ClusterClients cluster, WindowReader reader) {
+    this.cluster = cluster;
+    this.reader = reader;
+  }
+
+  DriftReport measureDrift(ResultSource source, ResultApi.DriftRequest request) throws IOException {
+    int limit = Arguments.resolveLimit(request.limit());
+    Supplier<Stream<Publication>> publications =
+        () -> reader.streamPublications(source, request.from(), request.to());
+    long windowCount =
+        publications.get().mapToLong(publication -> publication.windows().getWindowCount()).sum();
+    List<Publication> sample =
+        sampleWindows(
+            publications.get().iterator(), windowCount, (int) Math.min(limit, windowCount));
+    var accumulator = new DriftAccumulator(source.columns());
+    if (!sample.isEmpty()) {
+      compareWindows(source, sample, accumulator);
+    }
+    return new DriftReport(windowCount, sample.size(), accumulator.listColumnDrifts());
+  }
+
+  private void compareWindows(
+      ResultSource source, List<Publication> sample, DriftAccumulator accumulator)
+      throws IOException {
+    driftLimit.acquireCapacity(1);
+    try {
+      long startNanos = System.nanoTime();
+      var hindsight =
+          new HindsightEvaluator(
+              cluster,
+              cluster.gate().getRunSpec(source.run().runId()),
+              sample.getFirst().windows().start());
+      reader.readWindows(
+          source,
+          sample.stream(),
+          (blob, window) -> {
+            HindsightEvaluator.checkLimit(
+                "seconds", (System.nanoTime() - startNanos) / Times.SECOND, MAX_SECOND_COUNT);
+            accumulator.addWindow(blob.readWindow(window), hindsight.evaluateWindow(window));
+          });
+    } catch (FencelineException e) {
+      throw e.getErrorCode() == ErrorCode.BLOB_NOT_FOUND
+          ? new FencelineException(
+              ErrorCode.UNAVAILABLE, "Compaction replaced an input during the comparison", e)
+          : e;
+    } finally {
+      driftLimit.releaseCapacity(1);
+    }
+  }
+
+  /**
+   * Returns the last window of each of {@code sampleCount} equal parts of the published windows.
+   */
+  private static List<Publication> sampleWindows(
+      Iterator<Publication> publications, long windowCount, int sampleCount) {
+    var sample = new ArrayList<Publication>();
+    for (long skippedCount = 0; sample.size() < sampleCount; ) {
+      Publication publication = publications.next();
+      WindowRange windows = publication.windows();
+      while (sample.size() < sampleCount) {
+        long window =
+            windows.start() + (sample.size() + 1) * windowCount / sampleCount - 1 - skippedCount;
+        if (!windows.contains(window)) {
+          break;
+        }
+        sample.add(publication.clipTo(new WindowRange(window, window + 1)));
+      }
+      skippedCount += windows.getWindowCount();
+    }
+    return sample;
+  }
+}

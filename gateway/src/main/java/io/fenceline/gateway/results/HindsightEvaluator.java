@@ -1,0 +1,98 @@
+package io.fenceline.gateway.results;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.segment.ScratchMemory;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.Evaluator;
+import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.engine.bars.block.BarBlockComputer;
+import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.BarBlockPlanner;
+import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.rpc.gate.RunSpec;
+import java.lang.foreign.ValueLayout;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Evaluates ascending windows over everything that is known now. A delay that reaches from the
+ * first window to the newest version makes the ordinary engine do that. Not thread-safe.
+ */
+final class HindsightEvaluator {
+  private static final long MAX_SCANNED_ROW_COUNT = 1_000_000_000;
+  private static final long MAX_MEMORY_BYTES = 512 << 20;
+
+  private final Plan plan;
+  private final Map<String, List<SegmentRef>> manifests = new HashMap<>();
+  private final SegmentLoader loader;
+  private Map<List<ContentHash>, List<BarBlock>> previousBlocks = Map.of();
+  private long scannedRowCount;
+
+  HindsightEvaluator(ClusterClients cluster, RunSpec run, long firstWindow) {
+    checkLimit("bytes of memory", run.flow().cost().memoryBytes(), MAX_MEMORY_BYTES);
+    Plan publishedPlan = FlowCompiler.compile(FlowDefinition.decode(run.flow().definition()));
+    long newestKnownTime = publishedPlan.getSchedule().getAsOfTime(firstWindow);
+    for (Input input : publishedPlan.getInputs()) {
+      Manifest manifest = cluster.catalog().getManifest(input.datasetId());
+      manifests.put(input.name(), manifest.segments());
+      newestKnownTime = Math.max(newestKnownTime, manifest.dataset().statistics().maxKnownTime());
+    }
+    plan =
+        publishedPlan.withDelay(
+            newestKnownTime - publishedPlan.getSchedule().getWindowEnd(firstWindow));
+    var scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
+    loader =
+        segment ->
+            Segment.open(
+                scratchMemory.allocateFrom(
+                    ValueLayout.JAVA_BYTE, cluster.blobs().read(segment.blob())),
+                segment.statistics());
+  }
+
+  WindowResult evaluateWindow(long window) {
+    List<BarBlockGroup> groups = BarBlockPlanner.planGroups(plan, manifests, window, window);
+    var blocks = new LinkedHashMap<List<ContentHash>, List<BarBlock>>();
+    for (BarBlockGroup group : groups) {
+      List<ContentHash> blockIds = group.aggregates().stream().map(group::getBlockId).toList();
+      blocks.put(
+          blockIds,
+          Objects.requireNonNullElseGet(previousBlocks.get(blockIds), () -> computeBlocks(group)));
+    }
+    previousBlocks = blocks;
+    return new Evaluator(plan, new BlockBarSource(plan, groups, List.copyOf(blocks.values())))
+        .evaluateWindow(window);
+  }
+
+  private List<BarBlock> computeBlocks(BarBlockGroup group) {
+    scannedRowCount +=
+        group.extent().segments().values().stream()
+            .flatMap(List::stream)
+            .mapToLong(segment -> segment.statistics().rowCount())
+            .sum();
+    checkLimit("input rows", scannedRowCount, MAX_SCANNED_ROW_COUNT);
+    return BarBlockComputer.computeBlocks(group, loader);
+  }
+
+  static void checkLimit(String unit, long amount, long limit) {
+    if (amount > limit) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The drift needs at least %d %s; a gateway's limit is %d. Compare fewer windows, or a smaller flow"
+              .formatted(amount, unit, limit));
+    }
+  }
+}
