@@ -5,6 +5,8 @@ import static java.util.Map.entry;
 import io.fenceline.cli.cluster.ClusterStatusCommand;
 import io.fenceline.cli.datasets.DatasetCommands;
 import io.fenceline.cli.datasets.SnapshotCommands;
+import io.fenceline.cli.extensions.AddModelCommand;
+import io.fenceline.cli.extensions.PluginCommands;
 import io.fenceline.cli.flows.CalendarCommands;
 import io.fenceline.cli.flows.FlowCommands;
 import io.fenceline.cli.ingest.CompactCommand;
@@ -51,7 +53,7 @@ final class CommandTable {
           entry("kafka", "Feed datasets from Kafka topics."),
           entry("live", "Start and stop live streams."),
           entry("model", "Manage the models that predict() scores."),
-          entry("operator", "Manage users' own operators."),
+          entry("plugin", "Manage users' own operators."),
           entry("results", "Read, follow, explain and verify published results."),
           entry("runs", "Inspect and control runs."),
           entry("snapshot", "Seal and list snapshots."),
@@ -79,6 +81,9 @@ final class CommandTable {
     COMMANDS.put("kafka remove", KafkaCommands.Remove.class);
 
     // Operators and models
+    COMMANDS.put("model add", AddModelCommand.class);
+    COMMANDS.put("plugin add", PluginCommands.Add.class);
+    COMMANDS.put("plugin list", PluginCommands.ListPlugins.class);
 
     // Datasets
     COMMANDS.put("dataset export", DatasetCommands.Export.class);

@@ -7,6 +7,7 @@ import io.fenceline.gateway.console.ConsoleRoutes;
 import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.gateway.datasets.RecordRoutes;
 import io.fenceline.gateway.datasets.RecordScanner;
+import io.fenceline.gateway.extensions.PluginRegistry;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.FlowRegistry;
@@ -22,7 +23,6 @@ import io.fenceline.gateway.status.StatusRoutes;
 import io.fenceline.rpc.cluster.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * A gateway: the cluster's HTTP API. It holds nothing durable, so any gateway can serve any
@@ -44,8 +44,6 @@ public final class GatewayNode implements AutoCloseable {
     // Data input
     routeGroups.add(new IngestRoutes(context));
 
-    // Operators and models
-
     // Administration
 
     var router = new Router();
@@ -61,10 +59,12 @@ public final class GatewayNode implements AutoCloseable {
 
   private void addAnalystRoutes(ClusterClients cluster) {
     var calendars = new CalendarRegistry(cluster.catalog());
-    var binder = new FlowBinder(cluster, calendars, _ -> Optional.empty());
+    var plugins = new PluginRegistry(cluster.catalog());
+    var binder = new FlowBinder(cluster, calendars, plugins::findJar);
     var flowRegistry = new FlowRegistry(cluster);
     var scanner = new RecordScanner(cluster);
     routeGroups.add(calendars);
+    routeGroups.add(plugins);
     routeGroups.add(new DatasetRoutes(cluster.catalog()));
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
     routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry));

@@ -2,6 +2,8 @@ package io.fenceline.flow.model;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 
 /**
@@ -19,4 +21,12 @@ public final class ModelDataset {
   public static final Schema SCHEMA = Schema.of(new Schema.Column(COLUMN, ColumnType.STRING));
 
   private ModelDataset() {}
+
+  /** Creates the record version that holds {@code model}, a result of {@link TreeModel#encode}. */
+  public static RecordBatch createVersion(String model, long knownTime) {
+    return new RecordBatchBuilder(SCHEMA)
+        .addRow(KEY, EVENT_TIME, 0, knownTime, false)
+        .setString(0, model)
+        .build();
+  }
 }

@@ -5,15 +5,15 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
-import java.nio.IntBuffer;
 
 /**
- * Calls of one operator. Call i reads the elements [starts[i], ends[i]) of each column. The result
- * holds one value for each time-series call, and one for each element of a cross-sectional call.
+ * Calls of one operator. Each call reads the next {@code callLength} elements of each column. The
+ * result holds one value for each time-series call, and one for each element of a cross-sectional
+ * call.
  *
  * <p>Both processes run the same release, so the encoding has no version.
  */
-record CallBatch(String className, double[] options, double[][] columns, int[] starts, int[] ends) {
+record CallBatch(String className, double[] options, double[][] columns, int callLength) {
   void writeTo(DataOutputStream output) throws IOException {
     output.writeUTF(className);
     writeDoubles(output, options);
@@ -21,9 +21,7 @@ record CallBatch(String className, double[] options, double[][] columns, int[] s
     for (double[] column : columns) {
       writeDoubles(output, column);
     }
-    ByteBuffer bounds = ByteBuffer.allocate(2 * starts.length * Integer.BYTES);
-    bounds.asIntBuffer().put(starts).put(ends);
-    writeBytes(output, bounds.array());
+    output.writeInt(callLength);
   }
 
   static CallBatch readFrom(DataInputStream input) throws IOException {
@@ -33,11 +31,7 @@ record CallBatch(String className, double[] options, double[][] columns, int[] s
     for (int index = 0; index < columns.length; index++) {
       columns[index] = readDoubles(input);
     }
-    IntBuffer bounds = ByteBuffer.wrap(readBytes(input)).asIntBuffer();
-    int[] starts = new int[bounds.remaining() / 2];
-    int[] ends = new int[starts.length];
-    bounds.get(starts).get(ends);
-    return new CallBatch(className, options, columns, starts, ends);
+    return new CallBatch(className, options, columns, input.readInt());
   }
 
   static void writeDoubles(DataOutputStream output, double[] values) throws IOException {

@@ -79,9 +79,9 @@ final class PluginHost {
   private double[] executeBatch(CallBatch batch) throws ReflectiveOperationException {
     var constructor = loader.loadClass(batch.className()).getConstructor();
     DoubleStream.Builder results = DoubleStream.builder();
-    for (int call = 0; call < batch.starts().length; call++) {
-      int start = batch.starts()[call];
-      int end = batch.ends()[call];
+    for (int call = 0; call < batch.columns()[0].length / batch.callLength(); call++) {
+      int start = call * batch.callLength();
+      int end = start + batch.callLength();
       double[][] arguments = new double[batch.columns().length][];
       Arrays.setAll(arguments, index -> Arrays.copyOfRange(batch.columns()[index], start, end));
       callCount.incrementAndGet();

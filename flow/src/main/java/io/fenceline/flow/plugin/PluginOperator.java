@@ -115,6 +115,6 @@ record PluginOperator(
     }
     options.forEach(option ->
         builder.parameters(Parameter.number(option, -Double.MAX_VALUE, Double.MAX_VALUE)));
-    return builder.build();
+    return builder.kernel(values -> PluginKernels.createKernel(jar, this, values)).build();
   }
 }

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,12 +81,6 @@ class PluginProcessTest {
 
   private static double[] callForEach(PluginJar jar, double... values) {
     return PluginProcessPool.SHARED.executeBatch(
-        jar,
-        new CallBatch(
-            TestPlugins.CLASS_NAME,
-            new double[] {5},
-            new double[][] {values},
-            IntStream.range(0, values.length).toArray(),
-            IntStream.rangeClosed(1, values.length).toArray()));
+        jar, new CallBatch(TestPlugins.CLASS_NAME, new double[] {5}, new double[][] {values}, 1));
   }
 }

@@ -3,6 +3,7 @@ package io.fenceline.gateway.ingest;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.KafkaApi;
+import io.fenceline.gateway.extensions.ModelRoutes;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
@@ -33,6 +34,7 @@ public final class IngestRoutes implements RouteGroup {
         ImportApi.COMPACT,
         (_, request) -> new ImportApi.CompactResult(compactor.compactDataset(request.dataset())));
     new FeedRoutes(context).registerRoutes(router);
+    new ModelRoutes(context).registerRoutes(router);
     registerKafkaRoutes(router);
   }
 

@@ -1,0 +1,44 @@
+package io.fenceline.cli.extensions;
+
+import io.fenceline.cli.ClientCommand;
+import io.fenceline.client.extensions.ExtensionApi;
+import io.fenceline.client.ingest.ImportClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(description = "Add a version of a model for predict(), creating the model at first use.")
+public final class AddModelCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = "NAME", description = "The name of the model's dataset.")
+  private String name;
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "XGBoost JSON or LightGBM text.")
+  private Path file;
+
+  @Option(
+      names = "--known-time",
+      paramLabel = "TIME",
+      description =
+          "The time from which the version existed: after all its training data was known.")
+  private @Nullable Instant knownTime;
+
+  @Option(names = "--live", description = "Make the model live. The version is known from now.")
+  private boolean isLive;
+
+  @Override
+  protected void execute() {
+    ImportClient.requireReadableFile(file);
+    var request = new ExtensionApi.AddModelRequest(name, knownTime, isLive);
+    ExtensionApi.ModelVersion version =
+        createClient()
+            .getConnection()
+            .upload(ExtensionApi.ADD_MODEL, request, output -> Files.copy(file, output));
+    printStatus(
+        "Model %s has %s trees over %s features from %s"
+            .formatted(name, version.treeCount(), version.featureCount(), version.knownTime()));
+  }
+}

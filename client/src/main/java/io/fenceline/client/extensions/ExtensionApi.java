@@ -1,0 +1,47 @@
+package io.fenceline.client.extensions;
+
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.Permission;
+import io.fenceline.core.ContentHash;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints that upload users' operator jars and models. */
+public final class ExtensionApi {
+  public static final Endpoint<PluginName, PluginSummary> ADD_PLUGIN =
+      Endpoint.post(
+              "/v1/plugins/{name}",
+              Permission.UPLOAD_OPERATORS,
+              "Verify a jar of operators, and add or replace it under a name",
+              PluginName.class,
+              PluginSummary.class)
+          .withUpload();
+  public static final Endpoint<Empty, PluginList> LIST_PLUGINS =
+      Endpoint.get(
+          "/v1/plugins", Permission.READ, "List the plug-ins", Empty.class, PluginList.class);
+  public static final Endpoint<AddModelRequest, ModelVersion> ADD_MODEL =
+      Endpoint.post(
+              "/v1/models/{name}",
+              Permission.IMPORT,
+              "Add a model version from an XGBoost JSON file or a LightGBM text file",
+              AddModelRequest.class,
+              ModelVersion.class)
+          .withUpload();
+
+  public record PluginName(String name) {}
+
+  /** {@code pluginId} is the hash of the jar, and {@code operators} holds signatures. */
+  public record PluginSummary(
+      String name, ContentHash pluginId, String owner, List<String> operators) {}
+
+  public record PluginList(List<PluginSummary> plugins) {}
+
+  /** Has either a {@code knownTime}, or {@code live}, with which the cluster assigns it. */
+  public record AddModelRequest(String name, @Nullable Instant knownTime, boolean live) {}
+
+  public record ModelVersion(String name, Instant knownTime, int treeCount, int featureCount) {}
+
+  private ExtensionApi() {}
+}

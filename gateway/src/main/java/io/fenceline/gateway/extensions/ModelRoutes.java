@@ -1,0 +1,97 @@
+package io.fenceline.gateway.extensions;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.extensions.ExtensionApi;
+import io.fenceline.client.extensions.ExtensionApi.AddModelRequest;
+import io.fenceline.client.extensions.ExtensionApi.ModelVersion;
+import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.flow.model.ModelDataset;
+import io.fenceline.flow.model.TreeModel;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.StagingSession;
+import io.fenceline.ingest.feed.FeedAppender;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+
+/** Validates a model file, and appends it to a {@link ModelDataset} as a new version. */
+public final class ModelRoutes implements RouteGroup {
+  private static final int MAX_FILE_BYTES = 16 << 20;
+
+  private final IngestContext context;
+
+  public ModelRoutes(IngestContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.add(
+        ExtensionApi.ADD_MODEL,
+        (call, request) -> addVersion(request, call.readRequestBody(MAX_FILE_BYTES)));
+  }
+
+  private ModelVersion addVersion(AddModelRequest request, byte[] file) {
+    String name = request.name();
+    Instant knownTime = request.knownTime();
+    Arguments.checkArgument(
+        (knownTime == null) == request.live(),
+        "Pass either --known-time, with the time from which the version existed, or --live");
+    Schema schema = context.getSchema(name);
+    Arguments.checkArgument(
+        schema.columns().isEmpty() || schema.equals(ModelDataset.SCHEMA),
+        "Dataset '%s' exists and is not a model".formatted(name));
+    TreeModel model = TreeModel.parseFile(new String(file, UTF_8));
+    if (knownTime == null) {
+      knownTime = Times.toInstant(appendVersion(name, model.encode()));
+    } else {
+      importVersion(name, model.encode(), Times.toNanos(knownTime));
+    }
+    return new ModelVersion(name, knownTime, model.trees().size(), model.featureCount());
+  }
+
+  private void importVersion(String name, String model, long knownTime) {
+    List<ContentHash> fileHashes = List.of(ContentHash.of(knownTime + model));
+    try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
+      session.stageSegment(SegmentWriter.write(ModelDataset.createVersion(model, knownTime)));
+      session.commitSegments(segments ->
+          new CatalogCommand.CommitImport(
+              session.getLease(),
+              name,
+              ModelDataset.SCHEMA,
+              segments,
+              fileHashes,
+              false,
+              null,
+              null));
+    }
+  }
+
+  /** Returns the known time. A retried request appends the same model again, which is harmless. */
+  private long appendVersion(String name, String model) {
+    String producerId = "model";
+    var open =
+        new CatalogCommand.OpenProducer(
+            name, ModelDataset.SCHEMA, producerId, UUID.randomUUID().toString(), false);
+    var producer = context.catalog().call(open);
+    try {
+      var lease = new FeedApi.ProducerLease(name, producerId, producer.lease().fenceToken());
+      return new FeedAppender(context)
+          .appendBatch(lease, producer.nextSequence(), ModelDataset.createVersion(model, 0), null)
+          .knownTime();
+    } finally {
+      context
+          .catalog()
+          .call(new CatalogCommand.CloseProducer(name, producerId, producer.lease().fenceToken()));
+    }
+  }
+}

@@ -1,0 +1,321 @@
+package io.fenceline.testing.language;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.Times;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.testing.reference.ReferenceEvaluator;
+import io.fenceline.testing.reference.TestCatalog;
+import io.fenceline.testing.reference.TestDataset;
+import io.fenceline.testing.reference.WindowRows;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the examples, users' operators and models on a generated market, through the CLI. */
+class ExamplesIT {
+  private static final Path ROOT = Path.of(System.getProperty("fenceline.root"));
+  private static final Path EXAMPLES = ROOT.resolve("examples");
+  private static final String FRONTIER = "2024-04-27T00:00:00Z";
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static ClusterRuns runs;
+  private static TestCatalog catalog;
+
+  @BeforeAll
+  static void importMarket() throws IOException {
+    cluster = TestCluster.builder().workers(1).start();
+    runs = new ClusterRuns(cluster);
+    cluster
+        .runCli("generate", directory, "--rows", 60_000, "--instruments", 20, "--days", 120)
+        .requireOutput();
+    writeDailyBars();
+    List<TestDataset> datasets = new ArrayList<>();
+    for (String name : List.of("trades", "quotes", "listing", "splits", "daily")) {
+      Path file = directory.resolve(name + ".csv");
+      cluster.runCli("import", name, file).requireOutput();
+      datasets.add(CsvFiles.readDataset(name, file));
+    }
+    catalog = new TestCatalog(datasets, Map.of());
+    sealSnapshot();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "alpha",
+        "alpha_performance",
+        "risk_model",
+        "trade_and_quote",
+        "forecast",
+        "factors"
+      })
+  void exampleFillsEveryColumnAndAgreesWithTheReference(String name) {
+    Path file = EXAMPLES.resolve(name + ".flow");
+    Plan plan = FlowCompiler.compile(FlowSource.load(file), Map.of(), catalog).plan();
+
+    WindowRows last = runs.readResults(runs.runFlow(file, "--from", "2024-04-01")).getLast();
+
+    var reference = new ReferenceEvaluator(plan, catalog.datasets());
+    assertThat(
+            reference
+                .evaluateWindow(plan.getSchedule().findLastSealedWindow(Times.parse(FRONTIER)))
+                .findDifference(last))
+        .isEmpty();
+    assertThat(last.rows().values()).anyMatch(row -> Arrays.stream(row).allMatch(Double::isFinite));
+  }
+
+  @Test
+  void customOperatorsAgreeWithBuiltInEquivalents(@TempDir Path buildDirectory) {
+    Path sources = EXAMPLES.resolve("operators/example");
+    cluster
+        .runCli(
+            "plugin",
+            "add",
+            "example",
+            buildJar(
+                buildDirectory,
+                sources.resolve("MaxDrawdown.java"),
+                sources.resolve("Winsorize.java")))
+        .requireOutput();
+    // With at most 15 members, a fraction of 0.125 clamps one member at each end from 8 members on.
+    String header =
+        "input trades\nbar 1d\nlet c = last(trades.price)\nlet group = cs_top(c, 12)\nlet count = cs_count(c, by = group)\n";
+    Path custom =
+        cluster.writeFile(
+            "custom.flow",
+            header
+                + """
+                plugin example
+                output drawdown = ts_max_drawdown(c, 3)
+                output is_clamped = cs_winsorize(c, 0.125, by = group) != c
+                """);
+    Path builtIn =
+        cluster.writeFile(
+            "built_in.flow",
+            header
+                + """
+                output drawdown = greatest(1 - c / ts_max(c, 3), lag(1 - c / ts_max(c, 2), 1))
+                output is_clamped = count >= 8 and (c == cs_max(c, by = group) or c == cs_min(c, by = group))
+                """);
+
+    assertThat(runs.readHashes(runs.runFlow(custom)))
+        .isEqualTo(runs.readHashes(runs.runFlow(builtIn)))
+        .isEqualTo(runs.readHashes(runs.runFlow(custom, "--mode", "replay")));
+    assertThat(runs.readResults(runs.runFlow(EXAMPLES.resolve("custom_operators.flow"))))
+        .isNotEmpty();
+    assertThat(cluster.runCli("plugin", "list").requireOutput())
+        .contains("cs_winsorize(x, fraction, by = ...)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          throw new ArithmeticException("no solution"); | ArithmeticException: no solution at Faulty.java:5
+          while (true) {}                               | did not return within
+          return new double[1 << 28][0][0];             | exhausted its heap
+          """)
+  void faultyOperatorFailsOnlyItsOwnRun(
+      String body, String expected, @TempDir Path buildDirectory) {
+    addFaultyPlugin(buildDirectory, body).requireOutput();
+    Path flow =
+        cluster.writeFile(
+            "faulty.flow",
+            "input trades\nplugin faulty\nbar 1d\noutput x = faulty(last(trades.price), 2)");
+
+    var faultyRun = CompletableFuture.supplyAsync(() -> cluster.runCli("run", flow));
+    do {
+      runs.runFlow(EXAMPLES.resolve("alpha.flow"), "--recompute");
+    } while (!faultyRun.isDone());
+
+    assertThat(faultyRun.join().exitCode()).isNotZero();
+    assertThat(faultyRun.join().stderr()).contains(expected);
+  }
+
+  @Test
+  void refusesOperatorThatReadsTheClock(@TempDir Path buildDirectory) {
+    CliResult upload = addFaultyPlugin(buildDirectory, "return System.nanoTime();");
+
+    assertThat(upload.exitCode()).isEqualTo(2);
+    assertThat(upload.stderr()).contains("Faulty.computeValue uses java.lang.System.nanoTime");
+  }
+
+  @Test
+  void backtestScoresWithTheModelVersionOfEachAsOfTime() {
+    cluster
+        .runCli("model", "add", "stump", writeModel(1), "--known-time", "2024-02-02T01:00:00Z")
+        .requireOutput();
+    cluster
+        .runCli(
+            "model",
+            "add",
+            "stump",
+            writeModel(2),
+            "--known-time",
+            "2024-02-03T01:00:00.000000001Z")
+        .requireOutput();
+    sealSnapshot();
+    Path flow =
+        cluster.writeFile(
+            "predict.flow",
+            """
+            input trades
+            input stump
+            bar 1d
+            delay 1h
+            output positive = cs_max(predict(stump, [last(trades.price)]))
+            output restated = cs_max(lag(predict(stump, [-last(trades.price)]), 1))
+            output released = lag(first_release(positive), 1)
+            """);
+
+    for (String mode : List.of("batch", "replay")) {
+      assertThat(
+              runs.readResults(
+                  runs.runFlow(flow, "--mode", mode, "--from", "2024-01-31", "--to", "2024-02-04")))
+          .map(window -> Arrays.toString(window.rows().get("")))
+          .containsExactly(
+              "[NaN, NaN, NaN]", "[1.0, -1.0, NaN]", "[1.0, -1.0, 1.0]", "[2.0, -2.0, 1.0]");
+    }
+    assertThat(
+            cluster
+                .runCli("model", "add", "stump", writeModel(3), "--known-time", "2024-02-01")
+                .stderr())
+        .contains("frontier");
+    assertThat(
+            cluster
+                .runCli("model", "add", "trades", writeModel(3), "--known-time", "2024-06-01")
+                .stderr())
+        .contains("is not a model");
+  }
+
+  @Test
+  void liveModelVersionIsKnownFromItsArrival() {
+    cluster
+        .runCli("model", "add", "live_stump", writeModel(1), "--known-time", "2024-01-01")
+        .requireOutput();
+    Instant start = Instant.now().minusSeconds(1);
+    cluster.runCli("model", "add", "live_stump", writeModel(2), "--live").requireOutput();
+    Path flow =
+        cluster.writeFile(
+            "live.flow", "input live_stump\nbar 100ms\noutput x = predict(live_stump, [1])");
+    String runId =
+        cluster
+            .runCli("live", "start", flow, "--from", start, "--json")
+            .requireJson()
+            .get("run_id")
+            .asString();
+    cluster.runCli("model", "add", "live_stump", writeModel(3), "--live").requireOutput();
+
+    String results =
+        cluster
+            .runCli("results", "get", runId, "--follow", "--to", Instant.now().plusSeconds(1))
+            .requireOutput();
+    cluster.runCli("live", "stop", runId).requireOutput();
+
+    assertThat(CsvFiles.parseResults(results))
+        .map(window -> window.rows().get("")[0])
+        .isSorted()
+        .startsWith(1.0)
+        .endsWith(3.0);
+  }
+
+  /** Writes a LightGBM model whose prediction is {@code magnitude} with its feature's sign. */
+  private static Path writeModel(int magnitude) {
+    return cluster.writeFile(
+        "model.txt",
+        String.join(
+            "\n",
+            "tree",
+            "num_class=1",
+            "max_feature_idx=0",
+            "objective=regression",
+            "Tree=0",
+            "split_feature=0",
+            "threshold=0",
+            "decision_type=2",
+            "left_child=-1",
+            "right_child=-2",
+            "leaf_value=-" + magnitude + " " + magnitude,
+            "end of trees"));
+  }
+
+  private static CliResult addFaultyPlugin(Path buildDirectory, String body) {
+    Path source =
+        cluster.writeFile(
+            "Faulty.java",
+            """
+            import io.fenceline.spi.*;
+            @Operator(name = "faulty")
+            public class Faulty implements TimeSeriesOperator {
+              public double computeValue(double[][] arguments, double[] options) {
+                %s
+              }
+            }
+            """
+                .formatted(body));
+    return cluster.runCli("plugin", "add", "faulty", buildJar(buildDirectory, source));
+  }
+
+  private static Path buildJar(Path buildDirectory, Path... sources) {
+    Path classes = buildDirectory.resolve("classes");
+    Path jar = buildDirectory.resolve("operators.jar");
+    for (Path source : sources) {
+      runTool("javac", "-proc:none", "-d", classes.toString(), source.toString());
+    }
+    runTool("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
+    return jar;
+  }
+
+  private static void runTool(String name, String... arguments) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
+  }
+
+  private static void sealSnapshot() {
+    cluster.runCli("snapshot", "seal", "--frontier", FRONTIER).requireOutput();
+  }
+
+  private static void writeDailyBars() throws IOException {
+    var random = new SplittableRandom(1);
+    var lines =
+        new ArrayList<>(
+            List.of("symbol,event_time,known_time,record_id,deleted,Low,Open,Close,High,Volume"));
+    for (int index = 0; index < 1_200; index++) {
+      String time = Times.format(Times.parse("2024-01-01T20:00:00Z") + index / 10 * Times.DAY);
+      String prices =
+          random.doubles(4, 90, 110).sorted().mapToObj(Double::toString).collect(joining(","));
+      lines.add(
+          "S%s,%s,%s,0,false,%s,%s"
+              .formatted(index % 10, time, time, prices, random.nextInt(1, 10_000)));
+    }
+    Files.write(directory.resolve("daily.csv"), lines);
+  }
+}
