@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class GateCommitBenchmark implements Runnable {
-  private static final int WARM_UP_SECONDS = 10;
+  private static final int WARM_UP_SECONDS = 20;
 
   @Option(names = "--shards", description = "The number of the 8 shards that receive commits.")
   private int shardCount = 1;
@@ -57,7 +57,7 @@ public final class GateCommitBenchmark implements Runnable {
             .coordinators(3)
             .gateShards(8)
             .stores(1)
-            .gateways(0)
+            .gateways(1)
             .workers(0);
     try (TestCluster cluster = builder.start();
         var keeper = new LeaseKeeper(cluster.getContext().getGroupClient())) {

@@ -1,12 +1,12 @@
 package io.fenceline.testing.simulation;
 
-import com.google.errorprone.annotations.FormatMethod;
 import io.fenceline.core.Times;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The first violation of each invariant in one execution. */
+@SuppressWarnings("AnnotateFormatMethod")
 final class Violations {
   private final EventLoop loop;
   private final Map<Invariant, String> messages = new LinkedHashMap<>();
@@ -15,14 +15,12 @@ final class Violations {
     this.loop = loop;
   }
 
-  @FormatMethod
   void check(boolean holds, Invariant invariant, String format, @Nullable Object... arguments) {
     if (!holds) {
       add(invariant, format, arguments);
     }
   }
 
-  @FormatMethod
   void add(Invariant invariant, String format, @Nullable Object... arguments) {
     messages.putIfAbsent(
         invariant,
