@@ -5,6 +5,7 @@ import static java.util.Map.entry;
 import io.fenceline.cli.cluster.ClusterStatusCommand;
 import io.fenceline.cli.datasets.DatasetCommands;
 import io.fenceline.cli.datasets.SnapshotCommands;
+import io.fenceline.cli.demo.DemoCommand;
 import io.fenceline.cli.extensions.AddModelCommand;
 import io.fenceline.cli.extensions.PluginCommands;
 import io.fenceline.cli.flows.CalendarCommands;
@@ -75,6 +76,7 @@ final class CommandTable {
     COMMANDS.put("feed send", FeedSendCommand.class);
     COMMANDS.put("generate", GenerateCommand.class);
     COMMANDS.put("import", ImportCommand.class);
+    COMMANDS.put("demo", DemoCommand.class);
     COMMANDS.put("dataset compact", CompactCommand.class);
     COMMANDS.put("kafka add", KafkaCommands.Add.class);
     COMMANDS.put("kafka list", KafkaCommands.ListSources.class);

@@ -38,9 +38,9 @@ public final class LiveBenchmark implements Runnable {
 
   private enum Phase {
     STEADY,
-    BURST,
     KILL,
-    PAUSE
+    PAUSE,
+    BURST
   }
 
   @Option(
