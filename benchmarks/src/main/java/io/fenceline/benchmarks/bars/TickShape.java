@@ -12,15 +12,15 @@ import java.util.stream.IntStream;
 /** Generated histories of trades in 8,000 keys, in the partitions that an import would write. */
 public enum TickShape {
   /** 100 million rows in one session. */
-  INTRADAY(100, Long.getLong("m", 400) * Times.MINUTE, "1m", 0.02),
-  /** 100 million rows in 60 days. */
-  DAILY(100, Long.getLong("d", 50) * Times.DAY, "1d", 0.02),
+  INTRADAY(100, 400 * Times.MINUTE, "1m", 0.02),
+  /** 100 million rows in 50 days. */
+  DAILY(100, 50 * Times.DAY, "1d", 0.02),
   /** As INTRADAY, with 20% of the rows late, revised or cancelled. */
-  REVISED(100, 390 * Times.MINUTE, "1m", 0.2),
+  REVISED(100, 400 * Times.MINUTE, "1m", 0.2),
   /** About one row a key and day, for five years. */
   END_OF_DAY(10, 1250 * Times.DAY, "1d", 0.02),
   /** A month of minute bars, most of them empty. */
-  SPARSE(20, 8190 * Times.MINUTE, "1m", 0.02);
+  SPARSE(20, 8000 * Times.MINUTE, "1m", 0.02);
 
   public static final long START_TIME = Times.parse("2024-01-02T00:00:00Z");
   public static final int PARTITION_ROW_COUNT = 1_000_000;

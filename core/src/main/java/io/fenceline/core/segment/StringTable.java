@@ -2,6 +2,7 @@ package io.fenceline.core.segment;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.record.KeyOrder;
@@ -12,6 +13,8 @@ import java.util.Arrays;
 
 /** An immutable array of strings, read in place: count + 1 offsets, then the UTF-8 bytes. */
 public record StringTable(MemorySegment memory) {
+
+  public static final long TOO_LONG_TO_PACK = -1;
 
   public static StringTable encode(String[] strings) {
     byte[][] encoded = new byte[strings.length][];
@@ -37,6 +40,18 @@ public record StringTable(MemorySegment memory) {
     byte[] bytes = new byte[getOffset(index + 1) - getOffset(index)];
     MemorySegment.copy(memory, JAVA_BYTE, getOffset(index), bytes, 0, bytes.length);
     return new String(bytes, UTF_8);
+  }
+
+  /** Returns a number that identifies a string of at most 7 bytes, or {@link #TOO_LONG_TO_PACK}. */
+  public long packString(int index) {
+    int end = getOffset(index + 1);
+    int length = end - getOffset(index);
+    if (length >= Long.BYTES) {
+      return TOO_LONG_TO_PACK;
+    }
+    // At least two offsets precede the bytes, so the word that ends with the string is in bounds.
+    long word = memory.get(JAVA_LONG_UNALIGNED, end - (long) Long.BYTES);
+    return (word & ~(-1L >>> (Byte.SIZE * length))) | length;
   }
 
   public String[] toArray() {

@@ -5,6 +5,7 @@ import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ final class DatasetView {
    * @param keys null for all keys
    */
   record Coverage(long expiryTime, List<String> columnNames, @Nullable Set<String> keys) {
+    static final Coverage EMPTY = new Coverage(Long.MAX_VALUE, List.of(), Set.of());
+
     static Coverage of(Input input, long expiryTime, Set<String> columnNames) {
       return new Coverage(
           expiryTime,
@@ -29,6 +32,9 @@ final class DatasetView {
      * New keys widen it to all keys, so that many narrow streams cause only one reload.
      */
     Coverage extend(Coverage other) {
+      if (equals(EMPTY)) {
+        return other;
+      }
       boolean hasKeys = keys != null && other.keys != null && keys.containsAll(other.keys);
       return new Coverage(
           Math.min(expiryTime, other.expiryTime),
@@ -37,13 +43,22 @@ final class DatasetView {
     }
   }
 
+  private final IntPredicate keyFilter;
   private final PagePool pool;
+  private final VersionBuffer buffer;
   private Coverage coverage;
   private @Nullable KeyRecords[] recordsBySlot = {};
 
-  DatasetView(Coverage coverage, SegmentAllocator allocator) {
+  DatasetView(Coverage coverage, KeySlots keys, SegmentAllocator allocator) {
     this.coverage = coverage;
-    pool = new PagePool(allocator, KeyRecords.FIRST_VALUE + coverage.columnNames.size());
+    keyFilter = keys.createFilter(coverage.keys);
+    int fieldCount = KeyRecords.FIRST_VALUE + coverage.columnNames.size();
+    pool = new PagePool(allocator, fieldCount);
+    buffer = new VersionBuffer(fieldCount, this::applyVersion);
+  }
+
+  boolean includesSlot(int slot) {
+    return keyFilter.test(slot);
   }
 
   Coverage getCoverage() {
@@ -63,8 +78,16 @@ final class DatasetView {
     return slot < recordsBySlot.length ? recordsBySlot[slot] : null;
   }
 
-  /** Applies a version that is inside the coverage. */
-  void applyVersion(int slot, long[] fields) {
+  /** Adds a version that is inside the coverage. It is readable after the next {@link #flush}. */
+  void addVersion(int slot, long[] fields) {
+    buffer.addVersion(slot, fields);
+  }
+
+  void flush() {
+    buffer.flush();
+  }
+
+  private void applyVersion(int slot, long[] fields) {
     KeyRecords records = findRecords(slot);
     if (records == null) {
       if (slot >= recordsBySlot.length) {

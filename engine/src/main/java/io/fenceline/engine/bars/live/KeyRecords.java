@@ -5,6 +5,7 @@ import static io.fenceline.engine.bars.live.PagePool.ROWS_PER_PAGE;
 import io.fenceline.core.segment.BinarySearch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
@@ -45,8 +46,7 @@ final class KeyRecords {
 
   /** Returns the index of the last page that starts at or before {@code time}, or -1. */
   int findPageIndex(long time) {
-    return BinarySearch.findFirst(0, pages.size(), each -> firstEventTimes.getLong(each) > time)
-        - 1;
+    return findFirstFromEnd(pages.size(), each -> firstEventTimes.getLong(each) > time) - 1;
   }
 
   /** Returns the number of a page's rows with an event time of at most {@code time}. */
@@ -55,25 +55,20 @@ final class KeyRecords {
     int rowCount = pool.getRowCount(page);
     return time >= lastEventTime
         ? rowCount
-        : BinarySearch.findFirst(0, rowCount, row -> pool.getField(page, EVENT_TIME, row) > time);
+        : findFirstFromEnd(rowCount, row -> pool.getField(page, EVENT_TIME, row) > time);
   }
 
-  /**
-   * Stores a version unless a later one is present. Rows at or before {@code expiryTime}, which the
-   * version must follow, may be dropped.
-   */
+  /** Stores a version unless a later one is present, and may drop rows up to {@code expiryTime}. */
   void applyVersion(long[] fields, long expiryTime) {
-    if (fields[EVENT_TIME] > lastEventTime || isAfterLastRow(fields)) {
+    if (isAfterLastRow(fields)) {
       appendRow(fields, expiryTime);
       return;
     }
     int pageIndex =
-        Math.max(0, BinarySearch.findFirst(0, pages.size(), each -> startsAfter(each, fields)) - 1);
+        Math.max(0, findFirstFromEnd(pages.size(), each -> startsAfter(each, fields)) - 1);
     int page = pages.getInt(pageIndex);
     int rowCount = pool.getRowCount(page);
-    int row =
-        BinarySearch.findFirst(
-            0, rowCount, each -> comparePair(page, each, EVENT_TIME, fields) >= 0);
+    int row = findFirstFromEnd(rowCount, each -> comparePair(page, each, EVENT_TIME, fields) >= 0);
     if (row == rowCount || comparePair(page, row, EVENT_TIME, fields) != 0) {
       insertRow(pageIndex, row, fields);
       releaseExpiredPages(expiryTime);
@@ -93,7 +88,15 @@ final class KeyRecords {
     }
   }
 
+  /** Searches [0, count) from its end, where most changes and reads are. */
+  private static int findFirstFromEnd(int count, IntPredicate predicate) {
+    return BinarySearch.findFirstNear(0, count, count, predicate);
+  }
+
   private boolean isAfterLastRow(long[] fields) {
+    if (fields[EVENT_TIME] != lastEventTime) {
+      return fields[EVENT_TIME] > lastEventTime;
+    }
     int page = pages.topInt();
     return comparePair(page, pool.getRowCount(page) - 1, EVENT_TIME, fields) < 0;
   }

@@ -1,7 +1,5 @@
 package io.fenceline.engine.bars.live;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
@@ -14,29 +12,31 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Moves one dataset's segments into its view as their rows become known. Not thread-safe. */
 final class LiveDataset {
   private record QueuedSegment(SegmentStatistics statistics, Supplier<Segment> loader) {}
 
   private final String name;
-  private final StringDictionary keys;
+  private final KeySlots keys;
   private final StringDictionary strings;
   private final PriorityQueue<QueuedSegment> queuedSegments =
       new PriorityQueue<>(Comparator.comparingLong(each -> each.statistics.minKnownTime()));
   private final List<PendingSegment> pendingSegments = new ArrayList<>();
   private final List<LiveScan> readers = new ArrayList<>();
-  private @Nullable DatasetView view;
+  private final SegmentAllocator allocator;
+  private DatasetView view;
 
-  LiveDataset(String name, StringDictionary keys, StringDictionary strings) {
+  LiveDataset(String name, KeySlots keys, StringDictionary strings, SegmentAllocator allocator) {
     this.name = name;
     this.keys = keys;
     this.strings = strings;
+    this.allocator = allocator;
+    view = new DatasetView(Coverage.EMPTY, keys, allocator);
   }
 
   DatasetView getView() {
-    return requireNonNull(view);
+    return view;
   }
 
   void enqueueSegment(SegmentStatistics statistics, Supplier<Segment> loader) {
@@ -44,23 +44,18 @@ final class LiveDataset {
   }
 
   /** Rebuilds the view as of {@code time} if it lacks part of {@code required}. Atomic. */
-  void extendView(
-      Coverage required,
-      long time,
-      List<SegmentRef> manifest,
-      SegmentLoader loader,
-      SegmentAllocator allocator) {
-    Coverage coverage = view == null ? required : view.getCoverage().extend(required);
-    if (view != null && coverage.equals(view.getCoverage())) {
+  void extendView(Coverage required, long time, List<SegmentRef> manifest, SegmentLoader loader) {
+    Coverage coverage = view.getCoverage().extend(required);
+    if (coverage.equals(view.getCoverage())) {
       return;
     }
-    var newView = new DatasetView(coverage, allocator);
+    var newView = new DatasetView(coverage, keys, allocator);
     manifest.stream()
         .filter(segment -> segment.statistics().minKnownTime() <= time)
         .filter(segment -> segment.statistics().maxEventTime() > coverage.expiryTime())
         .sorted(Comparator.comparingLong(segment -> segment.statistics().maxEventTime()))
         .map(segment -> new PendingSegment(loader.load(segment), Long.MIN_VALUE, keys, strings))
-        .forEach(segment -> segment.drainRows(time, coverage, newView::applyVersion));
+        .forEach(segment -> segment.drainRows(time, newView, newView::addVersion));
     view = newView;
   }
 
@@ -70,7 +65,7 @@ final class LiveDataset {
 
   void removeReader(LiveScan scan) {
     if (readers.remove(scan) && readers.isEmpty()) {
-      view = null;
+      view = new DatasetView(Coverage.EMPTY, keys, allocator);
     }
   }
 
@@ -90,30 +85,24 @@ final class LiveDataset {
 
   /** Applies the loaded rows that are known by {@code time}, and reports them to the readers. */
   void applyRows(long time) {
-    if (readers.isEmpty()) {
-      view = null;
-      drainRows(time, new Coverage(Long.MAX_VALUE, List.of(), null), (_, _) -> {});
-      return;
-    }
-    DatasetView target = getView();
-    target.expireThrough(findExpiryTime());
-    long releasedTime = readers.stream().mapToLong(LiveScan::getReleasedTime).max().orElseThrow();
+    view.expireThrough(findExpiryTime());
+    long releasedTime =
+        readers.stream().mapToLong(LiveScan::getReleasedTime).max().orElse(Long.MIN_VALUE);
     PendingSegment.VersionSink sink =
         (slot, fields) -> {
-          target.applyVersion(slot, fields);
+          view.addVersion(slot, fields);
           if (fields[KeyRecords.EVENT_TIME] <= releasedTime) {
             readers.forEach(scan -> scan.markChanged(slot, fields[KeyRecords.EVENT_TIME]));
           }
         };
-    drainRows(time, target.getCoverage(), sink);
-  }
-
-  private void drainRows(long time, Coverage coverage, PendingSegment.VersionSink sink) {
-    pendingSegments.forEach(segment -> segment.drainRows(time, coverage, sink));
+    pendingSegments.forEach(segment -> segment.drainRows(time, view, sink));
     pendingSegments.removeIf(PendingSegment::isEmpty);
   }
 
   private long findExpiryTime() {
-    return readers.stream().mapToLong(scan -> scan.findExpiryTime(name)).min().orElseThrow();
+    return readers.stream()
+        .mapToLong(scan -> scan.findExpiryTime(name))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 }

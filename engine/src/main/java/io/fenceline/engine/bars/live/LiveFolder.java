@@ -32,7 +32,7 @@ public final class LiveFolder {
 
   private final SegmentLoader loader;
   private final SegmentAllocator allocator;
-  private final StringDictionary keys = new StringDictionary();
+  private final KeySlots keys = new KeySlots();
   private final StringDictionary strings = new StringDictionary();
   private final Map<String, LiveDataset> datasets = new HashMap<>();
   private final Map<LiveScan, List<Route>> routesByScan = new LinkedHashMap<>();
@@ -132,8 +132,8 @@ public final class LiveFolder {
       return;
     }
     BarUpdate[] updates = scan.computeStep();
-    if (publishedKeys.length != keys.size() || publishedStrings.length != strings.size()) {
-      publishedKeys = keys.toArray();
+    if (publishedKeys.length != keys.getSlotCount() || publishedStrings.length != strings.size()) {
+      publishedKeys = keys.listKeys();
       publishedStrings = strings.toArray();
     }
     for (Route route : routes) {
@@ -157,8 +157,7 @@ public final class LiveFolder {
     }
     coverages.forEach((name, coverage) ->
         getDataset(name)
-            .extendView(
-                coverage, time, manifests.getOrDefault(name, List.of()), loader, allocator));
+            .extendView(coverage, time, manifests.getOrDefault(name, List.of()), loader));
   }
 
   private void startScan(List<Node.Aggregate> aggregates, Schedule schedule, long firstStep) {
@@ -188,6 +187,6 @@ public final class LiveFolder {
   }
 
   private LiveDataset getDataset(String name) {
-    return datasets.computeIfAbsent(name, _ -> new LiveDataset(name, keys, strings));
+    return datasets.computeIfAbsent(name, _ -> new LiveDataset(name, keys, strings, allocator));
   }
 }

@@ -16,9 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -29,7 +27,7 @@ import java.util.stream.IntStream;
 final class LiveScan {
   private final List<Node.Aggregate> aggregates;
   private final Schedule schedule;
-  private final StringDictionary keys;
+  private final KeySlots keys;
   private final Map<String, Long> reaches = new HashMap<>();
   private final List<LiveDataset> inputs;
   private final List<SingleCell> cells;
@@ -46,7 +44,7 @@ final class LiveScan {
       Schedule schedule,
       long firstStep,
       Function<Input, LiveDataset> datasets,
-      StringDictionary keys,
+      KeySlots keys,
       StringDictionary strings) {
     this.aggregates = aggregates;
     this.schedule = schedule;
@@ -61,16 +59,9 @@ final class LiveScan {
             cells,
             schedule,
             strings,
-            input -> new ViewReader(datasets.apply(input)::getView, createKeyFilter(input, keys)));
+            input ->
+                new ViewReader(datasets.apply(input)::getView, keys.createFilter(input.keys())));
     moveToStep(firstStep);
-  }
-
-  private static IntPredicate createKeyFilter(Input input, StringDictionary keys) {
-    if (input.keys() == null) {
-      return _ -> true;
-    }
-    Set<String> includedKeys = Set.copyOf(input.keys());
-    return slot -> includedKeys.contains(keys.getString(slot));
   }
 
   /**
@@ -107,9 +98,10 @@ final class LiveScan {
 
   /** Finds the changes that arrived before this scan existed, or outside its earlier lookback. */
   private void markChangesSinceLastStep() {
+    flushViews();
     long lastAsOfTime = BarRange.addSaturating(releasedTime, schedule.getDelay());
     for (LiveDataset dataset : inputs) {
-      for (int slot : IntStream.range(0, keys.size()).toArray()) {
+      for (int slot : IntStream.range(0, keys.getSlotCount()).toArray()) {
         KeyRecords records = dataset.getView().findRecords(slot);
         if (records != null) {
           records.listChangedTimes(lastAsOfTime, eventTime -> markChanged(slot, eventTime));
@@ -138,10 +130,11 @@ final class LiveScan {
 
   /** Computes the next step, at whose as-of time the views must be. One update an aggregate. */
   BarUpdate[] computeStep() {
+    flushViews();
     BarUpdate[] updates = new BarUpdate[cells.size()];
     Arrays.setAll(updates, _ -> new BarUpdate(nextStep, lastCellCount + lastCellCount / 8));
     var range = new BarRange(schedule, nextStep, 1, 0);
-    for (int slot = 0; slot < keys.size(); slot++) {
+    for (int slot = 0; slot < keys.getSlotCount(); slot++) {
       folder.foldKey(slot, range);
       for (int index = 0; index < updates.length; index++) {
         updates[index].addCell(slot, cells.get(index).takeValue());
@@ -170,6 +163,10 @@ final class LiveScan {
         bar++;
       }
     }
+  }
+
+  private void flushViews() {
+    inputs.forEach(dataset -> dataset.getView().flush());
   }
 
   private void moveToStep(long step) {

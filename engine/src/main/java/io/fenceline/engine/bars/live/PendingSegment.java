@@ -16,11 +16,8 @@ final class PendingSegment {
     void accept(int slot, long[] fields);
   }
 
-  private static final int UNRESOLVED_SLOT = -2;
-  private static final int EXCLUDED_SLOT = -1;
-
   private final Segment segment;
-  private final StringDictionary keys;
+  private final KeySlots keys;
   private final StringDictionary strings;
   private int[] rows;
   private long[] knownTimes;
@@ -28,7 +25,7 @@ final class PendingSegment {
   private int rowCount;
 
   /** Selects the rows of {@code segment} that become known after {@code afterTime}. */
-  PendingSegment(Segment segment, long afterTime, StringDictionary keys, StringDictionary strings) {
+  PendingSegment(Segment segment, long afterTime, KeySlots keys, StringDictionary strings) {
     this.segment = segment;
     this.keys = keys;
     this.strings = strings;
@@ -48,18 +45,20 @@ final class PendingSegment {
     return rowCount == 0;
   }
 
-  /** Removes the rows known by {@code time}, and passes on those inside {@code coverage}. */
-  void drainRows(long time, DatasetView.Coverage coverage, VersionSink sink) {
+  /** Removes the rows known by {@code time}, and passes on those that {@code view} covers. */
+  void drainRows(long time, DatasetView view, VersionSink sink) {
     if (minKnownTime > time) {
       return;
     }
+    DatasetView.Coverage coverage = view.getCoverage();
     IntToDoubleFunction[] columns = bindColumns(coverage.columnNames());
     long[] fields = new long[KeyRecords.FIRST_VALUE + columns.length];
     int oldRowCount = rowCount;
     rowCount = 0;
     minKnownTime = Long.MAX_VALUE;
-    int keyIndex = 0;
-    int slot = UNRESOLVED_SLOT;
+    int keyIndex = -1;
+    int keyEndRow = 0;
+    int slot = -1;
     for (int index = 0; index < oldRowCount; index++) {
       int row = rows[index];
       if (knownTimes[index] > time) {
@@ -70,11 +69,12 @@ final class PendingSegment {
       if (fields[KeyRecords.EVENT_TIME] <= coverage.expiryTime()) {
         continue;
       }
-      if (slot == UNRESOLVED_SLOT || row >= segment.getKeyStart(keyIndex + 1)) {
-        keyIndex = segment.findKeyIndex(row, keyIndex);
-        slot = resolveSlot(keyIndex, coverage);
+      if (row >= keyEndRow) {
+        keyIndex = segment.findKeyIndex(row, keyIndex + 1);
+        slot = keys.resolveSlot(segment.getKeys(), keyIndex);
+        keyEndRow = segment.getKeyStart(keyIndex + 1);
       }
-      if (slot != EXCLUDED_SLOT) {
+      if (view.includesSlot(slot)) {
         fields[KeyRecords.KNOWN_TIME] = knownTimes[index];
         readRemainingFields(row, columns, fields);
         sink.accept(slot, fields);
@@ -94,13 +94,6 @@ final class PendingSegment {
     rows[rowCount] = row;
     knownTimes[rowCount++] = knownTime;
     minKnownTime = Math.min(minKnownTime, knownTime);
-  }
-
-  private int resolveSlot(int keyIndex, DatasetView.Coverage coverage) {
-    String key = segment.getKeys().getString(keyIndex);
-    return coverage.keys() == null || coverage.keys().contains(key)
-        ? keys.intern(key)
-        : EXCLUDED_SLOT;
   }
 
   private void readRemainingFields(int row, IntToDoubleFunction[] columns, long[] fields) {
