@@ -97,6 +97,11 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     datasets.setTime(time.wallNanos());
   }
 
+  @Override
+  public void flushState() {
+    leases.flushState();
+  }
+
   public Object executeQuery(CatalogQuery query) {
     long now = datasets.getTime();
     return switch (query) {

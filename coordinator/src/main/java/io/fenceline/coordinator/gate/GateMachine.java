@@ -66,7 +66,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
 
   @Override
   public void flushState() {
-    state.counters.saveCounters();
+    state.flushTables();
   }
 
   @Override

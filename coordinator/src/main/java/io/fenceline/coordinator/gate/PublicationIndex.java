@@ -2,6 +2,7 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.coordinator.state.WriteBackRecords;
 import io.fenceline.core.ContentHash;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.WindowRange;
@@ -19,14 +20,16 @@ final class PublicationIndex {
   private record PublishedWindows(List<WindowRange> ranges) {}
 
   private final RecordStore records;
+  private final WriteBackRecords hotRecords;
 
-  PublicationIndex(RecordStore records) {
+  PublicationIndex(RecordStore records, WriteBackRecords hotRecords) {
+    this.hotRecords = hotRecords;
     this.records = records;
   }
 
   WindowSet loadPublishedWindows(ContentHash flowId) {
     return WindowSet.of(
-        records
+        hotRecords
             .find(GateKeys.PUBLISHED_WINDOWS.add(flowId), PublishedWindows.class)
             .map(PublishedWindows::ranges)
             .orElse(List.of()));
@@ -41,7 +44,7 @@ final class PublicationIndex {
     }
     publishedWindows.add(publication.windows());
     records.put(createKey(flow.flowId(), publication.windows().end()), publication);
-    records.put(
+    hotRecords.put(
         GateKeys.PUBLISHED_WINDOWS.add(flow.flowId()),
         new PublishedWindows(publishedWindows.listRanges()));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.coordinator.state.WriteBackRecords;
 import io.fenceline.core.ContentHash;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.RunId;
@@ -22,15 +23,17 @@ import org.jspecify.annotations.Nullable;
 /** All runs of a shard. Running runs are also on the heap; ended ones are only in the store. */
 final class RunTable {
   private final RecordStore records;
+  private final WriteBackRecords hotRecords;
   private final PublicationIndex publications;
   private final Map<RunId, Run> runningRuns = new HashMap<>();
   private final Map<ContentHash, ActiveFlow> activeFlows = new HashMap<>();
   private long opaqueByteCount;
 
-  RunTable(RecordStore records, PublicationIndex publications) {
+  RunTable(RecordStore records, WriteBackRecords hotRecords, PublicationIndex publications) {
     this.records = records;
+    this.hotRecords = hotRecords;
     this.publications = publications;
-    records
+    hotRecords
         .listPrefix(GateKeys.RUNNING_RUNS, Run.Stored.class)
         .forEach(stored -> indexRun(loadRun(stored)));
   }
@@ -115,7 +118,7 @@ final class RunTable {
 
   /** Stores the changed fields of a running run. */
   void saveRun(Run run) {
-    records.put(GateKeys.RUNNING_RUNS.add(run.spec.runId().text()), run.toStored());
+    hotRecords.put(GateKeys.RUNNING_RUNS.add(run.spec.runId().text()), run.toStored());
   }
 
   void markEnded(Run run, RunState state, @Nullable RunFailure failure, LogTime time) {
@@ -130,7 +133,7 @@ final class RunTable {
     run.state = state;
     run.failure = failure;
     run.finishTime = time.wallNanos();
-    records.delete(GateKeys.RUNNING_RUNS.add(runId.text()));
+    hotRecords.delete(GateKeys.RUNNING_RUNS.add(runId.text()));
     records.put(GateKeys.ENDED_RUNS.add(runId.text()), run.toStored());
     listIndexKeys(run).forEach(key -> records.put(key, runId));
   }

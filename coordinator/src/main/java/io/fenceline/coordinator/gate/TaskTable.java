@@ -2,7 +2,7 @@ package io.fenceline.coordinator.gate;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.coordinator.state.WriteBackRecords;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The unfinished tasks of a shard, all of which are also on the heap. */
 final class TaskTable {
-  private final RecordStore records;
+  private final WriteBackRecords records;
   private final Map<RunId, NavigableMap<Long, Task>> tasksByRun = new HashMap<>();
   private final Map<Long, Task> tasksByToken = new HashMap<>();
   private final NavigableSet<Task> recoveringTasks =
@@ -28,7 +28,7 @@ final class TaskTable {
               .thenComparingLong(Task::taskId));
   private long nextTaskId;
 
-  TaskTable(RecordStore records) {
+  TaskTable(WriteBackRecords records) {
     this.records = records;
     nextTaskId = records.find(GateKeys.NEXT_TASK_ID, Long.class).orElse(1L);
     records.listPrefix(GateKeys.TASKS, Task.class).forEach(this::indexTask);

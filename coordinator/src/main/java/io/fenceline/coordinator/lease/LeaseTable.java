@@ -6,6 +6,7 @@ import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.KeyValueStore;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.coordinator.state.WriteBackRecords;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -45,7 +46,7 @@ public final class LeaseTable {
   private record TokenState(long nextToken, List<SkippedTokens> skippedTokens) {}
 
   private final GroupId groupId;
-  private final RecordStore records;
+  private final WriteBackRecords records;
   private final Map<Long, Entry> entriesByToken = new HashMap<>();
   private final Map<String, Lease> leasesByResource = new HashMap<>();
   private final NavigableSet<Entry> entriesByExpiry =
@@ -56,7 +57,7 @@ public final class LeaseTable {
 
   public LeaseTable(GroupId groupId, KeyValueStore store) {
     this.groupId = groupId;
-    records = new RecordStore(store);
+    records = new WriteBackRecords(new RecordStore(store));
     tokens = records.find(TOKENS, TokenState.class).orElse(new TokenState(1, List.of()));
     records.listPrefix(LEASES, Entry.class).forEach(this::indexEntry);
   }
@@ -109,6 +110,11 @@ public final class LeaseTable {
       endLease(entry.lease().fenceToken());
       onExpired.accept(entry.lease(), entry.expiryNanos());
     }
+  }
+
+  /** Must be called from the state machine's {@code flushState}. */
+  public void flushState() {
+    records.flushRecords();
   }
 
   /** Returns whether the leader should log an entry that calls {@link #expireLeases}. */

@@ -105,7 +105,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   }
 
   void createCheckpoint(Path checkpoint) {
-    runExclusively(() -> store.createCheckpoint(checkpoint));
+    runExclusively(() -> flushStore().createCheckpoint(checkpoint));
   }
 
   void closeStore() {
@@ -144,7 +144,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
     try {
-      runExclusively(() -> RaftSnapshots.addCheckpoint(writer, store));
+      runExclusively(() -> RaftSnapshots.addCheckpoint(writer, flushStore()));
       done.run(Status.OK());
     } catch (StorageException | UncheckedIOException e) {
       haltProcess(e);
@@ -181,6 +181,11 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
     if (isStarted) {
       haltProcess(failure);
     }
+  }
+
+  private RocksKeyValueStore flushStore() {
+    replica.flushState();
+    return store;
   }
 
   private void applyEntry(

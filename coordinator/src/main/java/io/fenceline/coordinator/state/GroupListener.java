@@ -11,6 +11,6 @@ public interface GroupListener<M> {
   /** This replica no longer leads. A snapshot may now replace the state machine instance. */
   default void onLeadershipLost() {}
 
-  /** A batch of entries was applied and flushed. Only the leader's listeners are called. */
+  /** A batch of entries was applied. Only the leader's listeners are called. */
   default void onEntriesApplied(M machine, LogTime now) {}
 }

@@ -41,6 +41,7 @@ public final class InMemoryGroup<C, M extends StateMachine<C>> implements Replic
   public void restartReplica() {
     runExclusively(() -> {
       replica.setLeader(false);
+      replica.flushState();
       replica.loadState(store);
       replica.setLeader(true);
       return this;

@@ -55,6 +55,16 @@ public final class Key {
     return bytes;
   }
 
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
+
   private ByteBuffer extend(int byteCount) {
     return ByteBuffer.allocate(bytes.length + byteCount).put(bytes);
   }

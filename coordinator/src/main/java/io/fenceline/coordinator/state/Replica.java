@@ -61,10 +61,14 @@ public final class Replica<C, M extends StateMachine<C>> {
     return machine.applyCommand(command, time);
   }
 
-  /** Ends a batch of entries. The store then holds the complete state. */
-  public void finishBatch() {
+  /** Completes the state in the store. Must precede a checkpoint. */
+  public void flushState() {
     machine.flushState();
     records.put(TIME_KEY, appliedTime);
+  }
+
+  /** Ends a batch of entries. */
+  public void finishBatch() {
     if (isLeader) {
       LogTime now = getCurrentTime();
       listeners.forEach(listener -> listener.onEntriesApplied(machine, now));

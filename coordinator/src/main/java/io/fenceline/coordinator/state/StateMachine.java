@@ -17,7 +17,7 @@ public interface StateMachine<C> {
    */
   Object applyCommand(C command, LogTime time);
 
-  /** Writes changes that are only in memory to the store. Runs after each batch of commands. */
+  /** Writes changes that are only in memory to the store. Runs before each checkpoint. */
   default void flushState() {}
 
   /**

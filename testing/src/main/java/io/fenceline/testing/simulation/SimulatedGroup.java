@@ -250,6 +250,7 @@ final class SimulatedGroup<C, M extends StateMachine<C>> {
     private void finishBatch() {
       replica.finishBatch();
       if (loop.drawBoolean(0.05)) {
+        replica.flushState();
         snapshot = store.createCopy();
         snapshotEntryCount = appliedEntryCount;
       }
@@ -257,6 +258,7 @@ final class SimulatedGroup<C, M extends StateMachine<C>> {
 
     private ContentHash hashState() {
       applyCommittedEntries();
+      replica.flushState();
       MessageDigest digest = ContentHash.createDigest();
       store.scan(
           new byte[0],
