@@ -3,6 +3,7 @@ package io.fenceline.cli;
 import static java.util.Map.entry;
 
 import io.fenceline.cli.cluster.ClusterStatusCommand;
+import io.fenceline.cli.cluster.NodeCommands;
 import io.fenceline.cli.datasets.DatasetCommands;
 import io.fenceline.cli.datasets.SnapshotCommands;
 import io.fenceline.cli.demo.DemoCommand;
@@ -24,9 +25,12 @@ import io.fenceline.cli.runs.LiveCommands;
 import io.fenceline.cli.runs.RunCommand;
 import io.fenceline.cli.runs.RunCommands;
 import io.fenceline.cli.users.UserCommands;
+import io.fenceline.node.command.ClusterBackupCommand;
 import io.fenceline.node.command.ClusterCertificatesCommand;
 import io.fenceline.node.command.ClusterDownCommand;
 import io.fenceline.node.command.ClusterInitCommand;
+import io.fenceline.node.command.ClusterRecoverCommand;
+import io.fenceline.node.command.ClusterRestoreCommand;
 import io.fenceline.node.command.ClusterUpCommand;
 import io.fenceline.node.command.NodeCommand;
 import java.util.ArrayList;
@@ -71,6 +75,12 @@ final class CommandTable {
     COMMANDS.put("cluster certificates", ClusterCertificatesCommand.class);
 
     // Administration
+    COMMANDS.put("cluster add", NodeCommands.Add.class);
+    COMMANDS.put("cluster drain", NodeCommands.Drain.class);
+    COMMANDS.put("cluster remove", NodeCommands.Remove.class);
+    COMMANDS.put("cluster backup", ClusterBackupCommand.class);
+    COMMANDS.put("cluster restore", ClusterRestoreCommand.class);
+    COMMANDS.put("cluster recover", ClusterRecoverCommand.class);
 
     // Data input
     COMMANDS.put("feed send", FeedSendCommand.class);

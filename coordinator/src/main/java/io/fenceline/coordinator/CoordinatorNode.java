@@ -1,5 +1,8 @@
 package io.fenceline.coordinator;
 
+import io.fenceline.coordinator.admin.MembershipChanges;
+import io.fenceline.coordinator.admin.QuorumRecovery;
+import io.fenceline.coordinator.admin.StateExports;
 import io.fenceline.coordinator.catalog.CatalogEntry;
 import io.fenceline.coordinator.catalog.CatalogMachine;
 import io.fenceline.coordinator.catalog.CatalogService;
@@ -47,6 +50,9 @@ public final class CoordinatorNode implements AutoCloseable {
     List<FencedGroup> fencedGroups = new ArrayList<>(gate.getFencedGroups());
     fencedGroups.addFirst(catalog);
     FencedGroup.registerRoutes(context.getRouter(), fencedGroups);
+    MembershipChanges.registerRoutes(context.getRouter(), host, host.getGroup(catalogDefinition));
+    QuorumRecovery.registerRoutes(context, host);
+    StateExports.registerRoutes(context, host);
   }
 
   public static CoordinatorNode start(NodeContext context, RaftSettings settings) {

@@ -4,6 +4,7 @@ import io.fenceline.gateway.access.Tokens;
 import io.fenceline.gateway.access.UserRoutes;
 import io.fenceline.gateway.cluster.CacheRoutes;
 import io.fenceline.gateway.console.ConsoleRoutes;
+import io.fenceline.gateway.admin.NodeRoutes;
 import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.gateway.datasets.RecordRoutes;
 import io.fenceline.gateway.datasets.RecordScanner;
@@ -39,6 +40,7 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(new StatusRoutes(context));
     routeGroups.add(new CacheRoutes(context));
     routeGroups.add(new ConsoleRoutes());
+    routeGroups.add(new NodeRoutes(context));
     addAnalystRoutes(cluster);
 
     // Data input

@@ -131,7 +131,7 @@ final class SegmentCommits {
     SegmentTotals before =
         SegmentTotals.of(commit.replacedSegments().stream().map(SegmentRef::statistics).toList());
     SegmentTotals after = sumSegments(commit.segments());
-    if (!before.equals(after)) {
+    if (!before.hasSameVersions(after)) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
           "The compaction of '%s' would replace %s with %s"

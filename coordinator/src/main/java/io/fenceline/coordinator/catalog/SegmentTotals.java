@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** What a set of segments holds in all. Two sets with the same versions have equal totals. */
+/** What a set of segments holds in all. */
 record SegmentTotals(DatasetStatistics statistics, long minOrdinal, long maxOrdinal) {
   /** Sums the segments, refusing an empty or repeated one. */
   static SegmentTotals of(List<SegmentStatistics> segments) {
@@ -28,6 +28,11 @@ record SegmentTotals(DatasetStatistics statistics, long minOrdinal, long maxOrdi
     return totals;
   }
 
+  /** Compares what does not depend on how the versions are divided among segments. */
+  boolean hasSameVersions(SegmentTotals other) {
+    return listInvariants().equals(other.listInvariants());
+  }
+
   /** Refuses new segments whose ordinals do not run from 0 without a gap. */
   void checkOrdinals() {
     if (statistics.rowCount() > 0 && (minOrdinal != 0 || maxOrdinal != statistics.rowCount() - 1)) {
@@ -36,5 +41,16 @@ record SegmentTotals(DatasetStatistics statistics, long minOrdinal, long maxOrdi
           "The %d new rows have ordinals %d to %d"
               .formatted(statistics.rowCount(), minOrdinal, maxOrdinal));
     }
+  }
+
+  private List<Long> listInvariants() {
+    return List.of(
+        minOrdinal,
+        maxOrdinal,
+        statistics.rowCount(),
+        statistics.minEventTime(),
+        statistics.maxEventTime(),
+        statistics.minKnownTime(),
+        statistics.maxKnownTime());
   }
 }

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fenceline.coordinator.raft.storage.LogPosition;
+import io.fenceline.coordinator.raft.storage.RaftDirectory;
 import io.fenceline.coordinator.raft.storage.RaftSnapshots;
 import io.fenceline.coordinator.raft.storage.RocksKeyValueStore;
 import io.fenceline.coordinator.raft.storage.StorageException;
@@ -155,6 +156,8 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   public boolean onSnapshotLoad(SnapshotReader reader) {
     try {
       LogPosition position = RaftSnapshots.readPosition(reader);
+      // JRaft truncates the log next, but has not synced the subdirectory of a downloaded snapshot.
+      RaftDirectory.syncTree(Path.of(reader.getPath()));
       runExclusively(() -> {
         store.close();
         store = new RocksKeyValueStore(stateDirectory, RaftSnapshots.getCheckpoint(reader));

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.raft;
 
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.transport.Address;
@@ -8,13 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/**
- * Collects the other coordinators' replica states and clocks. At most one probe of each peer is in
- * flight. Thread-safe.
- */
+/** Collects the other coordinators' replica states and clocks. Thread-safe. */
 final class PeerMonitor {
   /** A slower reply says too little about the peer's current clock. */
   private static final long MAX_CLOCK_SAMPLE_AGE_NANOS = 200 * Times.MILLISECOND;
@@ -39,16 +38,18 @@ final class PeerMonitor {
     this.memberSupplier = memberSupplier;
   }
 
-  /** Probes the founders and every member that any replica knows. */
+  /** Probes the peers that have no periodic probe in flight. */
   void probePeers() {
-    Set<Address> peers = new HashSet<>(host.founders());
-    List<Address> members = memberSupplier.get();
-    peers.addAll(members);
-    for (Report report : reports.values()) {
-      report.state().replicas().forEach(replica -> peers.addAll(replica.members()));
+    for (Address peer : listPeers()) {
+      if (probedPeers.add(peer)) {
+        probePeer(peer).thenRun(() -> probedPeers.remove(peer));
+      }
     }
-    peers.remove(host.address());
-    peers.stream().filter(probedPeers::add).forEach(peer -> probePeer(peer, members));
+  }
+
+  /** Probes all peers, and waits for the outcomes. */
+  void refreshReports() {
+    listPeers().stream().map(this::probePeer).toList().forEach(Futures::await);
   }
 
   /**
@@ -67,21 +68,29 @@ final class PeerMonitor {
     return report == null ? 0 : report.state().uptimeNanos();
   }
 
-  private void probePeer(Address peer, List<Address> members) {
+  /** Returns the founders and every member that any replica knows. */
+  private Set<Address> listPeers() {
+    Set<Address> peers = new HashSet<>(host.founders());
+    peers.addAll(memberSupplier.get());
+    for (Report report : reports.values()) {
+      report.state().replicas().forEach(replica -> peers.addAll(replica.members()));
+    }
+    peers.remove(host.address());
+    return peers;
+  }
+
+  private CompletableFuture<?> probePeer(Address peer) {
+    List<Address> members = memberSupplier.get();
     long probeNanos = System.nanoTime();
-    host.transport()
+    return host.transport()
         .send(peer, new ProbeHost())
-        .whenComplete((state, failure) -> {
-          if (failure != null) {
-            reports.remove(peer);
-          } else {
-            if (System.nanoTime() - probeNanos < MAX_CLOCK_SAMPLE_AGE_NANOS
-                || !clock.hasSample(peer)) {
-              clock.recordSample(peer, state.wallNanos(), members);
-            }
-            reports.put(peer, new Report(state, probeNanos));
+        .thenApply(state -> {
+          if (System.nanoTime() - probeNanos < MAX_CLOCK_SAMPLE_AGE_NANOS
+              || !clock.hasSample(peer)) {
+            clock.recordSample(peer, state.wallNanos(), members);
           }
-          probedPeers.remove(peer);
-        });
+          return reports.put(peer, new Report(state, probeNanos));
+        })
+        .exceptionally(_ -> reports.remove(peer));
   }
 }

@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftHost implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftHost.class);
-  private static final long MAX_REPORT_AGE_NANOS = 2 * Times.SECOND;
 
   private final HostResources resources;
   private final SocketTransport transport;
@@ -111,10 +110,14 @@ public final class RaftHost implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the state of this replica of a group, and of each replica that is reachable. */
+  /** Blocks until every peer has answered a new probe or has failed to. */
+  public void refreshPeerStates() {
+    peers.refreshReports();
+  }
+
+  /** Returns the state of this replica of a group, and of each that answered its last probe. */
   public List<ReplicaState> listReachableReplicas(GroupId groupId) {
-    List<ReplicaState> replicas =
-        new ArrayList<>(peers.listReplicas(groupId, MAX_REPORT_AGE_NANOS));
+    List<ReplicaState> replicas = new ArrayList<>(peers.listReplicas(groupId, Long.MAX_VALUE));
     replicas.add(getGroup(groupId).getMember().getState());
     return replicas;
   }

@@ -44,6 +44,17 @@ public final class RaftDirectory {
     }
   }
 
+  /** Flushes {@code directory} and everything in it to the device. */
+  public static void syncTree(Path directory) {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        DurableFiles.syncPath(path);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   public Path getLogDirectory() {
     return root.resolve("log");
   }

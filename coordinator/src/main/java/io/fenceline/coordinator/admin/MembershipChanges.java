@@ -1,0 +1,63 @@
+package io.fenceline.coordinator.admin;
+
+import io.fenceline.coordinator.catalog.CatalogEntry;
+import io.fenceline.coordinator.catalog.CatalogMachine;
+import io.fenceline.coordinator.raft.RaftGroup;
+import io.fenceline.coordinator.raft.RaftHost;
+import io.fenceline.coordinator.raft.VoteGate;
+import io.fenceline.coordinator.state.ReplicatedGroup;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.rpc.admin.AdminProtocol.ChangeMembership;
+import io.fenceline.rpc.admin.AdminProtocol.DrainNode;
+import io.fenceline.rpc.admin.AdminProtocol.ForgetNode;
+import io.fenceline.rpc.transport.Ack;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.RequestRouter;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Serves the requests that drain, add and remove nodes. */
+public final class MembershipChanges {
+  private MembershipChanges() {}
+
+  public static void registerRoutes(
+      RequestRouter router, RaftHost host, ReplicatedGroup<CatalogEntry, CatalogMachine> catalog) {
+    router.registerFamily(
+        DrainNode.class,
+        (request, _) ->
+            catalog.propose(new CatalogEntry.SetDraining(request.nodeId(), request.isDraining())));
+    router.registerFamily(
+        ForgetNode.class,
+        (request, _) -> catalog.propose(new CatalogEntry.UnregisterNode(request.nodeId())));
+    router.register(ChangeMembership.class, request -> changeMembership(host, request));
+  }
+
+  private static Ack changeMembership(RaftHost host, ChangeMembership request) {
+    RaftGroup<?, ?> group = host.getGroup(request.groupId());
+    Futures.await(group.read((_, now) -> now));
+    Set<Address> members = new LinkedHashSet<>(group.getMember().listMembers());
+    if (request.isMember()) {
+      members.add(request.address());
+    } else if (members.remove(request.address())) {
+      checkQuorum(host, request, members);
+    }
+    return Futures.await(group.getMember().changeMembers(members));
+  }
+
+  private static void checkQuorum(RaftHost host, ChangeMembership request, Set<Address> members) {
+    host.refreshPeerStates();
+    long readyCount =
+        host.listReachableReplicas(request.groupId()).stream()
+            .filter(replica ->
+                members.contains(replica.address()) && replica.phase() == VoteGate.Phase.OPEN)
+            .count();
+    if (readyCount <= members.size() / 2) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "Without the coordinator at %s, group %s would have no quorum: %d of the other %d members are ready"
+              .formatted(request.address(), request.groupId(), readyCount, members.size()));
+    }
+  }
+}

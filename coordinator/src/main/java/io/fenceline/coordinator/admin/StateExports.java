@@ -1,0 +1,93 @@
+package io.fenceline.coordinator.admin;
+
+import io.fenceline.coordinator.raft.RaftGroup;
+import io.fenceline.coordinator.raft.RaftHost;
+import io.fenceline.coordinator.raft.storage.RaftDirectory;
+import io.fenceline.core.Directories;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.admin.AdminProtocol.DeleteExport;
+import io.fenceline.rpc.admin.AdminProtocol.ExportState;
+import io.fenceline.rpc.admin.AdminProtocol.ReadExport;
+import io.fenceline.rpc.admin.AdminProtocol.StateExport;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.transport.Ack;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.Payload;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Serves checkpoints of the groups' state to a backup. Thread-safe. */
+public final class StateExports {
+  private static final int CHUNK_BYTE_COUNT = 4 << 20;
+
+  private final RaftHost host;
+  private final Address address;
+
+  private StateExports(RaftHost host, Address address) {
+    this.host = host;
+    this.address = address;
+  }
+
+  public static void registerRoutes(NodeContext context, RaftHost host) {
+    var exports = new StateExports(host, context.getNodeInfo().address());
+    Executor executor = task -> Thread.ofPlatform().daemon().name("state-export").start(task);
+    context.getRouter().register(ExportState.class, executor, exports::exportState);
+    context.getRouter().register(ReadExport.class, executor, exports::readExport);
+    context.getRouter().register(DeleteExport.class, executor, exports::deleteExport);
+  }
+
+  private synchronized StateExport exportState(ExportState request) {
+    GroupId groupId = request.groupId();
+    RaftGroup<?, ?> group = host.getGroup(groupId);
+    long exportId = Futures.await(group.read((_, now) -> now.wallNanos()));
+    Path parent = host.getDirectory().getExportDirectory(groupId);
+    try {
+      Directories.deleteRecursively(parent);
+      Files.createDirectories(parent);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Path checkpoint = getCheckpoint(groupId, exportId);
+    group.createCheckpoint(checkpoint);
+    return new StateExport(groupId, address, exportId, listFileNames(checkpoint));
+  }
+
+  private Payload readExport(ReadExport request) {
+    Path checkpoint = getCheckpoint(request.groupId(), request.exportId());
+    if (!Files.exists(checkpoint) || !listFileNames(checkpoint).contains(request.fileName())) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "The checkpoint of %s has no file '%s'; another backup may have replaced it"
+              .formatted(request.groupId(), request.fileName()));
+    }
+    try (InputStream input = Files.newInputStream(checkpoint.resolve(request.fileName()))) {
+      input.skipNBytes(request.offset());
+      return Payload.of(input.readNBytes(CHUNK_BYTE_COUNT));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Ack deleteExport(DeleteExport request) {
+    Directories.deleteRecursively(getCheckpoint(request.groupId(), request.exportId()));
+    return Ack.INSTANCE;
+  }
+
+  private Path getCheckpoint(GroupId groupId, long exportId) {
+    return host.getDirectory().getExportDirectory(groupId).resolve(Long.toString(exportId));
+  }
+
+  private static List<String> listFileNames(Path checkpoint) {
+    return RaftDirectory.listFiles(checkpoint).stream()
+        .map(file -> file.getFileName().toString())
+        .toList();
+  }
+}

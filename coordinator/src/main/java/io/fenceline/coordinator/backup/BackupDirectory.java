@@ -1,0 +1,124 @@
+package io.fenceline.coordinator.backup;
+
+import io.fenceline.coordinator.lease.BlobLedger;
+import io.fenceline.coordinator.lease.LeaseTable;
+import io.fenceline.coordinator.lease.ReceiptPolicy;
+import io.fenceline.coordinator.raft.storage.RaftDirectory;
+import io.fenceline.coordinator.raft.storage.RocksKeyValueStore;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Directories;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.cluster.NodeContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** The layout of a backup; see docs/formats/coordinator.md. */
+public record BackupDirectory(Path path) {
+  static final int FORMAT_VERSION = 1;
+
+  private static final int BLOB_PAGE_SIZE = 10_000;
+  private static final int CONCURRENT_BLOB_COUNT = 4;
+
+  /** The content of {@code backup.json}, which is written last. */
+  public record Summary(
+      int formatVersion, long startTime, int gateShardCount, long blobCount, long blobByteCount) {}
+
+  /** Copies one blob. */
+  interface BlobAction {
+    void processBlob(BlobRef blob) throws IOException;
+  }
+
+  public Summary readSummary() throws IOException {
+    if (!Files.exists(getSummaryFile())) {
+      throw new FencelineException(
+          ErrorCode.NOT_FOUND,
+          "%s holds no complete backup: backup.json is missing".formatted(path));
+    }
+    Summary summary = Codec.fromJson(Files.readString(getSummaryFile()), Summary.class);
+    if (summary.formatVersion() != FORMAT_VERSION) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "Backup %s has format_version=%d; this release reads %d"
+              .formatted(path, summary.formatVersion(), FORMAT_VERSION));
+    }
+    return summary;
+  }
+
+  Path getSummaryFile() {
+    return path.resolve("backup.json");
+  }
+
+  Path getBlobDirectory() {
+    return path.resolve("blobs");
+  }
+
+  Path getBlobFile(BlobRef blob) {
+    return getBlobDirectory().resolve(blob.contentHash().toString());
+  }
+
+  Path getStateDirectory() {
+    return path.resolve("state");
+  }
+
+  Path getCheckpoint(long startTime, GroupId groupId) {
+    return getStateDirectory().resolve(startTime + "-" + groupId);
+  }
+
+  /** Returns a blob's bytes, or nothing if its file is missing or has another hash. */
+  Optional<byte[]> readBlob(BlobRef blob) throws IOException {
+    Path file = getBlobFile(blob);
+    return Files.exists(file)
+        ? Optional.of(Files.readAllBytes(file))
+            .filter(content -> ContentHash.of(content).equals(blob.contentHash()))
+        : Optional.empty();
+  }
+
+  /**
+   * Verifies a checkpoint, and runs {@code action} concurrently on each blob that it references.
+   */
+  static void processBlobs(
+      Path checkpoint, Path workDirectory, NodeContext context, GroupId groupId, BlobAction action)
+      throws IOException {
+    try (var store =
+            new RocksKeyValueStore(
+                new RaftDirectory(workDirectory).getStateDirectory(groupId), checkpoint);
+        ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_BLOB_COUNT)) {
+      var ledger = new BlobLedger(store, new LeaseTable(groupId, store), ReceiptPolicy.of(context));
+      List<BlobRef> page = ledger.listCommittedBlobs(null, BLOB_PAGE_SIZE);
+      while (!page.isEmpty()) {
+        processPage(page, executor, action);
+        page = ledger.listCommittedBlobs(page.getLast().blobId(), BLOB_PAGE_SIZE);
+      }
+    } finally {
+      Directories.deleteRecursively(workDirectory);
+    }
+  }
+
+  private static void processPage(List<BlobRef> page, ExecutorService executor, BlobAction action) {
+    List<Future<BlobRef>> tasks = new ArrayList<>();
+    for (BlobRef blob : page) {
+      tasks.add(
+          executor.submit(() -> {
+            action.processBlob(blob);
+            return blob;
+          }));
+    }
+    try {
+      tasks.forEach(Futures::await);
+    } finally {
+      tasks.forEach(task -> task.cancel(false));
+    }
+  }
+}

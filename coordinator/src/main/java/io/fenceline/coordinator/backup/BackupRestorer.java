@@ -1,0 +1,123 @@
+package io.fenceline.coordinator.backup;
+
+import io.fenceline.coordinator.raft.storage.GroupSeeder;
+import io.fenceline.coordinator.raft.storage.RaftDirectory;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.Directories;
+import io.fenceline.core.DurableFiles;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.TimeSource;
+import io.fenceline.rpc.blob.BlobPlacement;
+import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
+import io.fenceline.rpc.cluster.ClusterConfig;
+import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.Payload;
+import io.fenceline.rpc.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Loads a backup into a new cluster, through one coordinator's data directory. Safe to repeat. */
+public final class BackupRestorer {
+  private final BackupDirectory backup;
+  private final BackupDirectory.Summary summary;
+  private final ClusterConfig config;
+  private final Path dataDirectory;
+
+  public BackupRestorer(BackupDirectory backup, ClusterConfig config, Path dataDirectory)
+      throws IOException {
+    this.backup = backup;
+    this.config = config;
+    this.dataDirectory = dataDirectory;
+    summary = backup.readSummary();
+    if (summary.gateShardCount() != config.gateShardCount()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The backup has %d gate shards, but the cluster has %d"
+              .formatted(summary.gateShardCount(), config.gateShardCount()));
+    }
+  }
+
+  /** Returns whether the data directory was created from this backup. */
+  public boolean isMetadataRestored() {
+    return Files.exists(getMarkerFile(dataDirectory));
+  }
+
+  /** Creates the data directory atomically. The other coordinators copy it when they start. */
+  public void restoreMetadata() throws IOException {
+    Path workDirectory = getWorkDirectory();
+    Directories.deleteRecursively(workDirectory);
+    var directory = new RaftDirectory(workDirectory);
+    List<Address> members =
+        config.coordinators().stream().map(ClusterConfig.Coordinator::address).toList();
+    for (GroupId groupId : config.listGroupIds()) {
+      GroupSeeder.seedGroup(
+          directory, groupId, getCheckpoint(groupId), members, TimeSource.SYSTEM.getWallNanos());
+    }
+    Files.createFile(getMarkerFile(workDirectory));
+    RaftDirectory.syncTree(workDirectory);
+    Files.move(workDirectory, dataDirectory);
+    DurableFiles.syncPath(dataDirectory.resolve(".."));
+  }
+
+  /** Writes every referenced blob to the running cluster's stores. */
+  public void restoreBlobs(NodeContext context) throws IOException {
+    List<NodeInfo> stores =
+        context.getGroupClient().call(new ListNodes(NodeRole.STORE)).stream()
+            .filter(NodeStatus::isUp)
+            .map(NodeStatus::node)
+            .toList();
+    for (GroupId groupId : config.listGroupIds()) {
+      BackupDirectory.processBlobs(
+          getCheckpoint(groupId),
+          getWorkDirectory(),
+          context,
+          groupId,
+          blob -> restoreBlob(blob, stores, context.getTransport()));
+    }
+  }
+
+  private void restoreBlob(BlobRef blob, List<NodeInfo> stores, Transport transport)
+      throws IOException {
+    byte[] content =
+        backup
+            .readBlob(blob)
+            .orElseThrow(() ->
+                new FencelineException(
+                    ErrorCode.CORRUPT_DATA,
+                    "Backup file %s is missing or corrupt".formatted(backup.getBlobFile(blob))));
+    List<NodeInfo> targets = BlobPlacement.selectStores(blob.blobId(), stores, config.copyCount());
+    if (targets.size() < config.copyCount()) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE,
+          "Stores are up in %d of %d failure domains; start the others and repeat the restore"
+              .formatted(targets.size(), config.copyCount()));
+    }
+    var request = new CopyBlob(blob.blobId(), Payload.of(content));
+    targets.stream()
+        .map(store -> transport.send(store.address(), request))
+        .toList()
+        .forEach(Futures::await);
+  }
+
+  private Path getCheckpoint(GroupId groupId) {
+    return backup.getCheckpoint(summary.startTime(), groupId);
+  }
+
+  private Path getWorkDirectory() {
+    return dataDirectory.resolveSibling(".restore");
+  }
+
+  private Path getMarkerFile(Path directory) {
+    return directory.resolve("restored-" + summary.startTime());
+  }
+}

@@ -1,0 +1,152 @@
+package io.fenceline.coordinator.backup;
+
+import io.fenceline.coordinator.raft.storage.RaftDirectory;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.Codec;
+import io.fenceline.core.Directories;
+import io.fenceline.core.DurableFiles;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.admin.AdminProtocol.DeleteExport;
+import io.fenceline.rpc.admin.AdminProtocol.ExportState;
+import io.fenceline.rpc.admin.AdminProtocol.ReadExport;
+import io.fenceline.rpc.admin.AdminProtocol.StateExport;
+import io.fenceline.rpc.blob.BlobClient;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.transport.Payload;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Copies a running cluster's metadata and blobs into a directory, reusing the blobs of the backup
+ * that it replaces. That backup stays valid until the new one is complete.
+ *
+ * <p>Invariant: the catalog is copied last, so it has the inputs of every copied publication.
+ */
+public final class BackupWriter {
+  private static final int MAX_ATTEMPT_COUNT = 20;
+
+  private final NodeContext context;
+  private final BackupDirectory backup;
+  private final long startTime;
+  private final Map<Path, Integer> blobByteCounts = new ConcurrentHashMap<>();
+
+  public BackupWriter(NodeContext context, BackupDirectory backup) {
+    this.context = context;
+    this.backup = backup;
+    startTime = context.getTimeSource().getWallNanos();
+  }
+
+  public BackupDirectory.Summary writeBackup() throws IOException {
+    try (FileChannel _ = lockDirectory()) {
+      Files.createDirectories(backup.getBlobDirectory());
+      for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
+        copyGroup(groupId);
+      }
+      DurableFiles.syncPath(backup.getStateDirectory());
+      var summary =
+          new BackupDirectory.Summary(
+              BackupDirectory.FORMAT_VERSION,
+              startTime,
+              context.getConfig().gateShardCount(),
+              blobByteCounts.size(),
+              blobByteCounts.values().stream().mapToLong(Integer::longValue).sum());
+      DurableFiles.writeAtomically(
+          backup.getSummaryFile(), Codec.toJson(summary).getBytes(StandardCharsets.UTF_8));
+      deleteUnusedFiles();
+      return summary;
+    }
+  }
+
+  private FileChannel lockDirectory() throws IOException {
+    Files.createDirectories(
+        backup.path(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Path lockFile = backup.path().resolve("backup.lock");
+    if (!Files.exists(lockFile) && !RaftDirectory.listFiles(backup.path()).isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT, backup.path() + " is neither empty nor a backup");
+    }
+    FileChannel channel =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  /** Takes a newer checkpoint whenever a compaction has retired a blob that is not yet copied. */
+  private void copyGroup(GroupId groupId) throws IOException {
+    Path checkpoint = backup.getCheckpoint(startTime, groupId);
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        downloadCheckpoint(groupId, checkpoint);
+        BackupDirectory.processBlobs(
+            checkpoint, backup.path().resolve("work"), context, groupId, this::copyBlob);
+        return;
+      } catch (FencelineException e) {
+        boolean isTransient =
+            e.getErrorCode() == ErrorCode.BLOB_NOT_FOUND || e.getErrorCode() == ErrorCode.TIMEOUT;
+        if (!isTransient || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void downloadCheckpoint(GroupId groupId, Path checkpoint) throws IOException {
+    Directories.deleteRecursively(checkpoint);
+    Files.createDirectories(checkpoint);
+    StateExport export = context.getGroupClient().call(new ExportState(groupId));
+    for (String fileName : export.fileNames()) {
+      downloadFile(export, fileName, checkpoint.resolve(Path.of(fileName).getFileName()));
+    }
+    DurableFiles.syncPath(checkpoint);
+    context.getTransport().call(export.address(), new DeleteExport(groupId, export.exportId()));
+  }
+
+  private void downloadFile(StateExport export, String fileName, Path file) throws IOException {
+    try (OutputStream output = Files.newOutputStream(file)) {
+      Payload chunk;
+      do {
+        chunk =
+            context
+                .getTransport()
+                .call(
+                    export.address(),
+                    new ReadExport(
+                        export.groupId(), export.exportId(), fileName, Files.size(file)));
+        chunk.writeTo(output);
+      } while (chunk.getByteCount() > 0);
+    }
+    DurableFiles.syncPath(file);
+  }
+
+  private void copyBlob(BlobRef blob) throws IOException {
+    Path file = backup.getBlobFile(blob);
+    if (!blobByteCounts.containsKey(file) && backup.readBlob(blob).isEmpty()) {
+      DurableFiles.writeAtomically(file, new BlobClient(context).read(blob));
+    }
+    blobByteCounts.put(file, blob.byteCount());
+  }
+
+  private void deleteUnusedFiles() throws IOException {
+    for (Path file : RaftDirectory.listFiles(backup.getBlobDirectory())) {
+      if (!blobByteCounts.containsKey(file)) {
+        Files.delete(file);
+      }
+    }
+    for (Path checkpoint : RaftDirectory.listFiles(backup.getStateDirectory())) {
+      if (!checkpoint.getFileName().toString().startsWith(startTime + "-")) {
+        Directories.deleteRecursively(checkpoint);
+      }
+    }
+  }
+}

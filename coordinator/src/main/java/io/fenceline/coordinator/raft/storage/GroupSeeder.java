@@ -1,0 +1,60 @@
+package io.fenceline.coordinator.raft.storage;
+
+import com.alipay.sofa.jraft.entity.EnumOutter;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.RaftOutter;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.LoggedCommand;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.transport.Address;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Writes the Raft state of a group that starts from a checkpoint instead of from nothing. */
+public final class GroupSeeder {
+  /** Not below the last index, so that the empty peers' vote gates recognize a new group. */
+  private static final long TERM = 2;
+
+  private GroupSeeder() {}
+
+  /** Writes a snapshot at index 1, and the start of a token epoch at index 2. */
+  public static void seedGroup(
+      RaftDirectory directory,
+      GroupId groupId,
+      Path checkpoint,
+      List<Address> members,
+      long wallNanos)
+      throws IOException {
+    var snapshots =
+        new LocalSnapshotStorage(
+            directory.getSnapshotDirectory(groupId).toString(), null, new RaftOptions());
+    if (!snapshots.init(null)) {
+      throw new IOException("Cannot create " + directory.getSnapshotDirectory(groupId));
+    }
+    try (var store = new RocksKeyValueStore(directory.getStateDirectory(groupId), checkpoint);
+        SnapshotWriter writer = snapshots.create()) {
+      RaftSnapshots.addCheckpoint(writer, store);
+      writer.saveMeta(
+          RaftOutter.SnapshotMeta.newBuilder()
+              .setLastIncludedIndex(1)
+              .setLastIncludedTerm(TERM)
+              .addAllPeers(members.stream().map(Address::toString).toList())
+              .build());
+    }
+    try (var database = new LogDatabase(directory.getLogDirectory(), false)) {
+      var entry = new LogEntry(EnumOutter.EntryType.ENTRY_TYPE_DATA);
+      entry.setId(new LogId(2, TERM));
+      entry.setData(ByteBuffer.wrap(new LoggedCommand<>(new LogTime(0, wallNanos), null).encode()));
+      var log = new GroupLogStorage(database, groupId);
+      log.reset(2);
+      log.appendEntry(entry);
+      new GroupMetaStorage(database, groupId).setTerm(TERM);
+    }
+  }
+}

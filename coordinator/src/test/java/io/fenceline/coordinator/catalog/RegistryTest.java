@@ -1,0 +1,55 @@
+package io.fenceline.coordinator.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.rpc.catalog.CatalogCommand.DeleteEntry;
+import io.fenceline.rpc.catalog.CatalogCommand.PutEntry;
+import io.fenceline.rpc.catalog.CatalogQuery.GetEntry;
+import io.fenceline.rpc.catalog.CatalogQuery.ListEntries;
+import io.fenceline.rpc.catalog.RegistryEntry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RegistryTest {
+  private final CatalogFixture catalog = new CatalogFixture();
+
+  @Test
+  void distinguishesRetryFromConflictingWrite() {
+    putEntry("users", "ann", RegistryEntry.ABSENT, 1);
+    putEntry("users", "ann", 1, 2);
+
+    putEntry("users", "ann", RegistryEntry.ABSENT, 1);
+
+    CatalogFixture.assertRejected(
+        ErrorCode.SEQUENCE_CONFLICT, () -> putEntry("users", "ann", 1, 3));
+    assertThat(catalog.call(new GetEntry("users", "ann")).decodeValue(Long.class)).isEqualTo(2);
+  }
+
+  @Test
+  void listsKeysOfOneNamespaceByPrefixAndPage() {
+    List.of("a", "ab", "abc", "b")
+        .forEach(key -> putEntry("user", key, RegistryEntry.ANY_VERSION, 1));
+    putEntry("users", "aa", RegistryEntry.ANY_VERSION, 1);
+    catalog.call(new DeleteEntry("user", "b"));
+
+    assertThat(catalog.call(new ListEntries("user", "", null)))
+        .extracting(RegistryEntry::key)
+        .containsExactly("a", "ab", "abc");
+    assertThat(catalog.call(new ListEntries("user", "ab", "ab")))
+        .extracting(RegistryEntry::key)
+        .containsExactly("abc");
+  }
+
+  @Test
+  void refusesControlCharacterInKey() {
+    CatalogFixture.assertRejected(
+        ErrorCode.INVALID_ARGUMENT, () -> putEntry("users", "a\0b", 0, 1));
+  }
+
+  private void putEntry(String namespace, String key, long expectedVersion, long requestId) {
+    catalog.call(
+        new PutEntry(namespace, key, Codec.encode(requestId), expectedVersion, requestId, null));
+  }
+}

@@ -1,0 +1,49 @@
+package io.fenceline.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+
+class LoggedClockTest {
+  private final ManualClock clock = new ManualClock();
+  private final InMemoryGroup<String, ListMachine> group =
+      new InMemoryGroup<>(GroupId.CATALOG, String.class, ListMachine::new, clock);
+
+  @Test
+  void keepsWallTimeIncreasingAfterBackwardJumpAndRestart() {
+    LogTime before = logEntry();
+
+    clock.shiftWallClock(-Times.DAY);
+    group.restartReplica();
+
+    assertThat(logEntry().wallNanos()).isEqualTo(before.wallNanos() + 1);
+  }
+
+  @Test
+  void measuresElapsedTimeWithoutWallClock() {
+    LogTime before = logEntry();
+
+    clock.shiftWallClock(Times.DAY);
+    clock.advanceTime(Times.SECOND);
+
+    assertThat(logEntry().elapsedNanos()).isEqualTo(before.elapsedNanos() + Times.SECOND);
+  }
+
+  @Test
+  void refusesEntryOfUnknownFormatVersion() {
+    byte[] entry = new LoggedCommand<>(LogTime.ZERO, "a").encode();
+    entry[0] = 2;
+
+    assertThatThrownBy(() -> LoggedCommand.decode(ByteBuffer.wrap(entry), String.class))
+        .hasMessageContaining("format_version=2");
+  }
+
+  private LogTime logEntry() {
+    return (LogTime) Futures.await(group.propose("a"));
+  }
+}

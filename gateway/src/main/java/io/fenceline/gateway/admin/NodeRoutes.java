@@ -1,0 +1,113 @@
+package io.fenceline.gateway.admin;
+
+import io.fenceline.client.cluster.NodeApi;
+import io.fenceline.client.http.Empty;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import io.fenceline.rpc.admin.AdminProtocol.ChangeMembership;
+import io.fenceline.rpc.admin.AdminProtocol.DrainNode;
+import io.fenceline.rpc.admin.AdminProtocol.ForgetNode;
+import io.fenceline.rpc.cluster.GroupClient;
+import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
+import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.NodeRole;
+import java.util.Map;
+
+/** Serves {@link NodeApi}. */
+public final class NodeRoutes implements RouteGroup {
+  private final NodeContext context;
+  private final GroupClient groups;
+
+  public NodeRoutes(NodeContext context) {
+    this.context = context;
+    groups = context.getGroupClient();
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.add(NodeApi.ADD_NODE, (_, request) -> addNode(getStatus(request)));
+    router.add(NodeApi.DRAIN_NODE, (_, request) -> drainNode(getStatus(request)));
+    router.add(NodeApi.REMOVE_NODE, (_, request) -> removeNode(getStatus(request)));
+  }
+
+  private Empty addNode(NodeStatus status) {
+    NodeInfo node = status.node();
+    checkState(status.isUp(), "Node %s is down; start it first".formatted(node.nodeId()));
+    // A sole founder that lost its disk would found a second cluster instead of asking its peers.
+    checkState(
+        node.role() != NodeRole.COORDINATOR || context.getConfig().coordinators().size() > 1,
+        "cluster.json lists one coordinator; list the new ones there and restart the nodes first");
+    changeMembership(node, true);
+    groups.call(new DrainNode(node.nodeId(), false));
+    return new Empty();
+  }
+
+  private NodeApi.DrainProgress drainNode(NodeStatus status) {
+    NodeInfo node = status.node();
+    checkState(
+        status.isUp(),
+        "Node %s is down; start it, or use `cluster remove`".formatted(node.nodeId()));
+    if (node.role() == NodeRole.STORE) {
+      checkRemainingStores(node);
+    }
+    changeMembership(node, false);
+    groups.call(new DrainNode(node.nodeId(), true));
+    Map<String, Long> metrics = context.getTransport().call(node.address(), new GetMetrics());
+    return new NodeApi.DrainProgress(metrics.getOrDefault("is_drained", 1L) == 1);
+  }
+
+  private Empty removeNode(NodeStatus status) {
+    NodeInfo node = status.node();
+    checkState(
+        !status.isUp(),
+        "Node %s is running; use `cluster drain`, and then stop it".formatted(node.nodeId()));
+    changeMembership(node, false);
+    groups.call(new ForgetNode(node.nodeId()));
+    return new Empty();
+  }
+
+  private void changeMembership(NodeInfo node, boolean isMember) {
+    if (node.role() == NodeRole.COORDINATOR) {
+      for (GroupId groupId : context.getConfig().listGroupIds()) {
+        groups.call(new ChangeMembership(groupId, node.address(), isMember));
+      }
+    }
+  }
+
+  private void checkRemainingStores(NodeInfo drainedStore) {
+    long domainCount =
+        groups.call(new ListNodes(NodeRole.STORE)).stream()
+            .filter(
+                store -> store.isUp() && !store.isDraining() && !store.node().equals(drainedStore))
+            .map(store -> store.node().failureDomain())
+            .distinct()
+            .count();
+    int copyCount = context.getConfig().copyCount();
+    checkState(
+        domainCount >= copyCount,
+        "Without %s, stores are up in %d failure domains, but each blob needs %d; add a store first"
+            .formatted(drainedStore.nodeId(), domainCount, copyCount));
+  }
+
+  private NodeStatus getStatus(NodeApi.NodeRequest request) {
+    return groups.call(new ListNodes(null)).stream()
+        .filter(status -> status.node().nodeId().name().equals(request.node()))
+        .findFirst()
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.NOT_FOUND,
+                "The cluster has no node '%s'; see `cluster status`".formatted(request.node())));
+  }
+
+  private static void checkState(boolean condition, String message) {
+    if (!condition) {
+      throw new FencelineException(ErrorCode.INVALID_STATE, message);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.fenceline.node.command;
+
+import io.fenceline.coordinator.backup.BackupDirectory;
+import io.fenceline.coordinator.backup.BackupWriter;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.cluster.NodeContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code fenceline cluster backup}. */
+@Command(
+    name = "backup",
+    description = {
+      "Copy the running cluster's metadata and blobs into a directory.",
+      "An earlier backup there is replaced, and its blobs are not copied again."
+    })
+public final class ClusterBackupCommand implements Callable<Integer> {
+  @Mixin private DirectoryOption directoryOption;
+  @Spec private CommandSpec command;
+
+  @Parameters(
+      paramLabel = "BACKUP",
+      description = "An empty or missing directory, or an earlier backup.")
+  private Path backupPath;
+
+  @Override
+  public Integer call() throws IOException {
+    try (NodeContext context = OperatorContext.open(directoryOption.getDirectory())) {
+      BackupDirectory.Summary summary =
+          new BackupWriter(context, new BackupDirectory(backupPath)).writeBackup();
+      command
+          .commandLine()
+          .getErr()
+          .printf(
+              "%s holds everything acknowledged before %s (%d blobs, %d bytes).%n",
+              backupPath,
+              Times.format(summary.startTime()),
+              summary.blobCount(),
+              summary.blobByteCount());
+    }
+    return 0;
+  }
+}

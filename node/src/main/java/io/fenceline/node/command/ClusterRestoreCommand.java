@@ -1,0 +1,100 @@
+package io.fenceline.node.command;
+
+import io.fenceline.coordinator.backup.BackupDirectory;
+import io.fenceline.coordinator.backup.BackupRestorer;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.node.config.NodeCounts;
+import io.fenceline.node.launcher.LocalCluster;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeRole;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code fenceline cluster restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Start a new cluster from a backup.",
+      "DIR is a new directory, or one from 'cluster init' whose nodes have never run."
+    })
+public final class ClusterRestoreCommand implements Callable<Integer> {
+  @Mixin private DirectoryOption directoryOption;
+  @Spec private CommandSpec command;
+
+  @Parameters(paramLabel = "BACKUP", description = "A directory that 'cluster backup' wrote.")
+  private Path backupPath;
+
+  @Option(names = "--host", description = "This machine's name in a topology of several hosts.")
+  private @Nullable String host;
+
+  @Override
+  public Integer call() throws IOException {
+    var backup = new BackupDirectory(backupPath);
+    BackupDirectory.Summary summary = backup.readSummary();
+    ClusterDirectory directory = directoryOption.getDirectory();
+    PrintWriter output = command.commandLine().getErr();
+    try (var _ = directoryOption.lockDirectory()) {
+      if (!directory.isInitialized() && host == null) {
+        LocalCluster.initialize(directory, NodeCounts.getLocalDefault(), summary.gateShardCount());
+      }
+      var cluster = new LocalCluster(directory, host, _ -> LocalCluster.ExtraOptions.NONE);
+      BackupRestorer restorer = restoreMetadata(cluster, backup);
+      if (directory.readTopology().listHosts().size() > 1) {
+        output.println("The metadata is restored. Run 'cluster up' on the other hosts now.");
+      }
+      // Workers start last, because an unfinished run would fail without its inputs.
+      List<NodeProcess> storageNodes = new ArrayList<>(cluster.listNodes(NodeRole.COORDINATOR));
+      storageNodes.addAll(cluster.listNodes(NodeRole.STORE));
+      cluster.startNodes(storageNodes);
+      cluster.awaitReady(storageNodes);
+      try (NodeContext context = OperatorContext.open(directory)) {
+        restorer.restoreBlobs(context);
+      }
+      cluster.start();
+    }
+    output.printf(
+        "The cluster in %s is ready, with the backup of %s.%n",
+        directory.path(), Times.format(summary.startTime()));
+    output.println(ClusterRecoverCommand.NEW_GENERATION_NOTICE);
+    return 0;
+  }
+
+  private static BackupRestorer restoreMetadata(LocalCluster cluster, BackupDirectory backup)
+      throws IOException {
+    ClusterDirectory directory = cluster.getDirectory();
+    List<NodeProcess> coordinators = cluster.listNodes(NodeRole.COORDINATOR);
+    if (coordinators.isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT, "--host must name a host that has a coordinator");
+    }
+    var restorer =
+        new BackupRestorer(
+            backup, directory.readConfig(), coordinators.getFirst().getDataDirectory());
+    if (!restorer.isMetadataRestored()) {
+      if (cluster.listNodes().stream().anyMatch(node -> Files.exists(node.getDataDirectory()))) {
+        throw new FencelineException(
+            ErrorCode.ALREADY_EXISTS,
+            "The cluster in %s already has data; restore into a new --dir"
+                .formatted(directory.path()));
+      }
+      restorer.restoreMetadata();
+    }
+    return restorer;
+  }
+}
