@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 public final class NodeCommands {
   private NodeCommands() {}
 
-  private abstract static class NamedNodeCommand extends ClientCommand {
+  abstract static class NamedNodeCommand extends ClientCommand {
     @Parameters(paramLabel = "NODE", description = "The node's id, such as coordinator-4.")
     String node;
   }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Seals datasets and keeps the snapshots. Confined to its state machine. */
@@ -41,7 +40,7 @@ final class SnapshotTable {
     List<Dataset> sealed =
         selected.stream().map(dataset -> sealDataset(dataset, request.frontier())).toList();
     List<DatasetInfo> infos = sealed.stream().map(datasets::saveDataset).toList();
-    var snapshot = new Snapshot(computeId(infos), datasets.getTime(), infos);
+    var snapshot = new Snapshot(Snapshot.computeId(infos), datasets.getTime(), infos);
     findSnapshot(snapshot.snapshotId()).ifPresent(earlier -> records.delete(createAgeKey(earlier)));
     records.put(CatalogKeys.SNAPSHOTS.add(snapshot.snapshotId()), snapshot);
     records.put(createAgeKey(snapshot), snapshot.snapshotId());
@@ -92,13 +91,6 @@ final class SnapshotTable {
               .formatted(Times.format(frontier), dataset.name(), Times.format(now)));
     }
     return dataset.withFrontier(Math.max(frontier, dataset.sealedFrontier()), dataset.isLive());
-  }
-
-  private static ContentHash computeId(List<DatasetInfo> infos) {
-    return ContentHash.of(
-        infos.stream()
-            .map(info -> info.datasetId() + " " + info.chainHead() + " " + info.frontier())
-            .collect(Collectors.joining("\n", "snapshot\n", "")));
   }
 
   private static Key createAgeKey(Snapshot snapshot) {

@@ -190,11 +190,7 @@ public final class RaftHost implements AutoCloseable {
     NodeMetrics metrics = context.getMetrics();
     metrics.registerGauge("led_group_count", () -> listLedGroupIds().size());
     metrics.registerGauge(
-        "recovering_group_count",
-        () ->
-            members.stream()
-                .filter(member -> member.getGate().getPhase() != VoteGate.Phase.OPEN)
-                .count());
+        "recovering_group_count", () -> members.stream().filter(this::isRecovering).count());
     metrics.registerGauge(
         "raft_term_sum",
         () -> members.stream().mapToLong(member -> member.getMetaStorage().getTerm()).sum());
@@ -203,6 +199,18 @@ public final class RaftHost implements AutoCloseable {
         () ->
             (context.getTimeSource().getWallNanos() - resources.clock().getWallNanos())
                 / Times.MILLISECOND);
+  }
+
+  /** A coordinator that has not been added to a group has nothing to recover. */
+  private boolean isRecovering(RaftMember member) {
+    return switch (member.getGate().getPhase()) {
+      case CLOSED -> true;
+      case CATCHING_UP ->
+          ReplicaState.findNewest(listReachableReplicas(member.getGroupId()))
+              .members()
+              .contains(resources.address());
+      case OPEN -> false;
+    };
   }
 
   private List<RaftMember> listLocalMembers() {

@@ -9,6 +9,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.cluster.ClusterConfig;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
@@ -44,6 +45,7 @@ final class RaftFixture implements AutoCloseable {
           new NodeId("test"), new ClusterSecret(ClusterSecret.generateText()), null);
   private final ClusterConfig config;
   private final Map<Integer, RunningNode> nodes = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> clockShifts = new ConcurrentHashMap<>();
   private final List<String> acknowledgedValues = new ArrayList<>();
 
   RaftFixture(Path directory, int memberCount) {
@@ -73,6 +75,10 @@ final class RaftFixture implements AutoCloseable {
     RunningNode node = nodes.remove(index);
     node.context().close();
     node.host().close();
+  }
+
+  void shiftWallClock(int index, long nanos) {
+    clockShifts.put(index, nanos);
   }
 
   Path getDataDirectory(int index) {
@@ -155,12 +161,26 @@ final class RaftFixture implements AutoCloseable {
             getAddress(index),
             "local",
             getDataDirectory(index));
-    var context = new NodeContext(config, info, credentials, server, TimeSource.SYSTEM);
+    var context = new NodeContext(config, info, credentials, server, createClock(index));
     nodes.put(
         index,
         new RunningNode(
             context,
             RaftHost.start(
                 context, new RaftSettings(SNAPSHOT_ENTRY_COUNT, trustsDisk), List.of(GROUP))));
+  }
+
+  private TimeSource createClock(int index) {
+    return new TimeSource() {
+      @Override
+      public long getWallNanos() {
+        return SYSTEM.getWallNanos() + clockShifts.getOrDefault(index, 0L);
+      }
+
+      @Override
+      public long getMonotonicNanos() {
+        return SYSTEM.getMonotonicNanos() + index * Times.HOUR;
+      }
+    };
   }
 }

@@ -9,6 +9,7 @@ import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.Directories;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,6 +85,21 @@ class RaftRecoveryTest {
 
       assertThat(raft.commitValue().elapsedNanos())
           .isGreaterThan(before.elapsedNanos() + 2 * Times.SECOND);
+    }
+  }
+
+  @Test
+  void logsNeitherJumpOfLeadersWallClock() {
+    try (var raft = new RaftFixture(directory, 3)) {
+      for (long shiftNanos : List.of(Times.DAY, -Times.DAY)) {
+        raft.shiftWallClock(raft.awaitLeader(), shiftNanos);
+
+        LogTime time = raft.commitValue();
+
+        assertThat(time.wallNanos() - TimeSource.SYSTEM.getWallNanos())
+            .isBetween(-Times.HOUR, Times.HOUR);
+        assertThat(time.elapsedNanos()).isLessThan(Times.HOUR);
+      }
     }
   }
 

@@ -1,0 +1,87 @@
+package io.fenceline.testing.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.node.config.NodeCounts;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DisasterRecoveryIT {
+  private final RecordedHistory history = new RecordedHistory();
+
+  @Test
+  void recoversFromOneSurvivorOnlyWhenConfirmed() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().stores(1).workers(1).start()) {
+      Path directory = cluster.getDirectory().path();
+      var catalog = new CatalogClient(cluster.getContext());
+      history.publishNextDay(cluster);
+      assertThat(
+              cluster
+                  .runCli("cluster", "recover", "--dir", directory, "--accept-data-loss")
+                  .stderr())
+          .contains("nothing to recover");
+      NodeProcess survivor = cluster.getNode("coordinator-3");
+      cluster.restartNode(survivor);
+      survivor.kill();
+      Lease lostLease = catalog.acquireImportLease();
+      cluster.getNode("coordinator-1").kill();
+      cluster.getNode("coordinator-2").kill();
+      cluster.getLauncher().startNodes(List.of(survivor));
+
+      CliResult plan =
+          await()
+              .atMost(Duration.ofSeconds(60))
+              .until(
+                  () -> cluster.runCli("cluster", "recover", "--dir", directory),
+                  result -> result.stderr().contains("catalog: entries up to"));
+      assertThat(plan.exitCode()).isEqualTo(1);
+      assertThat(plan.stderr()).contains("is lost", "Nothing was changed");
+      assertThat(cluster.readMetric(survivor, "led_group_count")).isZero();
+      cluster
+          .runCli("cluster", "recover", "--dir", directory, "--accept-data-loss")
+          .requireOutput();
+
+      assertThat(catalog.acquireImportLease().fenceToken()).isGreaterThan(lostLease.fenceToken());
+      history.verifyAndExtend(cluster);
+
+      NodeReplacementIT.startNewNodes(cluster, new NodeCounts(5, 0, 0, 0));
+      cluster.runCli("cluster", "add", "coordinator-4").requireOutput();
+      cluster.runCli("cluster", "add", "coordinator-5").requireOutput();
+      survivor.kill();
+      history.verifyAndExtend(cluster);
+    }
+  }
+
+  @Test
+  void restoresBackupIntoNewCluster(@TempDir Path backup) {
+    try (TestCluster original =
+        TestCluster.builder().coordinators(1).stores(1).workers(1).start()) {
+      Path directory = original.getDirectory().path();
+      for (int backupCount = 0; backupCount < 2; backupCount++) {
+        history.publishNextDay(original);
+        original.runCli("cluster", "backup", backup, "--dir", directory).requireOutput();
+      }
+      assertThat(original.runCli("cluster", "restore", backup, "--dir", directory).stderr())
+          .contains("already has data");
+    }
+
+    try (TestCluster restored = TestCluster.builder().workers(1).create()) {
+      restored
+          .runCli("cluster", "restore", backup, "--dir", restored.getDirectory().path())
+          .requireOutput();
+      restored.wipeNode(restored.getNode("coordinator-1"));
+
+      history.verifyAndExtend(restored);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.fenceline.testing.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.node.config.NodeCounts;
+import io.fenceline.node.config.Topology;
+import io.fenceline.node.launcher.LocalCluster;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NodeReplacementIT {
+  private final RecordedHistory history = new RecordedHistory();
+
+  /** Adds nodes to the topology until it has {@code counts}, and starts only the new ones. */
+  static void startNewNodes(TestCluster cluster, NodeCounts counts) throws IOException {
+    ClusterDirectory directory = cluster.getDirectory();
+    Topology before = directory.readTopology();
+    directory.writeTopology(LocalCluster.growTopology(before, LocalCluster.LOOPBACK_HOST, counts));
+    cluster.listNodes().stream()
+        .filter(node -> !before.nodes().contains(node.getSpec()))
+        .forEach(cluster::startNode);
+  }
+
+  @Test
+  void replacesCoordinatorsStoreAndWorkerOnline() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().stores(1).workers(1).start()) {
+      history.publishNextDay(cluster);
+      assertThat(cluster.runCli("cluster", "drain", "store-1").stderr())
+          .contains("add a store first");
+      assertThat(cluster.runCli("cluster", "remove", "store-1").stderr()).contains("is running");
+      startNewNodes(cluster, new NodeCounts(4, 2, 1, 2));
+
+      cluster.runCli("cluster", "add", "coordinator-4").requireOutput();
+      for (String name : List.of("coordinator-1", "store-1", "worker-1")) {
+        cluster.runCli("cluster", "drain", name).requireOutput();
+        removeNode(cluster, name);
+      }
+      history.verifyAndExtend(cluster);
+
+      cluster.wipeNode(cluster.getNode("coordinator-2"));
+      assertThat(cluster.runCli("cluster", "drain", "coordinator-3").stderr())
+          .contains("would have no quorum");
+      startNewNodes(cluster, new NodeCounts(5, 0, 0, 0));
+      cluster.runCli("cluster", "add", "coordinator-5").requireOutput();
+      removeNode(cluster, "coordinator-2");
+      cluster.getNode("coordinator-3").kill();
+
+      history.verifyAndExtend(cluster);
+      assertThat(cluster.runCli("cluster", "status").requireOutput())
+          .doesNotContain("coordinator-1", "coordinator-2", "store-1", "worker-1");
+    }
+  }
+
+  private static void removeNode(TestCluster cluster, String name) {
+    cluster.wipeNode(cluster.getNode(name));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptions()
+        .untilAsserted(() -> cluster.runCli("cluster", "remove", name).requireOutput());
+  }
+}
