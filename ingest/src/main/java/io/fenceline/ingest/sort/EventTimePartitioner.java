@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * Partitions any number of rows, added in any order, into disjoint ranges of event time that each
@@ -55,8 +56,8 @@ public final class EventTimePartitioner implements AutoCloseable {
   }
 
   /**
-   * Returns readers of partitions of about {@code maxRowCount} rows, in event time order. In a
-   * partition, rows with one event time keep the order of their batches' ordinals and rows.
+   * Returns readers of partitions of up to about {@code maxRowCount} rows, in event time order. In
+   * a partition, rows with one event time keep the order of their batches' ordinals and rows.
    */
   public List<Supplier<RecordBatch>> listPartitions(int maxRowCount) {
     List<SortedRun> runs = List.copyOf(runsByFirstOrdinal.values());
@@ -68,14 +69,18 @@ public final class EventTimePartitioner implements AutoCloseable {
         (long) Long.BYTES * (SortedRun.FIRST_VALUE + schema.columns().size())
             + runs.stream().mapToLong(SortedRun::getDictionaryByteCount).sum() / rowCount;
     long rowLimit = Math.clamp(PARTITION_BYTE_COUNT / rowByteCount, 1, maxRowCount);
-    long targetRowCount = Math.ceilDiv(rowCount, Math.ceilDiv(rowCount, rowLimit));
 
     List<Supplier<RecordBatch>> partitions = new ArrayList<>();
     long previousTime = Long.MIN_VALUE;
     long previousCount = 0;
     while (previousCount < rowCount) {
       long afterTime = previousTime;
-      long throughTime = findTimeOfRow(runs, Math.min(rowCount, previousCount + targetRowCount));
+      long throughTime =
+          rowCount - previousCount <= rowLimit
+              ? findTimeOfRow(runs, rowCount)
+              : findRoundTime(
+                  findTimeOfRow(runs, previousCount + Math.ceilDiv(rowLimit, 3)),
+                  findTimeOfRow(runs, previousCount + rowLimit));
       long count = countRowsThrough(runs, throughTime);
       checkPartitionSize(count - previousCount, rowByteCount, throughTime);
       partitions.add(() -> new Partition(runs, afterTime, throughTime).readBatch(schema));
@@ -99,6 +104,18 @@ public final class EventTimePartitioner implements AutoCloseable {
                   (MAX_PARTITION_BYTE_COUNT - PARTITION_BYTE_COUNT) / rowByteCount,
                   Times.format(eventTime)));
     }
+  }
+
+  /** Returns the roundest time in [low, high], so that bar blocks seldom divide a segment. */
+  private static long findRoundTime(long low, long high) {
+    return LongStream.concat(
+            LongStream.iterate(128 * Times.DAY, unit -> unit >= Times.DAY, unit -> unit / 2),
+            LongStream.of(32 * 60, 16 * 60, 8 * 60, 4 * 60, 2 * 60, 60, 1)
+                .map(seconds -> seconds * Times.SECOND))
+        .filter(unit -> Math.floorDiv(high, unit) >= Math.ceilDiv(low, unit))
+        .map(unit -> Math.floorDiv(high, unit) * unit)
+        .findFirst()
+        .orElse(high);
   }
 
   /** Returns the least event time with {@code rowCount} or more rows at or before it. */

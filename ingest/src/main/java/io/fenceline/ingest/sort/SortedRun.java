@@ -7,7 +7,6 @@ import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.PackedLongsEncoder;
 import io.fenceline.core.segment.SectionFormat;
 import io.fenceline.core.segment.StringTable;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +33,8 @@ final class SortedRun {
   record Field(PackedLongs values, @Nullable PackedLongs nulls, StringTable dictionary) {}
 
   private final int rowCount;
+  private final long minEventTime;
+  private final long maxEventTime;
   private final List<Field> fields = new ArrayList<>();
 
   SortedRun(MemorySegment memory, int rowCount) {
@@ -48,6 +49,8 @@ final class SortedRun {
               nulls.byteSize() == 0 ? null : new PackedLongs(nulls),
               new StringTable(sections.next())));
     }
+    minEventTime = fields.get(EVENT_TIME).values().get(0);
+    maxEventTime = fields.get(EVENT_TIME).values().get(rowCount - 1);
   }
 
   static byte[] encode(RecordBatch batch) {
@@ -74,16 +77,12 @@ final class SortedRun {
     return fields.get(fieldIndex);
   }
 
-  long getEventTime(int row) {
-    return fields.get(EVENT_TIME).values().get(row);
-  }
-
   /** Returns the number of rows with an event time at or before {@code time}. */
   int countRowsThrough(long time) {
-    if (time < getEventTime(0)) {
+    if (time < minEventTime) {
       return 0;
     }
-    return time >= getEventTime(rowCount - 1)
+    return time >= maxEventTime
         ? rowCount
         : fields.get(EVENT_TIME).values().findFirstAbove(0, rowCount, time);
   }
@@ -94,14 +93,12 @@ final class SortedRun {
 
   private static final class Encoder {
     private final List<MemorySegment> sections = new ArrayList<>();
-    private final long[] sortedRows;
+    private final int[] sortedRows;
     private final long[] buffer;
 
     Encoder(RecordBatch batch) {
-      buffer = Arrays.copyOf(batch.eventTimes(), batch.rowCount());
-      sortedRows = new long[batch.rowCount()];
-      Arrays.setAll(sortedRows, row -> row);
-      LongArrays.radixSort(buffer, sortedRows);
+      buffer = new long[batch.rowCount()];
+      sortedRows = TimeOrder.sortRows(batch.eventTimes(), batch.rowCount());
     }
 
     void addField(ValueColumn column) {
@@ -121,7 +118,7 @@ final class SortedRun {
 
     private MemorySegment packValues(long[] values) {
       for (int row = 0; row < buffer.length; row++) {
-        buffer[row] = values[(int) sortedRows[row]];
+        buffer[row] = values[sortedRows[row]];
       }
       return PackedLongsEncoder.encode(buffer);
     }

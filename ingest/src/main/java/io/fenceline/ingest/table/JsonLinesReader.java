@@ -10,6 +10,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 
 /**
@@ -45,7 +46,11 @@ final class JsonLinesReader implements FormatReader {
         if (token.isStructStart()) {
           chunk.setCell(index, parser.readValueAsTree().toString(), true);
         } else if (token != JsonToken.VALUE_NULL) {
-          chunk.setCell(index, parser.getString(), token == JsonToken.VALUE_STRING);
+          String text = parser.getString();
+          // Exchanges send prices as strings, so quotes alone do not make a number text.
+          boolean endsWithDigit =
+              !text.isEmpty() && Character.isDigit(text.charAt(text.length() - 1));
+          chunk.setCell(index, text, token == JsonToken.VALUE_STRING && !endsWithDigit);
         }
       }
     }
@@ -83,6 +88,7 @@ final class JsonLinesReader implements FormatReader {
     return Codec.getJsonMapper()
         .reader()
         .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
         .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
         .createParser(file.openText(charset));
   }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class TableReader implements AutoCloseable {
 
   private static final int MAX_CHUNK_CELL_COUNT = 1 << 20;
   private static final int PREFIX_BYTE_COUNT = 256;
+  private static final Pattern JSON_START = Pattern.compile("[\\s\\[]*\\{");
 
   private final SourceFile file;
   private final InputFormat format;
@@ -61,8 +63,8 @@ public final class TableReader implements AutoCloseable {
         || magic.startsWith(ArrowIpcReader.STREAM_MAGIC)) {
       return InputFormat.ARROW;
     }
-    String text = new String(prefix, UTF_8).replace("\uFEFF", "").stripLeading();
-    return text.startsWith("{") ? InputFormat.JSONL : InputFormat.CSV;
+    String text = new String(prefix, UTF_8).replace("\uFEFF", "");
+    return JSON_START.matcher(text).lookingAt() ? InputFormat.JSONL : InputFormat.CSV;
   }
 
   public SourceFile getFile() {

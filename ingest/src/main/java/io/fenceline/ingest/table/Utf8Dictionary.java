@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 /** Assigns codes to UTF-8 values. A repeated short value, like a symbol, allocates nothing. */
 final class Utf8Dictionary {
   private final StringDictionary strings = new StringDictionary();
-  private final Long2IntOpenHashMap codesByPackedValue = new Long2IntOpenHashMap(1 << 10, 0.5f);
+  private final Long2IntOpenHashMap codesByPackedValue = new Long2IntOpenHashMap(1 << 10, 0.25f);
 
   /** Returns the value's code, or -1 if it is not valid UTF-8. */
   int intern(byte[] bytes, int offset, int length) {

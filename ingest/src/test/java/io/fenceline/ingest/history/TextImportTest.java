@@ -182,6 +182,19 @@ class TextImportTest {
   }
 
   @Test
+  void readsNumbersInJsonStringsAndPythonsNaN() {
+    String text =
+        """
+        {"symbol":"A","event_time":"@","known_time":"@","price":"61.50","size":NaN}
+        """
+            .replace("@", TIME);
+
+    assertThat(new ImportFixture("").importText(text).getFirst()).endsWith("|61.5|null");
+    assertThatThrownBy(() -> new ImportFixture("").importText("[" + text + "]"))
+        .hasMessageContaining("expected one JSON object a line");
+  }
+
+  @Test
   void refusesCompositeKeysThatCouldCollide() {
     String text = "a,symbol,event_time,known_time\nx:y,z,@,@\n".replace("@", TIME);
 
