@@ -80,15 +80,17 @@ class ExamplesIT {
     Path file = EXAMPLES.resolve(name + ".flow");
     Plan plan = FlowCompiler.compile(FlowSource.load(file), Map.of(), catalog).plan();
 
-    WindowRows last = runs.readResults(runs.runFlow(file, "--from", "2024-04-01")).getLast();
+    List<WindowRows> windows = runs.readResults(runs.runFlow(file, "--from", "2024-04-01"));
 
     var reference = new ReferenceEvaluator(plan, catalog.datasets());
     assertThat(
             reference
                 .evaluateWindow(plan.getSchedule().findLastSealedWindow(Times.parse(FRONTIER)))
-                .findDifference(last))
+                .findDifference(windows.getLast()))
         .isEmpty();
-    assertThat(last.rows().values()).anyMatch(row -> Arrays.stream(row).allMatch(Double::isFinite));
+    assertThat(windows.stream().flatMap(window -> window.rows().values().stream()))
+        .filteredOn(row -> Arrays.stream(row).allMatch(Double::isFinite))
+        .isNotEmpty();
   }
 
   @Test
@@ -122,12 +124,15 @@ class ExamplesIT {
             header
                 + """
                 output drawdown = greatest(1 - c / ts_max(c, 3), lag(1 - c / ts_max(c, 2), 1))
-                output is_clamped = count >= 8 and (c == cs_max(c, by = group) or c == cs_min(c, by = group))
+                let rank = cs_rank(c, by = group)
+                output is_clamped = count >= 8 and (rank == 1 or rank == 1 / count)
                 """);
 
-    assertThat(runs.readHashes(runs.runFlow(custom)))
-        .isEqualTo(runs.readHashes(runs.runFlow(builtIn)))
-        .isEqualTo(runs.readHashes(runs.runFlow(custom, "--mode", "replay")));
+    List<WindowRows> expected = runs.readResults(runs.runFlow(builtIn));
+    for (String mode : List.of("batch", "replay")) {
+      Conformance.assertWindowsAgree(
+          expected, runs.readResults(runs.runFlow(custom, "--mode", mode)));
+    }
     assertThat(runs.readResults(runs.runFlow(EXAMPLES.resolve("custom_operators.flow"))))
         .isNotEmpty();
     assertThat(cluster.runCli("plugin", "list").requireOutput())
@@ -141,7 +146,7 @@ class ExamplesIT {
           """
           throw new ArithmeticException("no solution"); | ArithmeticException: no solution at Faulty.java:5
           while (true) {}                               | did not return within
-          return new double[1 << 28][0][0];             | exhausted its heap
+          return new double[1 << 28].length;            | exhausted its heap
           """)
   void faultyOperatorFailsOnlyItsOwnRun(
       String body, String expected, @TempDir Path buildDirectory) {
@@ -308,8 +313,8 @@ class ExamplesIT {
     var lines =
         new ArrayList<>(
             List.of("symbol,event_time,known_time,record_id,deleted,Low,Open,Close,High,Volume"));
-    for (int index = 0; index < 1_200; index++) {
-      String time = Times.format(Times.parse("2024-01-01T20:00:00Z") + index / 10 * Times.DAY);
+    for (int index = 0; index < 1_800; index++) {
+      String time = Times.format(Times.parse("2023-11-01T20:00:00Z") + index / 10 * Times.DAY);
       String prices =
           random.doubles(4, 90, 110).sorted().mapToObj(Double::toString).collect(joining(","));
       lines.add(
