@@ -1,10 +1,10 @@
 package io.fenceline.flow.operator;
 
-import io.fenceline.flow.kernel.aggregate.AggregateKernel.Fold;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel.Latest;
 import io.fenceline.flow.kernel.aggregate.CountFold;
+import io.fenceline.flow.kernel.aggregate.EdgeFold;
 import io.fenceline.flow.kernel.aggregate.ExtremeFold;
-import io.fenceline.flow.kernel.aggregate.OrderedFolds;
+import io.fenceline.flow.kernel.aggregate.ProductFold;
 import io.fenceline.flow.kernel.aggregate.SumFold;
 import java.util.List;
 
@@ -15,11 +15,11 @@ final class AggregateOperators {
           define("first", "The number or string e of the bar's first record.")
               .anyValues("e")
               .keepArgumentType()
-              .kernel(_ -> (Fold) OrderedFolds::findFirst),
+              .kernel(_ -> EdgeFold.FIRST),
           define("last", "The number or string e of the bar's last record.")
               .anyValues("e")
               .keepArgumentType()
-              .kernel(_ -> (Fold) OrderedFolds::findLast),
+              .kernel(_ -> EdgeFold.LAST),
           define("min", "The minimum of e over the bar's records.")
               .values("e")
               .kernel(_ -> ExtremeFold.createMinimum()),
@@ -31,7 +31,7 @@ final class AggregateOperators {
               .kernel(_ -> SumFold.createSum()),
           define("product", "The product of e over the bar's records.")
               .values("e")
-              .kernel(_ -> (Fold) OrderedFolds::computeProduct),
+              .kernel(_ -> new ProductFold()),
           define("mean", "The mean of e over the bar's records.")
               .values("e")
               .kernel(_ -> SumFold.createMean()),

@@ -9,6 +9,8 @@ import io.fenceline.testing.generator.Precision;
 import io.fenceline.testing.generator.TestSegments;
 import io.fenceline.testing.reference.TestCatalog;
 import java.lang.foreign.MemorySegment;
+import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** Seeded data, and flows whose output number i is one random aggregate at age i. */
@@ -17,9 +19,17 @@ final class AggregateScenario {
   final TestCatalog catalog;
 
   AggregateScenario(long seed, Precision precision) {
+    this(seed, precision, DataGenerator.KEYS.subList(0, 5));
+  }
+
+  private AggregateScenario(long seed, Precision precision, List<String> keys) {
     random = new SplittableRandom(seed);
-    catalog =
-        new DataGenerator(random, precision).generateCatalog(DataGenerator.KEYS.subList(0, 5));
+    catalog = new DataGenerator(random, precision).generateCatalog(keys);
+  }
+
+  /** Has hundreds of records in one key's bars, which span pages and get summaries. */
+  static AggregateScenario createDense(long seed) {
+    return new AggregateScenario(seed, Precision.FULL, Collections.nCopies(200, "NA"));
   }
 
   TestSegments partitionRandomly() {

@@ -51,7 +51,10 @@ class VersionedBarsTest {
   @Test
   void replayEqualsBlocksFromAnyStart() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      var scenario = new AggregateScenario(seed, Precision.FULL);
+      var scenario =
+          seed % 5 == 0
+              ? AggregateScenario.createDense(seed)
+              : new AggregateScenario(seed, Precision.FULL);
       String flow = scenario.generateFlow();
       Plan plan = scenario.catalog.compileFlow(flow);
       long first = findWindowAfter(plan, scenario.random.nextInt(40));

@@ -31,6 +31,18 @@ public final class BarRange {
     lastAsOfTime = addSaturating(schedule.getBarEnd(lastStep), schedule.getDelay());
   }
 
+  private BarRange(Schedule schedule, long eventTime) {
+    this.schedule = schedule;
+    firstBar = schedule.findBar(eventTime);
+    boundaries = new long[] {eventTime - 1, eventTime};
+    lastAsOfTime = Long.MIN_VALUE;
+  }
+
+  /** Returns a range whose only bar covers only {@code eventTime}. */
+  static BarRange ofInstant(Schedule schedule, long eventTime) {
+    return new BarRange(schedule, eventTime);
+  }
+
   /** Returns {@code time + duration}, or {@link Long#MAX_VALUE} on overflow. */
   public static long addSaturating(long time, long duration) {
     return time > Long.MAX_VALUE - duration ? Long.MAX_VALUE : time + duration;

@@ -4,7 +4,10 @@ import static io.fenceline.engine.bars.fold.AggregateFolder.isSameValue;
 import static io.fenceline.engine.bars.fold.AggregateFolder.normalizeValue;
 
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
+import io.fenceline.flow.kernel.aggregate.FoldSummary;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes an aggregate over each bar's own records. Rows that are not visible are masked with NaN,
@@ -16,6 +19,8 @@ final class CellFolder implements AggregateFolder {
   private final AggregateKernel.Fold kernel;
   private final CellSink sink;
   private double[] irregularValues = {};
+  private double[] rowValues = {};
+  private double lastResult;
 
   CellFolder(RecordValues source, AggregateKernel.Fold kernel, CellSink sink) {
     this.source = source;
@@ -27,6 +32,7 @@ final class CellFolder implements AggregateFolder {
   @Override
   public boolean tryFoldKey(int slot, BarRange range) {
     double[] values = source.evaluate();
+    rowValues = values;
     if (table.completeAfterTime > range.getStartTime(0)) {
       return false;
     }
@@ -35,6 +41,7 @@ final class CellFolder implements AggregateFolder {
     for (int cell = 0; cell < table.cellCount; cell++) {
       double value =
           normalizeValue(kernel.fold(values, table.cellStarts[cell], table.cellStarts[cell + 1]));
+      lastResult = value;
       if (!Double.isNaN(value)) {
         sink.addCell(slot, table.cellBars[cell], value);
       }
@@ -46,6 +53,36 @@ final class CellFolder implements AggregateFolder {
       values[table.irregularRows[index]] = irregularValues[index];
     }
     return true;
+  }
+
+  /** Summarizes the last folded cell, which has no revisions. */
+  @Nullable FoldSummary summarizeCell() {
+    return kernel.summarize(lastResult);
+  }
+
+  /** Returns the event time of that cell's first or last value; the opposite end if it has none. */
+  long findEdgeTime(boolean isFirst) {
+    int row = isFirst ? 0 : table.rowCount - 1;
+    for (int remaining = table.rowCount - 1; remaining > 0 && !hasValue(row); remaining--) {
+      row += isFirst ? 1 : -1;
+    }
+    return table.eventTimes[row];
+  }
+
+  /** Adds the loaded rows, which have no revisions, to {@code summary}, or subtracts them. */
+  void updateSummary(FoldSummary summary, boolean isAdded) {
+    rowValues = source.evaluate();
+    for (int row = 0; row < table.rowCount; row++) {
+      if (hasValue(row)) {
+        summary.replace(
+            isAdded ? Double.NaN : rowValues[row], isAdded ? rowValues[row] : Double.NaN);
+      }
+    }
+  }
+
+  private boolean hasValue(int row) {
+    return !Double.isNaN(rowValues[row])
+        && Arrays.binarySearch(table.irregularRows, 0, table.irregularCount, row) < 0;
   }
 
   private void maskInvisibleRows(double[] values) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
+import io.fenceline.flow.kernel.aggregate.FoldSummary;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
@@ -27,6 +28,7 @@ public final class KeyFolder {
   private static final int INITIAL_EARLIER_ROW_COUNT = 4;
   private static final int EARLIER_ROW_GROWTH_FACTOR = 8;
 
+  private final Schedule schedule;
   private final RecordReader[] readers;
   private final long[] reaches;
   private final AggregateFolder[] folders;
@@ -46,6 +48,7 @@ public final class KeyFolder {
       Schedule schedule,
       StringDictionary strings,
       Function<Input, RecordReader> readerFactory) {
+    this.schedule = schedule;
     Map<Input, Long> reachByInput = new InputUsage(aggregates).getReaches();
     List<Input> inputs = List.copyOf(reachByInput.keySet());
     readers = inputs.stream().map(readerFactory).toArray(RecordReader[]::new);
@@ -88,6 +91,39 @@ public final class KeyFolder {
       while (!folder.tryFoldKey(slot, range)) {
         earlierRowCount = Math.multiplyExact(earlierRowCount, EARLIER_ROW_GROWTH_FACTOR);
         loadKey(slot, range, earlierRowCount);
+      }
+    }
+  }
+
+  /**
+   * After a fold of one bar without revisions, summarizes it. Returns null if it has fewer than
+   * {@code minRowCount} rows, or if an aggregate cannot be summarized.
+   */
+  public @Nullable CellSummary summarizeCell(int minRowCount) {
+    if (!timelines.isEmpty() || readers[0].getTable().rowCount < minRowCount) {
+      return null;
+    }
+    List<FoldSummary> summaries = new ArrayList<>();
+    long firstTime = Long.MIN_VALUE;
+    long lastTime = Long.MAX_VALUE;
+    for (AggregateFolder each : folders) {
+      var folder = (CellFolder) each;
+      FoldSummary summary = folder.summarizeCell();
+      if (summary == null) {
+        return null;
+      }
+      summaries.add(summary);
+      firstTime = Math.max(firstTime, folder.findEdgeTime(true));
+      lastTime = Math.min(lastTime, folder.findEdgeTime(false));
+    }
+    return new CellSummary(firstTime, lastTime, List.copyOf(summaries));
+  }
+
+  /** Adds the key's records at {@code eventTime} to {@code summary}, or subtracts them. */
+  public void updateSummary(CellSummary summary, int slot, long eventTime, boolean isAdded) {
+    if (loadKey(slot, BarRange.ofInstant(schedule, eventTime), 0)) {
+      for (int index = 0; index < folders.length; index++) {
+        ((CellFolder) folders[index]).updateSummary(summary.aggregates().get(index), isAdded);
       }
     }
   }

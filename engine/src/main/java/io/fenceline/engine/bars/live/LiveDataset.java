@@ -90,10 +90,10 @@ final class LiveDataset {
         readers.stream().mapToLong(LiveScan::getReleasedTime).max().orElse(Long.MIN_VALUE);
     PendingSegment.VersionSink sink =
         (slot, fields) -> {
-          view.addVersion(slot, fields);
           if (fields[KeyRecords.EVENT_TIME] <= releasedTime) {
             readers.forEach(scan -> scan.markChanged(slot, fields[KeyRecords.EVENT_TIME]));
           }
+          view.addVersion(slot, fields);
         };
     pendingSegments.forEach(segment -> segment.drainRows(time, view, sink));
     pendingSegments.removeIf(PendingSegment::isEmpty);

@@ -6,12 +6,13 @@ import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
+import io.fenceline.engine.bars.fold.CellSummary;
 import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.engine.bars.fold.KeyFolder;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +22,7 @@ import java.util.stream.IntStream;
 
 /**
  * Computes aggregates that read the same rows, step by step from the current views. A step folds
- * the new bar, and folds again only the cells that a changed record can reach. No value is carried
- * from step to step, so a result cannot depend on when the scan started. Not thread-safe.
+ * the new bar, and folds again only the cells that a changed record can reach. Not thread-safe.
  */
 final class LiveScan {
   private final List<Node.Aggregate> aggregates;
@@ -32,7 +32,8 @@ final class LiveScan {
   private final List<LiveDataset> inputs;
   private final List<SingleCell> cells;
   private final KeyFolder folder;
-  private final Int2ObjectOpenHashMap<LongArrayList> changedTimesBySlot =
+  private final SummaryCache summaries;
+  private final Int2ObjectOpenHashMap<LongOpenHashSet> changedTimesBySlot =
       new Int2ObjectOpenHashMap<>();
   private int lookbackBars;
   private int lastCellCount;
@@ -61,6 +62,7 @@ final class LiveScan {
             strings,
             input ->
                 new ViewReader(datasets.apply(input)::getView, keys.createFilter(input.keys())));
+    summaries = new SummaryCache(schedule, folder);
     moveToStep(firstStep);
   }
 
@@ -94,11 +96,13 @@ final class LiveScan {
       markChangesSinceLastStep();
     }
     this.lookbackBars = lookbackBars;
+    summaries.discardBefore(nextStep - lookbackBars);
   }
 
   /** Finds the changes that arrived before this scan existed, or outside its earlier lookback. */
   private void markChangesSinceLastStep() {
     flushViews();
+    summaries.discardBefore(Long.MAX_VALUE);
     long lastAsOfTime = BarRange.addSaturating(releasedTime, schedule.getDelay());
     for (LiveDataset dataset : inputs) {
       for (int slot : IntStream.range(0, keys.getSlotCount()).toArray()) {
@@ -122,9 +126,11 @@ final class LiveScan {
     return releasedTime;
   }
 
+  /** Notes a change before the view applies it. */
   void markChanged(int slot, long eventTime) {
-    if (eventTime <= releasedTime) {
-      changedTimesBySlot.computeIfAbsent(slot, _ -> new LongArrayList()).add(eventTime);
+    if (eventTime <= releasedTime
+        && changedTimesBySlot.computeIfAbsent(slot, _ -> new LongOpenHashSet(2)).add(eventTime)) {
+      summaries.applyRecords(slot, eventTime, false);
     }
   }
 
@@ -136,6 +142,7 @@ final class LiveScan {
     var range = new BarRange(schedule, nextStep, 1, 0);
     for (int slot = 0; slot < keys.getSlotCount(); slot++) {
       folder.foldKey(slot, range);
+      summaries.recordFold(slot, nextStep);
       for (int index = 0; index < updates.length; index++) {
         updates[index].addCell(slot, cells.get(index).takeValue());
       }
@@ -149,20 +156,32 @@ final class LiveScan {
 
   private void reviseKey(int slot, long[] changedTimes, BarUpdate[] updates) {
     Arrays.sort(changedTimes);
+    for (long time : changedTimes) {
+      summaries.applyRecords(slot, time, true);
+    }
     long bar = Math.max(schedule.getFirstBar(), nextStep - lookbackBars);
     // The bars from `bar` on depend on no record at or before this time.
     long dependencyBound = findExpiryTime(schedule, bar, folder.getMaxReach());
     for (long time : changedTimes) {
       while (time > dependencyBound && bar < nextStep) {
         bar = Math.max(bar, schedule.findBar(time));
-        folder.foldKey(slot, new BarRange(schedule, bar, 1, 0));
-        for (int index = 0; index < updates.length; index++) {
-          updates[index].addRevision(bar, slot, cells.get(index).takeValue());
-        }
-        dependencyBound = folder.findDependencyBound();
-        bar++;
+        dependencyBound = reviseCell(slot, bar++, updates);
       }
     }
+  }
+
+  /** Reports a cell's new values. Later bars depend on no record up to the returned time. */
+  private long reviseCell(int slot, long bar, BarUpdate[] updates) {
+    CellSummary summary = summaries.findValidSummary(slot, bar);
+    if (summary == null) {
+      folder.foldKey(slot, new BarRange(schedule, bar, 1, 0));
+      summaries.recordFold(slot, bar);
+    }
+    for (int index = 0; index < updates.length; index++) {
+      double value = summary == null ? cells.get(index).takeValue() : summary.getValue(index);
+      updates[index].addRevision(bar, slot, value);
+    }
+    return summary == null ? folder.findDependencyBound() : schedule.getBarEnd(bar);
   }
 
   private void flushViews() {
@@ -171,6 +190,7 @@ final class LiveScan {
 
   private void moveToStep(long step) {
     nextStep = step;
+    summaries.discardBefore(step - lookbackBars);
     boolean canRevise = step > schedule.getFirstBar() && step <= schedule.getLastBar();
     releasedTime = canRevise ? schedule.getBarEnd(step - 1) : Long.MIN_VALUE;
   }

@@ -1,6 +1,7 @@
 package io.fenceline.flow.kernel.aggregate;
 
 import io.fenceline.flow.operator.Kernel;
+import org.jspecify.annotations.Nullable;
 
 /** Computes an aggregate. NaN is null, and the engine turns any non-finite result into null. */
 public sealed interface AggregateKernel extends Kernel {
@@ -21,6 +22,11 @@ public sealed interface AggregateKernel extends Kernel {
     /** Returns what {@link #fold} would now return for the last folded range. */
     default double refold(double[] values, int from, int to) {
       return fold(values, from, to);
+    }
+
+    /** Copies the state of the last fold, which gave {@code result}. Null if there is none. */
+    default @Nullable FoldSummary summarize(double result) {
+      return null;
     }
   }
 

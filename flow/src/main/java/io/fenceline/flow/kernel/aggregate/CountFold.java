@@ -1,7 +1,7 @@
 package io.fenceline.flow.kernel.aggregate;
 
 /** Counts the records. */
-public final class CountFold implements AggregateKernel.Fold {
+public final class CountFold extends IncrementalFold {
   private int count;
 
   @Override
@@ -10,7 +10,7 @@ public final class CountFold implements AggregateKernel.Fold {
     for (int index = from; index < to; index++) {
       replace(Double.NaN, values[index]);
     }
-    return refold(values, from, to);
+    return getResult();
   }
 
   @Override
@@ -19,7 +19,14 @@ public final class CountFold implements AggregateKernel.Fold {
   }
 
   @Override
-  public double refold(double[] values, int from, int to) {
+  public FoldSummary summarize(double result) {
+    var copy = new CountFold();
+    copy.count = count;
+    return copy;
+  }
+
+  @Override
+  public double getResult() {
     return count == 0 ? Double.NaN : count;
   }
 }

@@ -1,7 +1,7 @@
 package io.fenceline.flow.kernel.aggregate;
 
 /** Finds the minimum or maximum. It rescans a bar only when a revision removes the extreme. */
-public final class ExtremeFold implements AggregateKernel.Fold {
+public final class ExtremeFold extends IncrementalFold {
   private final double sign;
   private double signedMaximum;
   private boolean isExtremeRemoved;
@@ -40,7 +40,19 @@ public final class ExtremeFold implements AggregateKernel.Fold {
   }
 
   @Override
-  public double refold(double[] values, int from, int to) {
-    return isExtremeRemoved ? fold(values, from, to) : sign * signedMaximum;
+  public boolean isValid() {
+    return !isExtremeRemoved;
+  }
+
+  @Override
+  public double getResult() {
+    return sign * signedMaximum;
+  }
+
+  @Override
+  public FoldSummary summarize(double result) {
+    var copy = new ExtremeFold(sign);
+    copy.signedMaximum = signedMaximum;
+    return copy;
   }
 }

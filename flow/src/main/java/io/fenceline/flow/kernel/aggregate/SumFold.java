@@ -10,7 +10,7 @@ import java.math.BigDecimal;
  * errorBound}, which is 0 unless the values span more than about 100 bits. If the bound leaves the
  * rounding in doubt, the bar is summed again in arbitrary precision.
  */
-public final class SumFold implements AggregateKernel.Fold {
+public final class SumFold extends IncrementalFold {
   private static final int STRIP_LENGTH = 256;
 
   private final boolean isMean;
@@ -47,7 +47,7 @@ public final class SumFold implements AggregateKernel.Fold {
         addStripWithNewLimit(values, start, end);
       }
     }
-    return finish(isRoundingCertain() ? high + low : sumInArbitraryPrecision(values, from, to));
+    return finish(isValid() ? high + low : sumInArbitraryPrecision(values, from, to));
   }
 
   @Override
@@ -57,8 +57,18 @@ public final class SumFold implements AggregateKernel.Fold {
   }
 
   @Override
-  public double refold(double[] values, int from, int to) {
-    return isRoundingCertain() ? finish(high + low) : fold(values, from, to);
+  public double getResult() {
+    return finish(high + low);
+  }
+
+  @Override
+  public FoldSummary summarize(double result) {
+    var copy = new SumFold(isMean);
+    copy.high = high;
+    copy.low = low;
+    copy.errorBound = errorBound;
+    copy.count = count;
+    return copy;
   }
 
   /**
@@ -135,7 +145,9 @@ public final class SumFold implements AggregateKernel.Fold {
     return (left - (roundedSum - rightPart)) + (right - rightPart);
   }
 
-  private boolean isRoundingCertain() {
+  /** Tells whether the rounding is certain. */
+  @Override
+  public boolean isValid() {
     return errorBound == 0
         || high + Math.nextDown(low - 2 * errorBound) == high + Math.nextUp(low + 2 * errorBound);
   }
