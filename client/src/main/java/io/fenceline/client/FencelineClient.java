@@ -11,6 +11,7 @@ import io.fenceline.client.datasets.SnapshotSummary;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.client.http.Empty;
+import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi;
@@ -47,6 +48,10 @@ import org.jspecify.annotations.Nullable;
 public final class FencelineClient {
   /** The longest wait of one poll. A poll returns as soon as the run ends. */
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
+
+  /** Polls are short, so they can leave a paused gateway sooner than the longest wait allows. */
+  private static final Endpoint<RunApi.GetRunRequest, Run> POLL_RUN =
+      RunApi.GET_RUN.withReadTimeout(Duration.ofSeconds(3));
 
   private final GatewayConnection connection;
 
@@ -122,7 +127,7 @@ public final class FencelineClient {
   }
 
   public Run getRun(String runId) {
-    return connection.call(RunApi.GET_RUN, new RunApi.GetRunRequest(runId, 0));
+    return connection.call(POLL_RUN, new RunApi.GetRunRequest(runId, 0));
   }
 
   /** Returns the run once it has succeeded, failed or been cancelled. */
@@ -134,8 +139,7 @@ public final class FencelineClient {
   public Run awaitRun(String runId, Consumer<Run> progressListener) {
     while (true) {
       Run run =
-          connection.call(
-              RunApi.GET_RUN, new RunApi.GetRunRequest(runId, PROGRESS_INTERVAL.toMillis()));
+          connection.call(POLL_RUN, new RunApi.GetRunRequest(runId, PROGRESS_INTERVAL.toMillis()));
       if (run.state() != Run.State.RUNNING) {
         return run;
       }

@@ -84,7 +84,7 @@ abstract class TextTableWriter implements TableWriter {
         }
         text.append(timestampTexts[index]);
       }
-      case FLOAT64 -> appendNumber(text, Double.longBitsToDouble(value));
+      case FLOAT64 -> appendNumber(text, columns.get(index), Double.longBitsToDouble(value));
       case INT64 -> text.append(value);
       case BOOLEAN -> text.append(value != 0);
       case STRING -> appendString(text, columns.get(index), cells.dictionary()[(int) value]);
@@ -92,8 +92,12 @@ abstract class TextTableWriter implements TableWriter {
   }
 
   /** A non-finite input value is null to every flow, and JSON cannot express it. */
-  private void appendNumber(StringBuilder text, double number) {
-    if (Double.isFinite(number)) {
+  private void appendNumber(StringBuilder text, TableColumn column, double number) {
+    if (column.omitsZeroFraction()
+        && Math.abs(number) < 0x1p53
+        && Double.compare(number, (double) (long) number) == 0) {
+      text.append((long) number);
+    } else if (Double.isFinite(number)) {
       text.append(number);
     } else {
       text.append(syntax.nullText());

@@ -16,22 +16,28 @@ import io.fenceline.client.users.Quota;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
+import io.fenceline.rpc.cluster.CertificateGenerator;
 import io.fenceline.rpc.cluster.NodeMetrics;
+import io.fenceline.rpc.cluster.TlsFiles;
 import io.fenceline.rpc.transport.Address;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,10 +76,10 @@ class HttpServerTest {
 
   private final CompletableFuture<Long> uploadOutcome = new CompletableFuture<>();
   private final CompletableFuture<Empty> uploadStart = new CompletableFuture<>();
-  @AutoClose private final HttpServer server = startServer();
+  @AutoClose private final HttpServer server = startServer(null);
   private final GatewayConnection connection = connect("valid", server);
 
-  private HttpServer startServer() {
+  private HttpServer startServer(SSLContext tlsContext) {
     var router = new Router();
     router.add(GatewayConnection.PING, (_, request) -> request);
     router.add(GET_ECHO, (_, request) -> request);
@@ -90,7 +96,7 @@ class HttpServerTest {
         });
     return new HttpServer(
         new Address("127.0.0.1", 0),
-        null,
+        tlsContext,
         router,
         new RequestDispatcher(HttpServerTest::authenticate, new NodeMetrics(), TimeSource.SYSTEM));
   }
@@ -233,9 +239,37 @@ class HttpServerTest {
     assertThat(sendRawRequest("GET /v1/stream HTTP/1.0", "")).contains("requires HTTP/1.1");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "127.0.0.1, true, ''",
+    "127.0.0.1, false, certification path",
+    "other.test, true, No subject alternative names"
+  })
+  void speaksHttpsOnlyToATrustedCertificateForTheHost(
+      String host, boolean isTrusted, String expectedError, @TempDir Path directory)
+      throws IOException {
+    var files = new TlsFiles(directory);
+    CertificateGenerator.generateFiles(files, List.of(host));
+    try (HttpServer secureServer = startServer(files.loadContext())) {
+      String caCertificate = isTrusted ? Files.readString(files.getCaCertificateFile()) : null;
+      var secureConnection =
+          new GatewayConnection(
+              ClientConfig.of(
+                  List.of("https://127.0.0.1:" + secureServer.getPort()), "valid", caCertificate),
+              Duration.ZERO);
+
+      if (expectedError.isEmpty()) {
+        assertThat(secureConnection.call(POST_ECHO, ECHO)).isEqualTo(ECHO);
+      } else {
+        assertThatThrownBy(() -> secureConnection.call(POST_ECHO, ECHO))
+            .hasMessageContaining(expectedError);
+      }
+    }
+  }
+
   @Test
   void failsOverToAnotherGateway() {
-    HttpServer otherServer = startServer();
+    HttpServer otherServer = startServer(null);
     List<GatewayConnection> connections =
         Stream.generate(() -> connect("valid", server, otherServer)).limit(16).toList();
     otherServer.close();

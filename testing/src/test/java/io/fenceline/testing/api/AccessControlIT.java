@@ -1,0 +1,207 @@
+package io.fenceline.testing.api;
+
+import static io.fenceline.testing.api.ApiCluster.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.results.Subscription;
+import io.fenceline.client.runs.Run;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Futures;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(120)
+class AccessControlIT {
+  @AutoClose private static TestCluster cluster;
+  private static Path flowFile;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = ApiCluster.createSmallCluster().gateways(2).start();
+    ApiCluster.importTicks(cluster);
+    cluster.runCli("dataset", "open", "ticks").requireOutput();
+    flowFile = cluster.writeFile("totals.flow", ApiCluster.FLOW);
+  }
+
+  /** Returns the new user's configuration file. */
+  private static Path addUser(String name, String role, String... options) {
+    Path file = cluster.writeFile(name + ".json", "");
+    cluster
+        .runCli(
+            Stream.concat(
+                    Stream.of("user", "add", name, "--role", role, "--output", file),
+                    Stream.of(options))
+                .toArray())
+        .requireOutput();
+    return file;
+  }
+
+  private static CliResult runCliAs(Path user, Object... arguments) {
+    return CliResult.runCommand(
+        InputStream.nullInputStream(),
+        Stream.concat(Stream.of("--config", user), Stream.of(arguments)).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "reader, READ",
+    "analyst, READ RUN IMPORT",
+    "producer, FEED IMPORT",
+    "operator_author, UPLOAD_OPERATORS"
+  })
+  void refusesEveryOperationOutsideARole(String role, String permissions) {
+    String token = ClientConfig.read(addUser("only-" + role, role)).token();
+    List<String> granted = List.of((permissions + " PUBLIC AUTHENTICATED").split(" ", -1));
+
+    listOperations()
+        .forEach((operation, permission) ->
+            assertThat(getStatus(token, operation) == 403)
+                .as("%s is forbidden", operation)
+                .isEqualTo(!granted.contains(permission)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "not-a-token"})
+  void servesOnlyHealthChecksWithoutAValidToken(String token) {
+    assertThat(listOperations().keySet())
+        .filteredOn(operation -> getStatus(token, operation) != 401)
+        .containsExactlyInAnyOrder("GET /v1/health/live", "GET /v1/health/ready");
+  }
+
+  private static Map<String, String> listOperations() {
+    String document =
+        ApiCluster.sendRequest(
+                cluster, ApiCluster.readConfig(cluster).token(), "GET", "/v1/openapi.json", "")
+            .body();
+    var permissions = new TreeMap<String, String>();
+    Codec.getJsonMapper()
+        .readTree(document)
+        .get("paths")
+        .forEachEntry((path, methods) ->
+            methods.forEachEntry((method, operation) ->
+                permissions.put(
+                    method.toUpperCase(Locale.ROOT) + " " + path,
+                    operation.get("x-permission").asString())));
+    return permissions;
+  }
+
+  /** An unknown field makes a permitted request fail before it has any effect. */
+  private static int getStatus(String token, String operation) {
+    String[] parts = operation.replaceAll("[{}]", "").split(" ", 2);
+    return ApiCluster.sendRequest(cluster, token, parts[0], parts[1] + "?unknown=1", "")
+        .statusCode();
+  }
+
+  @Test
+  void letsOnlyTheOwnerOrAnAdminControlARun() {
+    Path alice = addUser("alice", "analyst");
+    Path bob = addUser("bob", "analyst");
+    String runId = runCliAs(alice, "live", "start", flowFile).requireOutput();
+
+    assertFailure(
+        runCliAs(bob, "runs", "cancel", runId), 1, "PERMISSION_DENIED", "belongs to user alice");
+    assertFailure(runCliAs(bob, "live", "stop", runId), 1, "PERMISSION_DENIED");
+    runCliAs(alice, "runs", "cancel", runId).requireOutput();
+    assertFailure(runCliAs(bob, "runs", "wait", runId), 1, "was cancelled");
+    assertFailure(runCliAs(bob, "runs", "retry", runId), 1, "PERMISSION_DENIED");
+    assertThat(
+            runCliAs(alice, "runs", "retry", runId, "--json").requireJson().get("state").asString())
+        .isEqualTo("running");
+    assertThat(cluster.getClient().cancelRun(runId).state()).isEqualTo(Run.State.CANCELLED);
+  }
+
+  @Test
+  void numbersEachOwnersVersionsOnceAcrossGateways() {
+    Path carol = addUser("carol", "analyst");
+    Path dave = addUser("dave", "analyst");
+
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      IntStream.range(0, 20)
+          .mapToObj(index ->
+              executor.submit(() ->
+                  runCliAs(carol, "run", flowFile, "--param", "n=" + (1 + index / 2))
+                      .requireOutput()))
+          .toList()
+          .forEach(Futures::await);
+    }
+    runCliAs(dave, "run", flowFile, "--param", "n=99").requireOutput();
+
+    JsonNode versions = runCliAs(dave, "flow", "versions", "carol:totals", "--json").requireJson();
+    assertThat(versions.findValuesAsString("flow_id")).hasSize(10).doesNotHaveDuplicates();
+    assertThat(runCliAs(dave, "flow", "versions", "totals", "--json").requireJson()).hasSize(1);
+  }
+
+  @Test
+  void enforcesRunQuotas() {
+    Path erin = addUser("erin", "analyst", "--max-live-streams", "1", "--max-active-runs", "3");
+    runCliAs(erin, "live", "start", flowFile, "--param", "n=4").requireOutput();
+
+    assertFailure(
+        runCliAs(erin, "live", "start", flowFile, "--param", "n=5"),
+        1,
+        "QUOTA_EXCEEDED",
+        "max_live_streams=1");
+    assertFailure(runCliAs(erin, "run", flowFile, "--sweep", "n=1:3"), 1, "max_active_runs=3");
+    assertThat(runCliAs(erin, "runs", "list", "--owner", "erin", "--json").requireJson())
+        .hasSize(1);
+
+    cluster.runCli("user", "update", "erin", "--max-active-runs", "4").requireOutput();
+    cluster.runCli("user", "token", "erin", "--output", erin).requireOutput();
+    assertThat(runCliAs(erin, "run", flowFile, "--sweep", "n=1:3").requireOutput().lines())
+        .hasSize(3);
+  }
+
+  @Test
+  void endsTheSubscriptionOfARemovedUser() {
+    String runId = cluster.runCli("live", "start", flowFile, "--param", "n=6").requireOutput();
+    var client = new FencelineClient(ClientConfig.read(addUser("frank", "reader")));
+
+    try (Subscription subscription = client.subscribeResults(runId, null)) {
+      cluster.runCli("user", "remove", "frank").requireOutput();
+
+      assertThatThrownBy(() -> subscription.forEachRemaining(_ -> {}))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.UNAUTHENTICATED);
+    }
+    assertFailure(cluster.runCli("user", "remove", "frank"), 2, "NOT_FOUND");
+  }
+
+  @Test
+  void keepsTokensOutOfLogsAndReadableFiles() throws IOException {
+    Path grace = addUser("grace", "reader");
+    runCliAs(grace, "runs", "list").requireOutput();
+
+    assertFailure(cluster.runCli("user", "add", "grace", "--role", "admin"), 2, "ALREADY_EXISTS");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(grace)))
+        .isEqualTo("rw-------");
+    for (NodeProcess node : cluster.listNodes()) {
+      assertThat(Files.readString(node.getLogFile()))
+          .doesNotContain(ClientConfig.read(grace).token(), ApiCluster.readConfig(cluster).token());
+    }
+  }
+}
