@@ -2,9 +2,9 @@ package io.fenceline.gateway;
 
 import io.fenceline.gateway.access.Tokens;
 import io.fenceline.gateway.access.UserRoutes;
+import io.fenceline.gateway.admin.NodeRoutes;
 import io.fenceline.gateway.cluster.CacheRoutes;
 import io.fenceline.gateway.console.ConsoleRoutes;
-import io.fenceline.gateway.admin.NodeRoutes;
 import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.gateway.datasets.RecordRoutes;
 import io.fenceline.gateway.datasets.RecordScanner;

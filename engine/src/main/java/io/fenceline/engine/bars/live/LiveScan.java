@@ -25,6 +25,9 @@ import java.util.stream.IntStream;
  * the new bar, and folds again only the cells that a changed record can reach. Not thread-safe.
  */
 final class LiveScan {
+  /** Bounds the heap. With more changes in a step, each changed key's whole lookback is folded. */
+  private static final int MAX_CHANGE_COUNT = 500_000;
+
   private final List<Node.Aggregate> aggregates;
   private final Schedule schedule;
   private final KeySlots keys;
@@ -35,6 +38,7 @@ final class LiveScan {
   private final SummaryCache summaries;
   private final Int2ObjectOpenHashMap<LongOpenHashSet> changedTimesBySlot =
       new Int2ObjectOpenHashMap<>();
+  private int changeCount;
   private int lookbackBars;
   private int lastCellCount;
   private long nextStep;
@@ -128,9 +132,15 @@ final class LiveScan {
 
   /** Notes a change before the view applies it. */
   void markChanged(int slot, long eventTime) {
-    if (eventTime <= releasedTime
-        && changedTimesBySlot.computeIfAbsent(slot, _ -> new LongOpenHashSet(2)).add(eventTime)) {
+    if (eventTime > releasedTime) {
+      return;
+    }
+    LongOpenHashSet times = changedTimesBySlot.computeIfAbsent(slot, _ -> new LongOpenHashSet(2));
+    if (changeCount < MAX_CHANGE_COUNT && times.add(eventTime)) {
       summaries.applyRecords(slot, eventTime, false);
+      if (++changeCount == MAX_CHANGE_COUNT) {
+        summaries.discardBefore(Long.MAX_VALUE);
+      }
     }
   }
 
@@ -149,6 +159,7 @@ final class LiveScan {
     }
     changedTimesBySlot.forEach((slot, times) -> reviseKey(slot, times.toLongArray(), updates));
     changedTimesBySlot.clear();
+    changeCount = 0;
     lastCellCount = updates[0].slots.size();
     moveToStep(nextStep + 1);
     return updates;
@@ -160,6 +171,9 @@ final class LiveScan {
       summaries.applyRecords(slot, time, true);
     }
     long bar = Math.max(schedule.getFirstBar(), nextStep - lookbackBars);
+    while (changeCount == MAX_CHANGE_COUNT && bar < nextStep) {
+      reviseCell(slot, bar++, updates);
+    }
     // The bars from `bar` on depend on no record at or before this time.
     long dependencyBound = findExpiryTime(schedule, bar, folder.getMaxReach());
     for (long time : changedTimes) {

@@ -4,7 +4,8 @@ import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentColumn;
 import io.fenceline.engine.bars.fold.StringCodes;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 
@@ -19,30 +20,26 @@ final class PendingSegment {
   private final Segment segment;
   private final KeySlots keys;
   private final StringDictionary strings;
-  private int[] rows;
-  private long[] knownTimes;
-  private long minKnownTime = Long.MAX_VALUE;
-  private int rowCount;
+  private final long afterTime;
+
+  /** The remaining rows and their known times. Until the first drain, all rows remain unlisted. */
+  private final IntArrayList rows = new IntArrayList();
+
+  private final LongArrayList knownTimes = new LongArrayList();
+  private boolean isListed;
+  private long minKnownTime;
 
   /** Selects the rows of {@code segment} that become known after {@code afterTime}. */
   PendingSegment(Segment segment, long afterTime, KeySlots keys, StringDictionary strings) {
     this.segment = segment;
     this.keys = keys;
     this.strings = strings;
-    int segmentRowCount = segment.getStatistics().rowCount();
-    rows = new int[segmentRowCount];
-    knownTimes = new long[segmentRowCount];
-    for (int row = 0; row < segmentRowCount; row++) {
-      long knownTime = segment.getKnownTime(row);
-      if (knownTime > afterTime) {
-        keepRow(row, knownTime);
-      }
-    }
-    trimArrays();
+    this.afterTime = afterTime;
+    minKnownTime = segment.getStatistics().minKnownTime();
   }
 
   boolean isEmpty() {
-    return rowCount == 0;
+    return isListed && rows.isEmpty();
   }
 
   /** Removes the rows known by {@code time}, and passes on those that {@code view} covers. */
@@ -50,50 +47,65 @@ final class PendingSegment {
     if (minKnownTime > time) {
       return;
     }
-    DatasetView.Coverage coverage = view.getCoverage();
-    IntToDoubleFunction[] columns = bindColumns(coverage.columnNames());
-    long[] fields = new long[KeyRecords.FIRST_VALUE + columns.length];
-    int oldRowCount = rowCount;
-    rowCount = 0;
+    var decoder = new RowDecoder(view, sink);
+    int rowCount = isListed ? rows.size() : segment.getStatistics().rowCount();
+    int[] listedRows = rows.elements();
+    long[] listedTimes = knownTimes.elements();
+    // The lists are compacted in place: an element is read before it can be overwritten.
+    rows.clear();
+    knownTimes.clear();
     minKnownTime = Long.MAX_VALUE;
-    int keyIndex = -1;
-    int keyEndRow = 0;
-    int slot = -1;
-    for (int index = 0; index < oldRowCount; index++) {
-      int row = rows[index];
-      if (knownTimes[index] > time) {
-        keepRow(row, knownTimes[index]);
-        continue;
+    for (int index = 0; index < rowCount; index++) {
+      int row = isListed ? listedRows[index] : index;
+      long knownTime = isListed ? listedTimes[index] : segment.getKnownTime(row);
+      if (knownTime > time) {
+        rows.add(row);
+        knownTimes.add(knownTime);
+        minKnownTime = Math.min(minKnownTime, knownTime);
+      } else if (knownTime > afterTime) {
+        decoder.emitRow(row, knownTime);
+      }
+    }
+    isListed = true;
+    if (rows.size() < rows.elements().length / 2) {
+      rows.trim();
+      knownTimes.trim();
+    }
+  }
+
+  /** Decodes ascending rows for one view. */
+  private final class RowDecoder {
+    private final DatasetView view;
+    private final VersionSink sink;
+    private final IntToDoubleFunction[] columns;
+    private final long[] fields;
+    private int keyIndex = -1;
+    private int keyEndRow;
+    private int slot;
+
+    RowDecoder(DatasetView view, VersionSink sink) {
+      this.view = view;
+      this.sink = sink;
+      columns = bindColumns(view.getCoverage().columnNames());
+      fields = new long[KeyRecords.FIRST_VALUE + columns.length];
+    }
+
+    void emitRow(int row, long knownTime) {
+      if (row >= keyEndRow) {
+        keyIndex = row == keyEndRow ? keyIndex + 1 : segment.findKeyIndex(row, keyIndex + 1);
+        keyEndRow = segment.getKeyStart(keyIndex + 1);
+        slot = keys.resolveSlot(segment.getKeys(), keyIndex);
+      }
+      if (!view.includesSlot(slot)) {
+        return;
       }
       fields[KeyRecords.EVENT_TIME] = segment.getEventTimes().get(row);
-      if (fields[KeyRecords.EVENT_TIME] <= coverage.expiryTime()) {
-        continue;
-      }
-      if (row >= keyEndRow) {
-        keyIndex = segment.findKeyIndex(row, keyIndex + 1);
-        slot = keys.resolveSlot(segment.getKeys(), keyIndex);
-        keyEndRow = segment.getKeyStart(keyIndex + 1);
-      }
-      if (view.includesSlot(slot)) {
-        fields[KeyRecords.KNOWN_TIME] = knownTimes[index];
+      if (fields[KeyRecords.EVENT_TIME] > view.getCoverage().expiryTime()) {
+        fields[KeyRecords.KNOWN_TIME] = knownTime;
         readRemainingFields(row, columns, fields);
         sink.accept(slot, fields);
       }
     }
-    trimArrays();
-  }
-
-  private void trimArrays() {
-    if (rowCount < rows.length / 2) {
-      rows = Arrays.copyOf(rows, rowCount);
-      knownTimes = Arrays.copyOf(knownTimes, rowCount);
-    }
-  }
-
-  private void keepRow(int row, long knownTime) {
-    rows[rowCount] = row;
-    knownTimes[rowCount++] = knownTime;
-    minKnownTime = Math.min(minKnownTime, knownTime);
   }
 
   private void readRemainingFields(int row, IntToDoubleFunction[] columns, long[] fields) {

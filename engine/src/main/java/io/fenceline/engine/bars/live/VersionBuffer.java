@@ -10,9 +10,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  */
 final class VersionBuffer {
   /** Bounds the memory, and the work that is left when a step closes. */
-  private static final int MAX_FIELD_COUNT = 400_000;
+  private static final int MAX_FIELD_COUNT = 200_000;
+
+  private static final int GATHER_ROW_COUNT = 128;
 
   private final VersionSink target;
+  private final int[] gatheredSlots = new int[GATHER_ROW_COUNT];
+  private final long[] gatheredFields;
   private final long[] rowFields;
   private final IntArrayList slots = new IntArrayList();
   private final LongArrayList fields = new LongArrayList();
@@ -20,6 +24,7 @@ final class VersionBuffer {
 
   VersionBuffer(int fieldCount, VersionSink target) {
     this.target = target;
+    gatheredFields = new long[GATHER_ROW_COUNT * fieldCount];
     rowFields = new long[fieldCount];
   }
 
@@ -35,13 +40,32 @@ final class VersionBuffer {
   }
 
   void flush() {
-    for (int row : sortRowsBySlot()) {
-      fields.getElements(row * rowFields.length, rowFields, 0, rowFields.length);
-      target.accept(slots.getInt(row), rowFields);
+    int[] order = sortRowsBySlot();
+    for (int start = 0; start < order.length; start += GATHER_ROW_COUNT) {
+      passRows(order, start, Math.min(GATHER_ROW_COUNT, order.length - start));
     }
     slots.clear();
     fields.clear();
     maxSlot = 0;
+  }
+
+  /** Gathers the rows in a loop of its own, so that their cache misses overlap. */
+  private void passRows(int[] order, int start, int rowCount) {
+    int fieldCount = rowFields.length;
+    long[] source = fields.elements();
+    for (int field = 0; field < fieldCount; field++) {
+      for (int index = 0; index < rowCount; index++) {
+        gatheredFields[index * fieldCount + field] =
+            source[order[start + index] * fieldCount + field];
+      }
+    }
+    for (int index = 0; index < rowCount; index++) {
+      gatheredSlots[index] = slots.getInt(order[start + index]);
+    }
+    for (int index = 0; index < rowCount; index++) {
+      System.arraycopy(gatheredFields, index * fieldCount, rowFields, 0, fieldCount);
+      target.accept(gatheredSlots[index], rowFields);
+    }
   }
 
   private int[] sortRowsBySlot() {
