@@ -19,6 +19,7 @@ import io.fenceline.core.Times;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,8 @@ final class SimulatedGroup<C, M extends StateMachine<C>> {
   private final List<LoggedCommand<C>> log = new ArrayList<>();
   private final Map<NodeId, Member> members = new LinkedHashMap<>();
   private @Nullable Member leader;
+  private final Map<Long, Long> commitNanosByWallTime = new HashMap<>();
+  private LogTime lastEntryTime = LogTime.ZERO;
   private long leaderSeenNanos;
   private long leaderlessNanos;
 
@@ -83,6 +86,11 @@ final class SimulatedGroup<C, M extends StateMachine<C>> {
   /** Returns an upper bound of the total time during which no entry could be committed. */
   long getLeaderlessNanos() {
     return leaderlessNanos;
+  }
+
+  /** Returns the true time at which the entry with that logged wall time was committed. */
+  long getCommitNanos(long wallNanos) {
+    return requireNonNull(commitNanosByWallTime.get(wallNanos));
   }
 
   int getEntryCount() {
@@ -223,6 +231,8 @@ final class SimulatedGroup<C, M extends StateMachine<C>> {
     private Runnable applyProposal(Proposal proposal) {
       LoggedCommand<C> entry = LoggedCommand.decode(ByteBuffer.wrap(proposal.entry()), commandType);
       log.add(entry);
+      lastEntryTime = lastEntryTime.advanceTo(entry.time());
+      commitNanosByWallTime.put(lastEntryTime.wallNanos(), loop.getNowNanos());
       appliedEntryCount++;
       try {
         Object reply = replica.applyEntry(entry);

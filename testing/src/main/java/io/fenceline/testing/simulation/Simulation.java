@@ -1,5 +1,7 @@
 package io.fenceline.testing.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
@@ -10,8 +12,11 @@ import io.fenceline.rpc.catalog.CatalogCommand.OpenProducer;
 import io.fenceline.rpc.catalog.CatalogCommand.SealSnapshot;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.cluster.GroupRequest;
+import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.rpc.gate.GateQuery;
 import io.fenceline.rpc.gate.GateQuery.GetGateStatistics;
+import io.fenceline.rpc.gate.GateQuery.ListEvents;
 import io.fenceline.rpc.gate.GateStatistics;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.WindowRange;
@@ -125,6 +130,7 @@ public final class Simulation {
     cluster.readChecker.checkValues(recording);
     checkBlobs();
     IntStream.range(0, cluster.shardCount).forEach(this::checkRecoveries);
+    IntStream.range(0, cluster.shardCount).forEach(this::countSituations);
     for (SimulatedGroup<?, ?> group : cluster.listGroups()) {
       violations.check(
           group.doReplicasAgree(),
@@ -188,15 +194,34 @@ public final class Simulation {
         unreferencedIds);
   }
 
+  /** Measures in true time, so that a logged clock that runs slow cannot hide a late recovery. */
   private void checkRecoveries(int shardIndex) {
+    SimulatedGroup<?, ?> group = cluster.gateGroups.get(shardIndex);
+    long limitNanos = Times.MINUTE + group.getLeaderlessNanos();
+    Map<Long, Long> interruptionNanosByTask = new HashMap<>();
+    for (AttemptEvent event :
+        call(new ListEvents(GroupId.ofGateShard(shardIndex), null, 0, GateQuery.MAX_PAGE_SIZE))) {
+      long eventNanos = group.getCommitNanos(event.time());
+      switch (event.type()) {
+        case EXPIRED, REVOKED, FAILED ->
+            interruptionNanosByTask.putIfAbsent(event.taskId(), eventNanos);
+        case RECOVERED, ABANDONED -> {
+          long recoveryNanos =
+              eventNanos - requireNonNull(interruptionNanosByTask.remove(event.taskId()));
+          violations.check(
+              recoveryNanos <= limitNanos,
+              Invariant.RECOVERY_MEETS_DEADLINE,
+              "A recovery took %d ns; the limit is %d",
+              recoveryNanos,
+              limitNanos);
+        }
+        default -> {}
+      }
+    }
+  }
+
+  private void countSituations(int shardIndex) {
     GateStatistics statistics = readStatistics(shardIndex);
-    long limitNanos = Times.MINUTE + cluster.gateGroups.get(shardIndex).getLeaderlessNanos();
-    violations.check(
-        statistics.maxRecoveryNanos() <= limitNanos,
-        Invariant.RECOVERY_MEETS_DEADLINE,
-        "A recovery took %d ns; the limit is %d",
-        statistics.maxRecoveryNanos(),
-        limitNanos);
     statistics
         .eventCounts()
         .forEach((type, count) -> addCount(type.name().toLowerCase(Locale.ROOT), count));
