@@ -25,3 +25,15 @@ log entry for each of its blobs. Placement is instead a function of the blob id,
 re-check when the membership changes. Dropping a surplus copy looked unsafe at first: two stores with
 different views could each rely on the other. It is safe because rendezvous order is total: a store
 relies only on stores that rank above it, so the three best-ranked holders never drop theirs.
+
+**Direct I/O: tried, no gain.** `dd` showed buffered writes at 0.3 GB/s a core against 1.8 GB/s with
+`O_DIRECT`, so we expected direct writes to shorten a run. A throwaway program wrote one run's output
+as the stores do (56 files of 4 MiB, 16 threads, file and directory fsync), three times each:
+
+| writes | wall ms | CPU ms |
+|---|---|---|
+| buffered | 118, 123, 150 | 190 to 200 |
+| direct | 194, 214, 230 | 150 to 160 |
+
+Only its first, discarded round was slow when buffered (343 ms), which suggests that `dd` measured the
+virtual machine's first touch of each page. Direct writes would also send the first read to the disk.
