@@ -93,8 +93,11 @@ public final class LiveFolderBenchmark {
         closeMillis[closeMillis.length / 2],
         closeMillis[closeMillis.length - 1],
         allocatedBytes / 1_000_000);
+    long blockStart = System.nanoTime();
     var blocks =
         BlockBarSource.compute(plan, segments.getManifests(), segments, lastStep, lastStep);
+    System.out.printf(
+        "Blocks from the uncompacted batches: %.1f s%n", (System.nanoTime() - blockStart) / 1e9);
     if (!listCells(plan, source, lastStep).equals(listCells(plan, blocks, lastStep))) {
       throw new IllegalStateException("Live bars differ from blocks at step " + lastStep);
     }

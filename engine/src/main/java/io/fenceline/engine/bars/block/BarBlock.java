@@ -9,7 +9,9 @@ import io.fenceline.core.segment.SectionFormat;
 import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.BarSource.RevisionSink;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 
 /**
  * The versioned bars of one aggregate over a range of bars: each bar's first release, and the
@@ -17,7 +19,7 @@ import java.util.Iterator;
  * docs/formats/bar-blocks.md specifies. Immutable and thread-safe.
  */
 public final class BarBlock {
-  static final SectionFormat FORMAT = new SectionFormat("FLBB", 1);
+  static final SectionFormat FORMAT = new SectionFormat("FLBB", 2);
   static final int MAX_BAR_COUNT = 128;
 
   /** A revision's position is the bits of (step, bar, key index), from the most significant. */
@@ -30,8 +32,8 @@ public final class BarBlock {
   private final long firstBar;
   private final StringTable keys;
   private final StringTable strings;
-  private final MemorySegment rowOffsets;
-  private final MemorySegment rows;
+  private final MemorySegment rowIndexes;
+  private final List<MemorySegment> rows = new ArrayList<>();
   private final MemorySegment revisions;
 
   private BarBlock(byte[] bytes) {
@@ -41,9 +43,9 @@ public final class BarBlock {
     firstBar = sections.next().get(JAVA_LONG_UNALIGNED, 0);
     keys = new StringTable(sections.next());
     strings = new StringTable(sections.next());
-    rowOffsets = sections.next();
-    rows = sections.next();
     revisions = sections.next();
+    rowIndexes = sections.next();
+    sections.forEachRemaining(rows::add);
   }
 
   /** Inverts {@link #toBytes}, without copying. */
@@ -65,7 +67,7 @@ public final class BarBlock {
   }
 
   long getLastBar() {
-    return firstBar + rowOffsets.byteSize() / Integer.BYTES - 1;
+    return firstBar + rowIndexes.byteSize() / Integer.BYTES - 1;
   }
 
   StringTable getKeys() {
@@ -79,20 +81,20 @@ public final class BarBlock {
 
   /** Writes the non-null first release of each key {@code k} to {@code row[slots[k]]}. */
   void readBar(long bar, int[] slots, double[] row) {
-    int offset = rowOffsets.getAtIndex(JAVA_INT_UNALIGNED, bar - firstBar);
+    MemorySegment cells = rows.get(rowIndexes.getAtIndex(JAVA_INT_UNALIGNED, bar - firstBar));
     int wordCount = Math.ceilDiv(slots.length, Long.SIZE);
-    int valueIndex = offset + wordCount;
+    int valueIndex = wordCount;
     for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-      long word = rows.getAtIndex(JAVA_LONG_UNALIGNED, (long) offset + wordIndex);
+      long word = cells.getAtIndex(JAVA_LONG_UNALIGNED, wordIndex);
       int firstKey = wordIndex * Long.SIZE;
       if (word == -1 && slots[firstKey + 63] == slots[firstKey] + 63) {
-        MemorySegment.copy(rows, JAVA_DOUBLE_UNALIGNED, 8L * valueIndex, row, slots[firstKey], 64);
+        MemorySegment.copy(cells, JAVA_DOUBLE_UNALIGNED, 8L * valueIndex, row, slots[firstKey], 64);
         valueIndex += 64;
         continue;
       }
       for (; word != 0; word &= word - 1) {
         row[slots[firstKey + Long.numberOfTrailingZeros(word)]] =
-            rows.getAtIndex(JAVA_DOUBLE_UNALIGNED, valueIndex++);
+            cells.getAtIndex(JAVA_DOUBLE_UNALIGNED, valueIndex++);
       }
     }
   }

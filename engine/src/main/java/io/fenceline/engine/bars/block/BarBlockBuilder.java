@@ -8,6 +8,7 @@ import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,15 @@ final class BarBlockBuilder implements CellSink {
   private final StringTable keys;
   private final @Nullable StringDictionary sourceStrings;
   private final StringDictionary usedStrings = new StringDictionary();
+
+  /** One more than the keys of a bitmap word, so that bars do not compete for cache sets. */
+  private static final int TILE_STRIDE = Long.SIZE + 1;
+
+  /** The cells of the current 64 keys, which stay in the CPU cache: each bar's bits and values. */
+  private final long[] tileBitmaps;
+
+  private final long[] tileValues;
+  private int tileIndex;
 
   /** For each bar: a bitmap of the keys that have a value, and then those values. */
   private final long[][] rows;
@@ -44,6 +54,8 @@ final class BarBlockBuilder implements CellSink {
     this.sourceStrings = sourceStrings;
     int bitmapLength = Math.ceilDiv(keys.size(), Long.SIZE);
     rows = new long[range.getBarCount()][bitmapLength];
+    tileBitmaps = new long[range.getBarCount()];
+    tileValues = new long[range.getBarCount() * TILE_STRIDE];
     rowLengths = new int[range.getBarCount()];
     Arrays.fill(rowLengths, bitmapLength);
     maxRowLength = bitmapLength + keys.size();
@@ -51,13 +63,29 @@ final class BarBlockBuilder implements CellSink {
 
   @Override
   public void addCell(int slot, int bar, double value) {
-    long[] row = rows[bar];
-    if (rowLengths[bar] == row.length) {
-      row = Arrays.copyOf(row, Math.min(maxRowLength, (row.length + 2) * ROW_GROWTH_FACTOR));
-      rows[bar] = row;
+    if (slot / Long.SIZE != tileIndex) {
+      flushTile();
+      tileIndex = slot / Long.SIZE;
     }
-    row[slot >>> 6] |= 1L << slot;
-    row[rowLengths[bar]++] = encodeValue(value);
+    tileValues[bar * TILE_STRIDE + Long.bitCount(tileBitmaps[bar])] = encodeValue(value);
+    tileBitmaps[bar] |= 1L << slot;
+  }
+
+  private void flushTile() {
+    for (int bar = 0; bar < rows.length; bar++) {
+      int count = Long.bitCount(tileBitmaps[bar]);
+      if (count == 0) {
+        continue;
+      }
+      int length = rowLengths[bar] + count;
+      if (length > rows[bar].length) {
+        rows[bar] = Arrays.copyOf(rows[bar], Math.min(maxRowLength, length * ROW_GROWTH_FACTOR));
+      }
+      System.arraycopy(tileValues, bar * TILE_STRIDE, rows[bar], rowLengths[bar], count);
+      rows[bar][tileIndex] = tileBitmaps[bar];
+      rowLengths[bar] = length;
+      tileBitmaps[bar] = 0;
+    }
   }
 
   @Override
@@ -75,35 +103,25 @@ final class BarBlockBuilder implements CellSink {
   }
 
   BarBlock build() {
-    int[] rowOffsets = new int[rows.length];
-    long[] joinedRows = joinRows(rowOffsets);
-    return BarBlock.fromBytes(
-        BarBlock.FORMAT.joinSections(
-            List.of(
-                MemorySegment.ofArray(new long[] {firstBar}),
-                keys.memory(),
-                StringTable.encode(usedStrings.toArray()).memory(),
-                MemorySegment.ofArray(rowOffsets),
-                MemorySegment.ofArray(joinedRows),
-                MemorySegment.ofArray(sortRevisionsByStep()))));
-  }
-
-  /** Concatenates the rows and fills {@code rowOffsets}. A row that repeats is stored once. */
-  private long[] joinRows(int[] rowOffsets) {
-    int length = 0;
+    flushTile();
+    int[] rowIndexes = new int[rows.length];
+    List<MemorySegment> sections = new ArrayList<>();
+    sections.add(MemorySegment.ofArray(new long[] {firstBar}));
+    sections.add(keys.memory());
+    sections.add(StringTable.encode(usedStrings.toArray()).memory());
+    sections.add(MemorySegment.ofArray(sortRevisionsByStep()));
+    sections.add(MemorySegment.ofArray(rowIndexes));
+    int distinctCount = 0;
     for (int bar = 0; bar < rows.length; bar++) {
-      if (bar > 0 && Arrays.equals(rows[bar], rows[bar - 1])) {
-        rowOffsets[bar] = rowOffsets[bar - 1];
-      } else {
-        rowOffsets[bar] = length;
-        length = Math.addExact(length, rowLengths[bar]);
+      if (bar == 0 || !Arrays.equals(rows[bar], rows[bar - 1])) {
+        sections.add(MemorySegment.ofArray(rows[bar]).asSlice(0, 8L * rowLengths[bar]));
+        distinctCount++;
       }
+      rowIndexes[bar] = distinctCount - 1;
     }
-    long[] joined = new long[length];
-    for (int bar = 0; bar < rows.length; bar++) {
-      System.arraycopy(rows[bar], 0, joined, rowOffsets[bar], rowLengths[bar]);
-    }
-    return joined;
+    // Frees the rows before the group's next block is built.
+    Arrays.fill(rows, new long[0]);
+    return BarBlock.fromBytes(BarBlock.FORMAT.joinSections(sections));
   }
 
   private long[] sortRevisionsByStep() {

@@ -41,6 +41,11 @@ public final class SumFold extends IncrementalFold {
     low = 0;
     errorBound = 0;
     count = 0;
+    if (to - from == 1 && !Double.isNaN(values[from])) {
+      count = 1;
+      high = values[from];
+      return high;
+    }
     for (int start = from; start < to; start += STRIP_LENGTH) {
       int end = Math.min(to, start + STRIP_LENGTH);
       if (!tryAddStrip(values, start, end)) {
