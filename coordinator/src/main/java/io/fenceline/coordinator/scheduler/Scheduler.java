@@ -45,16 +45,16 @@ public final class Scheduler {
   private final Set<NodeId> notifiedWorkerIds = new LinkedHashSet<>();
   private final List<ShardView> shards;
   private final FailureDetector failureDetector;
+  private final StandbyPlanner standbyPlanner;
 
   /** Creates a scheduler whose {@code clock} returns monotonic nanoseconds. */
   public Scheduler(int shardCount, LongSupplier clock) {
     this.clock = clock;
+    standbyPlanner = new StandbyPlanner(workers, clock.getAsLong());
     shards =
         IntStream.range(0, shardCount)
             .mapToObj(GroupId::ofGateShard)
-            .map(groupId ->
-                new ShardView(
-                    groupId, queue, workers, worker -> notifiedWorkerIds.add(worker.workerId)))
+            .map(groupId -> new ShardView(groupId, queue, workers, this::notifyWorker))
             .toList();
     failureDetector =
         new FailureDetector(
@@ -92,9 +92,14 @@ public final class Scheduler {
     worker.lastContactNanos = clock.getAsLong();
   }
 
-  /** Queues the revocations that are due. Call it several times a second. */
+  /**
+   * Queues the revocations that are due, and replaces lost standbys. Call it several times a
+   * second.
+   */
   public void detectFailures() {
     failureDetector.checkWorkers(clock.getAsLong());
+    standbyPlanner.planStandbys(
+        clock.getAsLong(), runId -> getShard(runId.getGroupId()).hasRun(runId), this::notifyWorker);
   }
 
   /** Places what can be placed, and returns the requests to send. */
@@ -189,6 +194,10 @@ public final class Scheduler {
     return attemptIndex < 2
         ? 0
         : RETRY_BACKOFF_NANOS << Math.min(attemptIndex - 2, MAX_BACKOFF_EXPONENT);
+  }
+
+  private void notifyWorker(WorkerState worker) {
+    notifiedWorkerIds.add(worker.workerId);
   }
 
   private WorkerState getWorker(NodeId workerId) {

@@ -42,7 +42,6 @@ final class SchedulerLoop implements AutoCloseable {
   private static final long TICK_NANOS = 50 * Times.MILLISECOND;
   private static final long MAX_CLOCK_STEP_NANOS = 4 * TICK_NANOS;
   private static final Duration DISPATCH_RETRY_TIMEOUT = Duration.ofMillis(200);
-  private static final Directives NO_DIRECTIVES = new Directives(List.of(), List.of());
 
   private record Poll(CompletableFuture<Object> reply, long deadlineNanos) {}
 
@@ -127,7 +126,7 @@ final class SchedulerLoop implements AutoCloseable {
       SchedulerRequest<?> request, Caller caller, CompletableFuture<Object> reply) {
     switch (request) {
       case PollDirectives poll -> {
-        answerPoll(poll.workerId(), NO_DIRECTIVES);
+        answerPoll(poll.workerId(), Directives.NONE);
         pollsByDeadline.put(
             poll.workerId(), new Poll(reply, observedNanos + SchedulerRequest.POLL_WAIT.toNanos()));
         scheduler.recordPoll(poll);
@@ -149,7 +148,7 @@ final class SchedulerLoop implements AutoCloseable {
 
   private void recordDisconnect(NodeId workerId, Caller caller) {
     if (connections.remove(workerId, caller)) {
-      answerPoll(workerId, NO_DIRECTIVES);
+      answerPoll(workerId, Directives.NONE);
       scheduler.recordDisconnect(workerId);
     }
   }
@@ -158,7 +157,7 @@ final class SchedulerLoop implements AutoCloseable {
     for (var oldest = pollsByDeadline.firstEntry();
         oldest != null && oldest.getValue().deadlineNanos() <= observedNanos;
         oldest = pollsByDeadline.firstEntry()) {
-      answerPoll(oldest.getKey(), NO_DIRECTIVES);
+      answerPoll(oldest.getKey(), Directives.NONE);
     }
   }
 

@@ -67,6 +67,10 @@ final class ShardView {
     this.onDirective = onDirective;
   }
 
+  boolean hasRun(RunId runId) {
+    return runs.containsKey(runId);
+  }
+
   WorkCursor getCursor() {
     return cursor;
   }

@@ -3,12 +3,15 @@ package io.fenceline.coordinator.scheduler;
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.core.NodeId;
 import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WorkerCapacity;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The known workers, and the choice of one for a task. */
@@ -22,6 +25,11 @@ final class WorkerPool {
   /** The window time of streams that counts as a fully loaded worker. */
   private static final double FULL_STREAM_NANOS = 100e6;
 
+  /** The window time of streams and standbys above which a worker gets no further standby. */
+  private static final double MAX_STANDBY_LOAD_NANOS = 200e6;
+
+  private static final double STANDBY_EVICTION_PENALTY = 1e2;
+  private static final double STANDBY_BONUS = 1e4;
   private static final double PREVIOUS_HOLDER_PENALTY = 1e6;
 
   private final Map<NodeId, WorkerState> workers = new LinkedHashMap<>();
@@ -52,6 +60,9 @@ final class WorkerPool {
       if (hasSlot && worker.canRun(flow)) {
         double cost =
             computeCost(worker, flow, task)
+                + (flow.cost().memoryBytes() > worker.getFreeMemoryBytes()
+                    ? STANDBY_EVICTION_PENALTY
+                    : 0)
                 + (worker.workerId.equals(previousHolder) ? PREVIOUS_HOLDER_PENALTY : 0);
         if (cost < bestCost) {
           bestWorker = worker;
@@ -60,6 +71,29 @@ final class WorkerPool {
       }
     }
     return bestWorker;
+  }
+
+  /** Returns the best worker for a stream's standby: another one, with spare time and memory. */
+  Optional<WorkerState> chooseStandbyWorker(Placement stream, long nowNanos) {
+    FlowDescriptor flow = stream.run.spec.flow();
+    RunId runId = stream.run.spec.runId();
+    return workers.values().stream()
+        .filter(worker ->
+            worker.getStreamNanos() <= MAX_STANDBY_LOAD_NANOS
+                && worker.getFreeMemoryBytes() - flow.cost().memoryBytes()
+                    >= worker.getCapacity().memoryBytes() / 4)
+        .filter(worker ->
+            worker.acceptsStandbys(nowNanos)
+                && worker.canRun(flow)
+                && !worker.standbys.placedRunIds.containsKey(runId))
+        .min(Comparator.comparingDouble(worker -> computeStreamCost(worker, flow, runId)));
+  }
+
+  private static double computeStreamCost(WorkerState worker, FlowDescriptor flow, RunId runId) {
+    double loadNanos =
+        worker.getStreamNanos() + (worker.hasStreamOn(flow.inputKey()) ? 0 : SHARED_INPUT_NANOS);
+    return loadNanos / FULL_STREAM_NANOS
+        - (worker.standbys.reportedRunIds.contains(runId) ? STANDBY_BONUS : 0);
   }
 
   private static double computeCost(WorkerState worker, FlowDescriptor flow, Task task) {
@@ -72,9 +106,7 @@ final class WorkerPool {
               + streamLoad
               - CACHE_WEIGHT * worker.getCachedFraction(flow.inputKey(), task.windows());
       case ROLL_UP -> slotLoad + streamLoad;
-      case STREAM ->
-          streamLoad
-              + (worker.hasStreamOn(flow.inputKey()) ? 0 : SHARED_INPUT_NANOS / FULL_STREAM_NANOS);
+      case STREAM -> computeStreamCost(worker, flow, task.runId());
     };
   }
 }

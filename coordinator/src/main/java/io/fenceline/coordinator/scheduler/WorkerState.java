@@ -6,6 +6,7 @@ import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
@@ -36,7 +37,10 @@ final class WorkerState {
   /** The least cost of a stream's window, which covers its staging and commit. */
   private static final long MIN_STREAM_NANOS = Times.MILLISECOND;
 
+  private static final long STANDBY_SUSPENSION_NANOS = Times.MINUTE;
+
   final NodeId workerId;
+  final WorkerStandbys standbys = new WorkerStandbys();
   long incarnation;
   long lastContactNanos;
   boolean isConnected;
@@ -55,6 +59,8 @@ final class WorkerState {
   private int streamCount;
   private long streamNanos;
   private long usedMemoryBytes;
+  private long standbyMemoryBytes;
+  private long standbysSuspendedUntilNanos = Long.MIN_VALUE;
 
   WorkerState(NodeId workerId, long nowNanos) {
     this.workerId = workerId;
@@ -69,6 +75,7 @@ final class WorkerState {
     capacity = poll.capacity();
     isDraining = poll.isDraining();
     isRegistered = true;
+    standbys.reportedRunIds = Set.copyOf(poll.standbyRunIds());
     isConnected = true;
     poll.receivedLeases().forEach(undeliveredAttempts::remove);
     recordContact(nowNanos);
@@ -93,11 +100,34 @@ final class WorkerState {
     return isConnected && !isSuspected && !isDraining;
   }
 
-  /** Returns whether the worker has the kernel version and the free memory that a flow needs. */
+  /** Returns whether the worker has a flow's kernel version and, without standbys, its memory. */
   boolean canRun(FlowDescriptor flow) {
     return isAvailable()
-        && flow.cost().memoryBytes() <= capacity.memoryBytes() - usedMemoryBytes
+        && flow.cost().memoryBytes() <= getFreeMemoryBytes() + standbyMemoryBytes
         && capacity.kernelVersions().contains(flow.kernelVersion());
+  }
+
+  long getFreeMemoryBytes() {
+    return capacity.memoryBytes() - usedMemoryBytes;
+  }
+
+  boolean acceptsStandbys(long nowNanos) {
+    return isConnected
+        && !isDraining
+        && nowNanos >= standbysSuspendedUntilNanos
+        && (!isSuspected || nowNanos - lastContactNanos < Lease.DURATION.toNanos());
+  }
+
+  void addStandby(Assignment primary) {
+    standbys.planned.put(primary.run().runId(), primary);
+    addStandbyUsage(primary.run().flow(), 1);
+  }
+
+  void removeStandby(RunId runId) {
+    Assignment primary = standbys.planned.remove(runId);
+    if (primary != null) {
+      addStandbyUsage(primary.run().flow(), -1);
+    }
   }
 
   WorkerCapacity getCapacity() {
@@ -144,6 +174,13 @@ final class WorkerState {
 
   void addPlacement(Placement placement) {
     addUsage(placement, 1);
+    if (placement.kind == TaskKind.STREAM) {
+      removeStandby(placement.run.spec.runId());
+    }
+    if (getFreeMemoryBytes() < 0 && standbyMemoryBytes > 0) {
+      standbys.listPlannedRunIds().forEach(this::removeStandby);
+      standbysSuspendedUntilNanos = placement.startNanos + STANDBY_SUSPENSION_NANOS;
+    }
     if (placement.attempt != null) {
       attempts.put(placement.attempt.lease(), placement);
       undeliveredAttempts.put(placement.attempt.lease(), placement);
@@ -167,7 +204,7 @@ final class WorkerState {
 
   /** Returns the next reply to a poll, or null if it would be empty. */
   @Nullable Directives takeDirectives() {
-    if (undeliveredAttempts.isEmpty() && endedLeases.isEmpty()) {
+    if (undeliveredAttempts.isEmpty() && endedLeases.isEmpty() && !standbys.differsFromPlan()) {
       return null;
     }
     List<Assignment> assignments =
@@ -176,9 +213,14 @@ final class WorkerState {
             .limit(MAX_ASSIGNMENTS_PER_REPLY)
             .map(Placement::toAssignment)
             .toList();
-    var directives = new Directives(assignments, List.copyOf(endedLeases));
+    var directives =
+        new Directives(
+            assignments,
+            List.copyOf(endedLeases),
+            standbys.streamMissingStandbys().limit(MAX_ASSIGNMENTS_PER_REPLY).toList(),
+            standbys.listSurplusRunIds());
     endedLeases.clear();
-    return assignments.isEmpty() && directives.endedLeases().isEmpty() ? null : directives;
+    return directives.equals(Directives.NONE) ? null : directives;
   }
 
   void recordContact(long nowNanos) {
@@ -194,10 +236,25 @@ final class WorkerState {
       rollUpCount += placement.kind == TaskKind.ROLL_UP ? count : 0;
     } else {
       streamCount += count;
-      streamNanos += count * Math.max(MIN_STREAM_NANOS, flow.cost().windowNanos());
-      streamCountByInput.merge(flow.inputKey(), count, Integer::sum);
-      streamCountByInput.remove(flow.inputKey(), 0);
+      addStreamLoad(flow, count);
+      addCount(standbys.placedRunIds, placement.run.spec.runId(), count);
     }
+  }
+
+  private void addStandbyUsage(FlowDescriptor flow, int count) {
+    usedMemoryBytes += count * flow.cost().memoryBytes();
+    standbyMemoryBytes += count * flow.cost().memoryBytes();
+    addStreamLoad(flow, count);
+  }
+
+  private void addStreamLoad(FlowDescriptor flow, int count) {
+    streamNanos += count * Math.max(MIN_STREAM_NANOS, flow.cost().windowNanos());
+    addCount(streamCountByInput, flow.inputKey(), count);
+  }
+
+  private static <K> void addCount(Map<K, Integer> counts, K key, int count) {
+    counts.merge(key, count, Integer::sum);
+    counts.remove(key, 0);
   }
 
   private void recordCachedWindows(ContentHash inputKey, WindowRange windows) {

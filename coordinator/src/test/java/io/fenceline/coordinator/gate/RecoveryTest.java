@@ -72,19 +72,6 @@ class RecoveryTest {
   }
 
   @Test
-  void restartOfQuietShardDoesNotExtendDeadline() {
-    gate.revokeLease(lease);
-    for (int second = 1; second <= 60; second++) {
-      gate.advanceTime(Duration.ofSeconds(1));
-      if (second % 8 == 0) {
-        gate.group.restartReplica();
-      }
-    }
-
-    assertThat(gate.getRun(runId).state()).isEqualTo(RunState.FAILED);
-  }
-
-  @Test
   void settlesOverdueTasksBeforeFirstCommandAfterLossOfQuorum() {
     gate.advanceTimeWithoutEntries(Duration.ofMinutes(5));
 

@@ -16,6 +16,7 @@ import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
+import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.rpc.gate.WindowRange;
@@ -25,6 +26,7 @@ import io.fenceline.rpc.lease.RenewLeases;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,7 @@ final class SchedulerFixture {
     final NodeId workerId;
     final WorkerCapacity capacity;
     final Map<Lease, Assignment> assignments = new LinkedHashMap<>();
+    final Set<RunId> standbyRunIds = new HashSet<>();
     long incarnation;
     boolean isPaused;
     long workUnitsPerTick = 1_000;
@@ -52,7 +55,14 @@ final class SchedulerFixture {
       this.capacity = capacity;
     }
 
+    private void applyDirectives(Directives directives) {
+      directives.assignments().forEach(this::startAttempt);
+      directives.stoppedStandbys().forEach(standbyRunIds::remove);
+      directives.startedStandbys().forEach(primary -> standbyRunIds.add(primary.run().runId()));
+    }
+
     private void startAttempt(Assignment assignment) {
+      standbyRunIds.remove(assignment.run().runId());
       if (workUnitCounts.putIfAbsent(assignment.lease(), 0L) == null) {
         assignments.put(assignment.lease(), assignment);
       }
@@ -184,10 +194,10 @@ final class SchedulerFixture {
                 worker.incarnation,
                 worker.capacity,
                 false,
-                List.copyOf(worker.assignments.keySet())));
+                List.copyOf(worker.assignments.keySet()),
+                List.copyOf(worker.standbyRunIds)));
         scheduler.deliverDirectives(
-            worker.workerId::equals,
-            (_, directives) -> directives.assignments().forEach(worker::startAttempt));
+            worker.workerId::equals, (_, directives) -> worker.applyDirectives(directives));
       }
     }
   }

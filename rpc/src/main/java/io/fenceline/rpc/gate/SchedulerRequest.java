@@ -30,13 +30,15 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    *
    * @param incarnation identifies the worker's process
    * @param receivedLeases acknowledges the assignments in the previous reply
+   * @param standbyRunIds the runs for which the worker has started a standby
    */
   record PollDirectives(
       NodeId workerId,
       long incarnation,
       WorkerCapacity capacity,
       boolean isDraining,
-      List<Lease> receivedLeases)
+      List<Lease> receivedLeases,
+      List<RunId> standbyRunIds)
       implements SchedulerRequest<Directives> {
     @Override
     public Duration getTimeout() {
@@ -53,8 +55,16 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    * The reply to a poll.
    *
    * @param endedLeases a hint that these leases have ended, which their shards must confirm
+   * @param startedStandbys other workers' live streams, which this one should compute too
    */
-  record Directives(List<Assignment> assignments, List<Lease> endedLeases) {}
+  record Directives(
+      List<Assignment> assignments,
+      List<Lease> endedLeases,
+      List<Assignment> startedStandbys,
+      List<RunId> stoppedStandbys) {
+    public static final Directives NONE =
+        new Directives(List.of(), List.of(), List.of(), List.of());
+  }
 
   /** Shows that a worker is alive, and lists all its attempts. */
   record ReportProgress(NodeId workerId, List<AttemptProgress> attempts)

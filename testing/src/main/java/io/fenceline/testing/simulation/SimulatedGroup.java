@@ -119,6 +119,9 @@ final class SimulatedGroup<C, M extends StateMachine<C>> {
         loop.drawElement(candidates).becomeLeader();
       }
     }
+    if (leader != null) {
+      leader.sendHeartbeats();
+    }
     leaderSeenNanos = loop.getNowNanos();
     loop.schedule(loop.drawDuration(300, 900), this::superviseLeader);
   }
@@ -201,8 +204,21 @@ final class SimulatedGroup<C, M extends StateMachine<C>> {
     private void becomeLeader() {
       stepDownIfDeposed();
       applyCommittedEntries();
+      // As in production, votes carry the voters' elapsed times.
+      members.values().stream()
+          .filter(Member::isHealthy)
+          .forEach(
+              voter -> replica.advanceElapsedTime(voter.replica.getCurrentTime().elapsedNanos()));
       leader = this;
       replica.setLeader(true);
+    }
+
+    /** As in production, heartbeats carry the leader's elapsed time. */
+    private void sendHeartbeats() {
+      long elapsedNanos = replica.getCurrentTime().elapsedNanos();
+      members.values().stream()
+          .filter(Member::isHealthy)
+          .forEach(member -> member.replica.setElapsedTime(elapsedNanos));
     }
 
     private void stepDownIfDeposed() {

@@ -105,7 +105,7 @@ final class SimulatedProcess implements TimeSource {
   }
 
   void pauseFor(long durationNanos) {
-    pausedUntilNanos = loop.getNowNanos() + durationNanos;
+    pausedUntilNanos = Math.max(pausedUntilNanos, loop.getNowNanos() + durationNanos);
   }
 
   void isolateFor(long durationNanos) {

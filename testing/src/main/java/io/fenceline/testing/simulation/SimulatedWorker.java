@@ -3,6 +3,7 @@ package io.fenceline.testing.simulation;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
@@ -11,6 +12,7 @@ import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.lease.RenewLeases;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,7 @@ final class SimulatedWorker {
   private final SimulatedProcess process;
   private final SimulatedCluster cluster;
   private final Map<Lease, SimulatedAttempt> attempts = new LinkedHashMap<>();
+  private final Set<RunId> standbyRunIds = new LinkedHashSet<>();
   private final Set<Lease> startedLeases = new HashSet<>();
 
   SimulatedWorker(SimulatedProcess process, SimulatedCluster cluster) {
@@ -38,12 +41,19 @@ final class SimulatedWorker {
   private void pollDirectives(List<Lease> receivedLeases) {
     var poll =
         new PollDirectives(
-            process.nodeId, process.getIncarnation(), CAPACITY, false, receivedLeases);
+            process.nodeId,
+            process.getIncarnation(),
+            CAPACITY,
+            false,
+            receivedLeases,
+            List.copyOf(standbyRunIds));
     cluster.network.callGroup(
         process,
         poll,
         directives -> {
           directives.assignments().forEach(this::startAttempt);
+          directives.stoppedStandbys().forEach(standbyRunIds::remove);
+          directives.startedStandbys().forEach(primary -> standbyRunIds.add(primary.run().runId()));
           pollDirectives(directives.assignments().stream().map(Assignment::lease).toList());
         });
   }

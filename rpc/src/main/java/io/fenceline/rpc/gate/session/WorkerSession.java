@@ -39,6 +39,7 @@ public final class WorkerSession implements AutoCloseable {
   private final Consumer<TaskAttempt> executor;
   private final SessionServices services;
   private final LeaseKeeper leaseKeeper;
+  private final StandbyStreams standbys;
   private final Map<Lease, AttemptLease> attempts = new ConcurrentHashMap<>();
   private final List<PeriodicTask> loops = new CopyOnWriteArrayList<>();
   private volatile boolean isClosed;
@@ -55,6 +56,7 @@ public final class WorkerSession implements AutoCloseable {
     this.capacity = capacity;
     this.executor = executor;
     services = SessionServices.create(context, resultFormat);
+    standbys = new StandbyStreams(services, executor);
     leaseKeeper = new LeaseKeeper(context.getGroupClient());
   }
 
@@ -89,14 +91,17 @@ public final class WorkerSession implements AutoCloseable {
     isClosed = true;
     loops.forEach(PeriodicTask::close);
     leaseKeeper.close();
+    standbys.listRunIds().forEach(standbys::stopStandby);
     attempts.values().forEach(AttemptLease::markRevoked);
   }
 
   private void pollDirectives() {
     NodeInfo node = context.getNodeInfo();
-    Directives directives = new Directives(List.of(), List.of());
+    Directives directives = Directives.NONE;
     while (!isClosed) {
       directives.assignments().forEach(this::startAttempt);
+      directives.stoppedStandbys().forEach(standbys::stopStandby);
+      directives.startedStandbys().forEach(standbys::startStandby);
       if (!directives.endedLeases().isEmpty()) {
         leaseKeeper.renewLeases(Set.copyOf(directives.endedLeases())::contains);
       }
@@ -104,7 +109,12 @@ public final class WorkerSession implements AutoCloseable {
           directives.assignments().stream().map(Assignment::lease).toList();
       var poll =
           new PollDirectives(
-              node.nodeId(), node.incarnation(), capacity, context.isDraining(), receivedLeases);
+              node.nodeId(),
+              node.incarnation(),
+              capacity,
+              context.isDraining(),
+              receivedLeases,
+              standbys.listRunIds());
       directives = context.getGroupClient().call(poll);
     }
   }
@@ -125,7 +135,10 @@ public final class WorkerSession implements AutoCloseable {
             .name("roll-up")
             .start(new RollUpAttempt(assignment, attemptLease, services));
       } else {
-        executor.accept(new TaskAttempt(assignment, attemptLease, services));
+        var attempt = new LeasedAttempt(assignment, attemptLease, services);
+        if (!standbys.promoteStandby(attempt)) {
+          executor.accept(attempt);
+        }
       }
     } catch (RuntimeException e) {
       attemptLease.reportFailure(e);

@@ -1,0 +1,80 @@
+package io.fenceline.coordinator.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.CostEstimate;
+import io.fenceline.rpc.gate.GateCommand.StopStream;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StandbyTest {
+  private final SchedulerFixture cluster = new SchedulerFixture();
+  private RunId runId;
+  private SchedulerFixture.Worker holder;
+  private SchedulerFixture.Worker standby;
+
+  @BeforeEach
+  void startStream() {
+    cluster.addWorkers(3, 1);
+    runId =
+        cluster.submitRun(
+            "alice", RunMode.LIVE, WindowRange.startingAt(0), "ticks", new CostEstimate(0, 1, 500));
+    cluster.advanceMillis(2_000);
+    holder = cluster.workers.get(0);
+    standby = cluster.workers.get(1);
+    assertThat(holder.assignments).hasSize(1);
+    assertThat(listStandbyWorkers()).containsExactly(standby);
+  }
+
+  @Test
+  void standbyTakesOverAndGetsItsOwnStandby() {
+    holder.isPaused = true;
+    cluster.scheduler.recordDisconnect(holder.workerId);
+    cluster.advanceMillis(1_000);
+
+    assertThat(standby.assignments).hasSize(1);
+    assertThat(listStandbyWorkers()).containsExactly(cluster.workers.get(2));
+  }
+
+  @Test
+  void newSchedulerAdoptsRunningStandby() {
+    standby.standbyRunIds.clear();
+    cluster.workers.get(2).standbyRunIds.add(runId);
+
+    cluster.replaceScheduler();
+    cluster.advanceMillis(5_000);
+
+    assertThat(listStandbyWorkers()).containsExactly(cluster.workers.get(2));
+  }
+
+  @Test
+  void standbyStopsWithItsRun() {
+    cluster.shards.getFirst().call(new StopStream(runId));
+    cluster.advanceMillis(500);
+
+    assertThat(listStandbyWorkers()).isEmpty();
+  }
+
+  @Test
+  void taskThatNeedsMemoryEvictsStandby() {
+    cluster.submitRun(
+        "bob",
+        RunMode.BATCH,
+        new WindowRange(0, 10_000),
+        "input",
+        new CostEstimate(0, Times.MILLISECOND, 900));
+    cluster.advanceMillis(500);
+
+    assertThat(standby.assignments).hasSize(1);
+    assertThat(listStandbyWorkers()).isEmpty();
+  }
+
+  private List<SchedulerFixture.Worker> listStandbyWorkers() {
+    return cluster.workers.stream().filter(worker -> worker.standbyRunIds.contains(runId)).toList();
+  }
+}

@@ -1,0 +1,90 @@
+package io.fenceline.rpc.gate.session;
+
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.GateCommand.ConfirmCaughtUp;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** An attempt that holds its task's lease. */
+final class LeasedAttempt implements TaskAttempt {
+  private static final long MAX_UNCOMMITTED_BYTE_COUNT = 32 << 20;
+  private static final int MAX_UNCOMMITTED_PART_COUNT = 64;
+  private static final long MAX_UNCOMMITTED_NANOS = 2 * Times.SECOND;
+
+  private final Assignment assignment;
+  private final AttemptLease lease;
+  private final OutputCommitter committer;
+  private final AtomicBoolean isRecovering;
+  private long lastCommitNanos = System.nanoTime();
+
+  LeasedAttempt(Assignment assignment, AttemptLease lease, SessionServices services) {
+    this.assignment = assignment;
+    this.lease = lease;
+    committer = new OutputCommitter(assignment, lease, services);
+    isRecovering = new AtomicBoolean(assignment.attemptIndex() > 0);
+  }
+
+  @Override
+  public Assignment getAssignment() {
+    return assignment;
+  }
+
+  @Override
+  public void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs) {
+    committer.addPart(windows, resultBlob, inputs);
+    if (committer.getByteCount() >= MAX_UNCOMMITTED_BYTE_COUNT
+        || committer.getPartCount() >= MAX_UNCOMMITTED_PART_COUNT
+        || System.nanoTime() - lastCommitNanos >= MAX_UNCOMMITTED_NANOS) {
+      commitParts();
+    }
+  }
+
+  @Override
+  public void commitParts() {
+    if (committer.getPartCount() == 0) {
+      return;
+    }
+    long committedEnd = committer.commitParts();
+    lastCommitNanos = System.nanoTime();
+    isRecovering.set(false);
+    if (committedEnd == assignment.windows().end()) {
+      lease.markCompleted();
+    }
+  }
+
+  @Override
+  public void reportCaughtUp() {
+    if (isRecovering.getAndSet(false)) {
+      Thread.startVirtualThread(() -> {
+        try {
+          lease.callGate(new ConfirmCaughtUp(assignment.lease()));
+        } catch (FencelineException e) {
+          reportFailure(e);
+        }
+      });
+    }
+  }
+
+  @Override
+  public void addProgress(long workUnitCount) {
+    lease.addProgress(workUnitCount);
+  }
+
+  @Override
+  public boolean isRevoked() {
+    return lease.isRevoked();
+  }
+
+  @Override
+  public void onRevoked(Runnable callback) {
+    lease.onRevoked(callback);
+  }
+
+  @Override
+  public void reportFailure(Throwable cause) {
+    lease.reportFailure(cause);
+  }
+}

@@ -1,0 +1,166 @@
+package io.fenceline.rpc.gate.session;
+
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a live stream without its lease, and keeps only the newest parts. When this worker is
+ * granted the lease, it publishes from the cursor at once, instead of rebuilding the lookback.
+ *
+ * <p>Invariant: nothing is written before the promotion, and after it the leased attempt receives
+ * exactly the windows of its own assignment, in order. Thread-safe.
+ */
+final class StandbyAttempt implements TaskAttempt {
+  static final int MAX_PART_COUNT = 64;
+  private static final long MAX_BYTE_COUNT = 4 << 20;
+
+  /**
+   * However large, this many parts cover the detection of a paused holder at one-second windows.
+   */
+  private static final int MIN_PART_COUNT = 4;
+
+  private record Part(WindowRange windows, byte[] content, InputState inputs) {}
+
+  private final Assignment assignment;
+  private final ResultFormat resultFormat;
+  private final CompletableFuture<@Nullable Void> revocation = new CompletableFuture<>();
+  private final Deque<Part> parts = new ArrayDeque<>();
+
+  /**
+   * Serializes the blocking calls to the leased attempt. The monitor of this object guards the
+   * rest.
+   */
+  private final Object publicationLock = new Object();
+
+  private long firstRetainedWindow;
+  private volatile @Nullable TaskAttempt leasedAttempt;
+  private volatile boolean isCaughtUp;
+
+  StandbyAttempt(Assignment assignment, ResultFormat resultFormat) {
+    this.assignment = assignment;
+    this.resultFormat = resultFormat;
+    firstRetainedWindow = assignment.windows().start();
+  }
+
+  /**
+   * Continues as {@code attempt}, publishing the retained parts on {@code executor}. Returns false,
+   * and stops, if this standby has failed or no longer has the attempt's first window.
+   */
+  boolean promoteTo(TaskAttempt attempt, Executor executor) {
+    synchronized (this) {
+      if (isRevoked() || attempt.getAssignment().windows().start() < firstRetainedWindow) {
+        stop();
+        return false;
+      }
+      leasedAttempt = attempt;
+    }
+    attempt.onRevoked(this::stop);
+    executor.execute(() -> {
+      try {
+        commitParts();
+        if (isCaughtUp) {
+          attempt.reportCaughtUp();
+        }
+      } catch (RuntimeException e) {
+        reportFailure(e);
+      }
+    });
+    return true;
+  }
+
+  void stop() {
+    revocation.complete(null);
+  }
+
+  @Override
+  public Assignment getAssignment() {
+    return assignment;
+  }
+
+  @Override
+  public void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs) {
+    retainPart(new Part(windows, resultBlob, inputs));
+    forwardParts(_ -> {});
+  }
+
+  @Override
+  public void commitParts() {
+    forwardParts(TaskAttempt::commitParts);
+  }
+
+  @Override
+  public void reportCaughtUp() {
+    isCaughtUp = true;
+    findLeasedAttempt().ifPresent(TaskAttempt::reportCaughtUp);
+  }
+
+  @Override
+  public void addProgress(long workUnitCount) {
+    findLeasedAttempt().ifPresent(attempt -> attempt.addProgress(workUnitCount));
+  }
+
+  @Override
+  public boolean isRevoked() {
+    return revocation.isDone();
+  }
+
+  @Override
+  public void onRevoked(Runnable callback) {
+    revocation.thenRun(callback);
+  }
+
+  @Override
+  public synchronized void reportFailure(Throwable cause) {
+    stop();
+    findLeasedAttempt().ifPresent(attempt -> attempt.reportFailure(cause));
+  }
+
+  private Optional<TaskAttempt> findLeasedAttempt() {
+    return Optional.ofNullable(leasedAttempt);
+  }
+
+  private synchronized void retainPart(Part part) {
+    parts.add(part);
+    while (leasedAttempt == null
+        && parts.size() > MIN_PART_COUNT
+        && (parts.size() > MAX_PART_COUNT
+            || parts.stream().mapToLong(retained -> retained.content().length).sum()
+                > MAX_BYTE_COUNT)) {
+      firstRetainedWindow = parts.remove().windows().end();
+    }
+  }
+
+  private synchronized @Nullable Part takePart() {
+    return parts.poll();
+  }
+
+  private void forwardParts(Consumer<TaskAttempt> finalStep) {
+    TaskAttempt attempt = leasedAttempt;
+    if (attempt == null) {
+      return;
+    }
+    synchronized (publicationLock) {
+      for (Part part = takePart(); part != null; part = takePart()) {
+        WindowRange windows = part.windows().intersect(attempt.getAssignment().windows());
+        if (windows.equals(part.windows())) {
+          attempt.stagePart(windows, part.content(), part.inputs());
+        } else if (!windows.isEmpty()) {
+          attempt.stagePart(
+              windows,
+              resultFormat.mergeSlices(List.of(new ResultFormat.Slice(windows, part.content()))),
+              part.inputs());
+        }
+      }
+      finalStep.accept(attempt);
+    }
+  }
+}
