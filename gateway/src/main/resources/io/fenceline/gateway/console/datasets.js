@@ -68,7 +68,7 @@ function describeRevisions(dataset, versions) {
   const shown = revised.slice(-MAX_RECORD_COUNT);
   const scope = versions.length === MAX_VERSION_COUNT ? "the first " : "";
   const summary = createNote(
-    `${formatCount(revised.length)} of ${scope}${formatCount(records.length)} records were revised. The last ${shown.length} are shown, by known time.`,
+    `${formatCount(revised.length)} of ${scope}${formatCount(records.length)} records were revised. The last ${shown.length} are shown, by time since their first version.`,
   );
   if (!shown.length) return summary;
   const formatValues = (version) =>
@@ -87,7 +87,7 @@ function describeRevisions(dataset, versions) {
     summary,
     drawTimeline(
       shown.map((record) => createLane(record, formatValues)),
-      formatTime,
+      formatDuration,
       LEGEND,
     ),
     table,
@@ -96,7 +96,7 @@ function describeRevisions(dataset, versions) {
 
 function createLane(versions, formatValues) {
   const marks = versions.map((version, index) => ({
-    start: Date.parse(version.known_time),
+    start: Date.parse(version.known_time) - Date.parse(versions[0].known_time),
     state: version.deleted ? "deletion" : index ? "revision" : "original",
     title: `${version.known_time}: ${formatValues(version)}`,
   }));
