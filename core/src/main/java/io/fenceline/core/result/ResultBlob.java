@@ -3,6 +3,7 @@ package io.fenceline.core.result;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.DoubleBuffer;
@@ -19,20 +20,23 @@ public final class ResultBlob {
   static final int FORMAT_VERSION = 1;
   static final int HEADER_BYTE_COUNT = 28;
 
-  /** What the blob's index holds about one window. */
+  /**
+   * What the blob's index holds about one window. Its keys are the concatenation of the byte ranges
+   * that are listed at {@code keysOffset}.
+   */
   public record Entry(
       long windowEnd,
       long asOfTime,
       int rowCount,
       int keysOffset,
-      int keysLength,
+      int keyRangeCount,
       int valuesOffset,
       ContentHash contentHash) {
     static final int BYTE_COUNT = 64;
 
     void writeTo(ByteBuffer buffer) {
       buffer.put(contentHash.toBytes()).putLong(windowEnd).putLong(asOfTime).putInt(rowCount);
-      buffer.putInt(keysOffset).putInt(keysLength).putInt(valuesOffset);
+      buffer.putInt(keysOffset).putInt(keyRangeCount).putInt(valuesOffset);
     }
 
     static Entry readFrom(ByteBuffer buffer) {
@@ -73,7 +77,9 @@ public final class ResultBlob {
     firstWindow = header.getLong();
     windowCount = header.getInt();
     int columnCount = header.getInt();
-    columnNames = readKeys(HEADER_BYTE_COUNT, header.getInt(), columnCount).toList();
+    byte[] names =
+        Arrays.copyOfRange(bytes, HEADER_BYTE_COUNT, HEADER_BYTE_COUNT + header.getInt());
+    columnNames = new ResultKeys(names, columnCount).toList();
   }
 
   public static ResultBlob open(byte[] bytes) {
@@ -103,10 +109,7 @@ public final class ResultBlob {
     if (cached == null
         || cached.offset() != entry.keysOffset()
         || cached.keys().getCount() != entry.rowCount()) {
-      cached =
-          new CachedKeys(
-              entry.keysOffset(),
-              readKeys(entry.keysOffset(), entry.keysLength(), entry.rowCount()));
+      cached = new CachedKeys(entry.keysOffset(), readKeys(entry));
       lastKeys = cached;
     }
     DoubleBuffer values = wrapBytes(entry.valuesOffset()).asDoubleBuffer();
@@ -118,8 +121,13 @@ public final class ResultBlob {
         window, entry.windowEnd(), entry.asOfTime(), columnNames, cached.keys(), columns);
   }
 
-  private ResultKeys readKeys(int offset, int length, int count) {
-    return new ResultKeys(Arrays.copyOfRange(bytes, offset, offset + length), count);
+  private ResultKeys readKeys(Entry entry) {
+    ByteBuffer ranges = wrapBytes(entry.keysOffset());
+    var encoded = new ByteArrayOutputStream();
+    for (int index = 0; index < entry.keyRangeCount(); index++) {
+      encoded.write(bytes, ranges.getInt(), ranges.getInt());
+    }
+    return new ResultKeys(encoded.toByteArray(), entry.rowCount());
   }
 
   private ByteBuffer wrapBytes(int offset) {

@@ -25,7 +25,7 @@ public record WindowResult(
     double[][] columns) {
   /** Maps -0 to 0, and every null to the one NaN that results hold. */
   public static double canonicalizeValue(double value) {
-    return Double.isFinite(value) ? value + 0.0 : Double.NaN;
+    return Math.abs(value) <= Double.MAX_VALUE ? value + 0.0 : Double.NaN;
   }
 
   public int getRowCount() {
@@ -34,10 +34,21 @@ public record WindowResult(
 
   /** Computes the content hash that docs/formats/result.md specifies. */
   public ContentHash computeHash() {
-    return computeHash(encodeValues());
+    return encodeValues(
+        ByteBuffer.allocate(getValueByteCount()).order(ByteOrder.LITTLE_ENDIAN),
+        ResultKeys.of(columnNames).getHash());
   }
 
-  ContentHash computeHash(byte[] encodedValues) {
+  int getValueByteCount() {
+    return Math.multiplyExact(columns.length * Double.BYTES, getRowCount());
+  }
+
+  /** Writes the values at the position of a little-endian buffer, and returns the content hash. */
+  ContentHash encodeValues(ByteBuffer buffer, ContentHash columnNamesHash) {
+    DoubleBuffer values = buffer.asDoubleBuffer();
+    for (double[] column : columns) {
+      values.put(column, 0, getRowCount());
+    }
     MessageDigest digest = ContentHash.createDigest();
     digest.update(
         ByteBuffer.allocate(2 * Long.BYTES)
@@ -45,21 +56,10 @@ public record WindowResult(
             .putLong(windowEnd)
             .putLong(asOfTime)
             .array());
-    digest.update(ResultKeys.of(columnNames).getHash().toBytes());
+    digest.update(columnNamesHash.toBytes());
     digest.update(keys.getHash().toBytes());
-    digest.update(encodedValues);
+    digest.update(buffer.slice(buffer.position(), getValueByteCount()));
     return ContentHash.fromDigest(digest);
-  }
-
-  byte[] encodeValues() {
-    ByteBuffer bytes =
-        ByteBuffer.allocate(Math.multiplyExact(columns.length * Double.BYTES, getRowCount()))
-            .order(ByteOrder.LITTLE_ENDIAN);
-    DoubleBuffer values = bytes.asDoubleBuffer();
-    for (double[] column : columns) {
-      values.put(column, 0, getRowCount());
-    }
-    return bytes.array();
   }
 
   /**

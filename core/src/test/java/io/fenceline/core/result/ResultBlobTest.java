@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResultBlobTest {
   @Test
@@ -24,6 +29,47 @@ class ResultBlobTest {
       assertThat(expected.findDifference(blob.readWindow(expected.window()))).isEmpty();
       assertThat(blob.getEntry(expected.window()).contentHash()).isEqualTo(expected.computeHash());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.002, 0.05, 0.5, 0.999})
+  void changingKeysSurviveEncoding(double absentFraction) {
+    List<WindowResult> windows = createWindows(absentFraction);
+    var writer = new ResultBlobWriter();
+    windows.forEach(writer::append);
+
+    ResultBlob blob = ResultBlob.open(writer.finish());
+
+    for (WindowResult expected : windows.reversed()) {
+      assertThat(expected.findDifference(blob.readWindow(expected.window()))).isEmpty();
+    }
+  }
+
+  @Test
+  void similarKeyListsShareTheirBytes() {
+    List<WindowResult> windows = createWindows(0.002);
+    var writer = new ResultBlobWriter();
+    windows.forEach(writer::append);
+
+    int valueByteCount = windows.stream().mapToInt(WindowResult::getValueByteCount).sum();
+    assertThat(writer.finish())
+        .hasSize(writer.getByteCount())
+        .hasSizeLessThan(valueByteCount * 11 / 10);
+  }
+
+  private static List<WindowResult> createWindows(double absentFraction) {
+    var random = new SplittableRandom(1);
+    return LongStream.range(0, 50)
+        .mapToObj(window -> {
+          List<String> keys =
+              IntStream.range(0, 1000)
+                  .filter(_ -> random.nextDouble() >= absentFraction)
+                  .mapToObj(index -> "Ø".repeat(index % 400 == 0 ? 200 : 1) + index)
+                  .sorted()
+                  .toList();
+          return createResult(window, keys, random.doubles(keys.size()).toArray());
+        })
+        .toList();
   }
 
   @Test
