@@ -2,24 +2,25 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.Nulls;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.ObjLongConsumer;
 
 /** Multiplies the non-null values of the later bars, from the newest to the oldest. */
 final class AdjustmentFactorState extends NodeState {
+  private final SlotSet affected = new SlotSet(selection);
+
   AdjustmentFactorState(NodeSpec spec) {
     super(spec);
   }
 
   @Override
   void reviseBars(long firstBar, long previousStep, long step) {
-    BitSet affected = new BitSet();
-    arguments.getFirst().getChanges().values().forEach(affected::or);
+    affected.clear();
+    arguments[0].changes.forEachBar((slots, _) -> affected.addSlots(slots));
     for (long bar = previousStep + 1; bar <= step; bar++) {
-      double[] ratios = arguments.getFirst().getRow(bar);
+      double[] ratios = arguments[0].getRow(bar);
       for (int slot = 0; slot < ratios.length; slot++) {
         if (!Double.isNaN(ratios[slot])) {
-          affected.set(slot);
+          affected.addSlot(slot);
         }
       }
     }
@@ -47,11 +48,12 @@ final class AdjustmentFactorState extends NodeState {
     Arrays.fill(factors, 1);
     for (long bar = step; bar >= firstBar; bar--) {
       consumer.accept(factors, bar);
-      double[] ratios = arguments.getFirst().getRow(bar);
+      double[] ratios = arguments[0].getRow(bar);
       for (int index = 0; index < selection.getCount(); index++) {
         double ratio = ratios[selection.getSlot(index)];
-        factors[index] =
-            Nulls.toFiniteOrNull(factors[index] * Nulls.replaceIfNull(ratio, ratio, 1));
+        if (!Double.isNaN(ratio)) {
+          factors[index] = Nulls.toFiniteOrNull(factors[index] * ratio);
+        }
       }
     }
   }

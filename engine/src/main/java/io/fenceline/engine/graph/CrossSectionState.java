@@ -3,21 +3,14 @@ package io.fenceline.engine.graph;
 import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.plan.Node;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /** Applies a cross-sectional kernel to each group of one bar. */
 final class CrossSectionState extends DerivedState {
   private final CrossSectionKernel kernel;
   private final int valueCount;
-
-  // Groups such as sectors rarely change, so the last partition is kept.
-  private double[] partitionedRow = {};
-
-  private List<int[]> groups = List.of();
+  private final Partition partition = new Partition();
 
   CrossSectionState(NodeSpec spec, Node.CrossSection node) {
     super(spec);
@@ -26,57 +19,56 @@ final class CrossSectionState extends DerivedState {
   }
 
   @Override
-  void selectDependentSlots(BitSet changedSlots) {
+  void selectDependentSlots(SlotSet changedSlots) {
     selection.selectAll();
   }
 
   @Override
   void computeRow(long bar, double[] result) {
-    double[][] rows = getArgumentRows(bar);
-    boolean isGrouped = rows.length > valueCount;
-    var members = new Members(Arrays.copyOf(rows, valueCount), selection);
-    double[] transformed = selection.allocateRow();
+    double[][] rows = getKeyRows(bar, 0);
+    double[][] valueRows = Arrays.copyOf(rows, valueCount);
+    int[] sortedSlots = context.keys.getSortedSlots();
     Arrays.fill(result, Double.NaN);
     for (int[] group :
-        isGrouped ? partitionSlots(rows[valueCount]) : List.of(context.keys.getSortedSlots())) {
-      int count = members.collectMembers(group);
-      if (count == 0) {
-        continue;
-      }
-      switch (kernel) {
-        case CrossSectionKernel.Transform transform -> {
-          transform.apply(members.values, transformed, count);
-          for (int index = 0; index < count; index++) {
-            result[members.slots[index]] = Nulls.toFiniteOrNull(transformed[index]);
-          }
-        }
-        case CrossSectionKernel.Statistic statistic -> {
-          double value = Nulls.toFiniteOrNull(statistic.computeValue(members.values, count));
-          if (isGrouped) {
-            Arrays.stream(group).forEach(slot -> result[slot] = value);
-          } else {
-            Arrays.fill(result, value);
-          }
+        isGrouped()
+            ? partition.partitionSlots(rows[valueCount], sortedSlots)
+            : List.of(sortedSlots)) {
+      int count = context.members.collectMembers(valueRows, group);
+      if (count > 0) {
+        switch (kernel) {
+          case CrossSectionKernel.Transform transform -> transformMembers(transform, count, result);
+          case CrossSectionKernel.Statistic statistic -> fillGroup(statistic, count, group, result);
         }
       }
     }
   }
 
-  /** Returns the slots of each non-null value of {@code groupRow}, in key order. */
-  private List<int[]> partitionSlots(double[] groupRow) {
-    if (!Arrays.equals(partitionedRow, groupRow)) {
-      var slotsByGroup = new Long2ObjectOpenHashMap<IntArrayList>();
-      for (int slot : context.keys.getSortedSlots()) {
-        if (!Double.isNaN(groupRow[slot])) {
-          slotsByGroup
-              .computeIfAbsent(
-                  Double.doubleToRawLongBits(groupRow[slot] + 0.0), _ -> new IntArrayList())
-              .add(slot);
-        }
-      }
-      groups = slotsByGroup.values().stream().map(IntArrayList::toIntArray).toList();
-      partitionedRow = groupRow.clone();
+  private boolean isGrouped() {
+    return arguments.length > valueCount;
+  }
+
+  private void transformMembers(
+      CrossSectionKernel.Transform transform, int count, double[] result) {
+    double[] values = context.members.getScratchRow();
+    int[] slots = context.members.getSlots();
+    transform.apply(context.members.getValues(), values, count);
+    for (int index = 0; index < count; index++) {
+      result[slots[index]] = Nulls.toFiniteOrNull(values[index]);
     }
-    return groups;
+  }
+
+  private void fillGroup(
+      CrossSectionKernel.Statistic statistic, int count, int[] group, double[] result) {
+    Members members = context.members;
+    double value =
+        Nulls.toFiniteOrNull(
+            statistic.computeValue(members.getValues(), members.getScratchRow(), count));
+    if (!isGrouped()) {
+      Arrays.fill(result, value);
+      return;
+    }
+    for (int slot : group) {
+      result[slot] = value;
+    }
   }
 }

@@ -2,18 +2,15 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.series.History;
+import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.operator.Scope;
-import java.util.BitSet;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 
 /** A node whose row at a bar is a function of its arguments' rows at that bar and earlier ones. */
 abstract class DerivedState extends NodeState {
   private final int reach;
+  private SlotSet affectedSlots = new SlotSet(selection);
+  private SlotSet recentSlots = new SlotSet(selection);
 
   DerivedState(NodeSpec spec) {
     super(spec);
@@ -23,69 +20,83 @@ abstract class DerivedState extends NodeState {
   /** Runs before the slots of {@code bar} are selected, and may use the selection itself. */
   void prepareRow(long bar) {}
 
-  /** Visits the changes, with those of the regressors moved {@code horizon} bars forward. */
-  final void forEachChangedObservation(int horizon, ObjLongConsumer<BitSet> consumer) {
-    for (int index = 0; index < arguments.size(); index++) {
-      int age = index == 0 ? 0 : horizon;
-      arguments.get(index).getChanges().forEach((bar, slots) -> consumer.accept(slots, bar + age));
-    }
-  }
-
   /** Computes the selected slots of {@code bar}. */
   abstract void computeRow(long bar, double[] result);
 
   /** Selects the slots whose values can depend on {@code changedSlots} of the arguments. */
-  void selectDependentSlots(BitSet changedSlots) {
+  void selectDependentSlots(SlotSet changedSlots) {
     selection.selectSlots(changedSlots);
   }
 
-  /** Returns the only ages at which arguments are read, or an empty list for the whole reach. */
-  List<Integer> getAges() {
-    return reach == 0 ? List.of(0) : List.of();
+  /** Returns the only ages at which arguments are read, or none for the whole reach. */
+  int[] getAges() {
+    return reach == 0 ? new int[] {0} : new int[0];
+  }
+
+  /** Visits the changes, with those of the regressors moved {@code horizon} bars forward. */
+  final void forEachChangedObservation(int horizon, ObjLongConsumer<SlotSet> consumer) {
+    for (int index = 0; index < arguments.length; index++) {
+      int age = index == 0 ? 0 : horizon;
+      arguments[index].changes.forEachBar(
+          retention + reach, (slots, bar) -> consumer.accept(slots, bar + age));
+    }
   }
 
   @Override
   final void reviseBars(long firstBar, long previousStep, long step) {
-    NavigableMap<Long, BitSet> affected = new TreeMap<>();
-    List<Integer> ages = getAges();
-    for (int age : ages.isEmpty() ? List.of(0) : ages) {
-      for (NodeState argument : arguments) {
-        argument
-            .getChanges()
-            .tailMap(firstBar - reach)
-            .forEach(
-                (bar, slots) -> affected.computeIfAbsent(bar + age, _ -> new BitSet()).or(slots));
-      }
+    long firstChangedBar = step;
+    for (NodeState argument : arguments) {
+      firstChangedBar = Math.min(firstChangedBar, argument.changes.getFirstBar());
     }
-    if (!ages.isEmpty()) {
-      affected.subMap(firstBar, previousStep + 1).forEach(this::recomputeRow);
-    } else if (!affected.isEmpty()) {
-      recomputeReachedBars(affected, firstBar, previousStep);
+    int[] ages = getAges();
+    if (ages.length == 0) {
+      recomputeReachedBars(Math.max(firstChangedBar, firstBar - reach), firstBar, previousStep);
+      return;
+    }
+    for (long bar = Math.max(firstChangedBar, firstBar); bar <= previousStep; bar++) {
+      affectedSlots.clear();
+      for (int age : ages) {
+        copyChangedSlots(bar - age, affectedSlots);
+      }
+      recomputeAffectedSlots(bar);
     }
   }
 
-  /** Recomputes each bar for the slots that changed within its reach, and possibly others. */
-  private void recomputeReachedBars(
-      NavigableMap<Long, BitSet> changed, long firstBar, long lastBar) {
-    BitSet slots = new BitSet();
-    changed.headMap(firstBar).values().forEach(slots::or);
-    for (long bar = Math.max(firstBar, changed.firstKey()); bar <= lastBar; bar++) {
-      Map.Entry<Long, BitSet> newest = Objects.requireNonNull(changed.floorEntry(bar));
-      if (bar - newest.getKey() > reach) {
-        slots.clear();
-      } else {
-        slots.or(newest.getValue());
-        recomputeRow(bar, slots);
+  /**
+   * Recomputes each bar for the slots that changed within its reach. The bars are taken in periods
+   * of that length, and a slot stays affected until the end of the period after its change.
+   */
+  private void recomputeReachedBars(long firstChangedBar, long firstBar, long lastBar) {
+    recentSlots.clear();
+    for (long start = firstChangedBar; start <= lastBar; start += reach + 1) {
+      SlotSet expired = affectedSlots;
+      expired.clear();
+      affectedSlots = recentSlots;
+      recentSlots = expired;
+      for (long bar = start; bar <= Math.min(lastBar, start + reach); bar++) {
+        copyChangedSlots(bar, affectedSlots);
+        copyChangedSlots(bar, recentSlots);
+        if (bar >= firstBar) {
+          recomputeAffectedSlots(bar);
+        }
       }
     }
   }
 
-  private void recomputeRow(long bar, BitSet changedSlots) {
-    prepareRow(bar);
-    selectDependentSlots(changedSlots);
-    double[] values = selection.allocateRow();
-    computeRow(bar, values);
-    reviseRow(bar, values);
+  private void copyChangedSlots(long bar, SlotSet target) {
+    for (NodeState argument : arguments) {
+      argument.changes.copySlots(bar, target);
+    }
+  }
+
+  private void recomputeAffectedSlots(long bar) {
+    if (!affectedSlots.isEmpty()) {
+      prepareRow(bar);
+      selectDependentSlots(affectedSlots);
+      double[] values = selection.allocateRow();
+      computeRow(bar, values);
+      reviseRow(bar, values);
+    }
   }
 
   @Override
@@ -102,18 +113,27 @@ abstract class DerivedState extends NodeState {
     return new History() {
       @Override
       public int getArgumentCount() {
-        return arguments.size();
+        return arguments.length;
       }
 
       @Override
       public double[] getRow(int argument, int age) {
-        return selection.gatherRow(arguments.get(argument).getRow(findBarOfAge(bar, age, scope)));
+        return selection.gatherRow(arguments[argument].getRow(findBarOfAge(bar, age, scope)));
       }
     };
   }
 
-  final double[][] getArgumentRows(long bar) {
-    return getHistory(bar, Scope.ALL).getRows(0);
+  /**
+   * Like {@link History#getRows}, with a value for every key's slot even if this node is global.
+   */
+  final double[][] getKeyRows(long bar, int horizon) {
+    int width = context.keys.getWidth();
+    double[][] rows = new double[arguments.length][];
+    for (int index = 0; index < rows.length; index++) {
+      double[] row = arguments[index].getRow(index == 0 ? bar : bar - horizon);
+      rows[index] = row.length == width ? row : Selection.createRow(width, row[0]);
+    }
+    return rows;
   }
 
   /** Returns -1, which precedes a calendar's first bar, if the scope has no bar of that age. */
@@ -130,5 +150,14 @@ abstract class DerivedState extends NodeState {
     return session < 0 || number >= schedule.getBarCount(session)
         ? -1
         : schedule.getFirstBarOfSession(session) + number;
+  }
+
+  /** Returns the oldest bar that a lookback of consecutive bars covers at {@code bar}. */
+  final long findFirstBarInScope(long bar, Lookback lookback) {
+    long scopeStart =
+        lookback.scope() == Scope.SESSION
+            ? bar - context.schedule.getBarOfSession(bar)
+            : context.schedule.getFirstBar();
+    return Math.max(scopeStart, bar - lookback.barCount() + 1);
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.ElementwiseKernel;
+import io.fenceline.flow.operator.Scope;
 
 /** Applies an element-wise kernel to the rows of one bar. */
 final class ElementwiseState extends DerivedState {
@@ -13,6 +14,6 @@ final class ElementwiseState extends DerivedState {
 
   @Override
   void computeRow(long bar, double[] result) {
-    kernel.apply(getArgumentRows(bar), result, selection.getCount());
+    kernel.apply(getHistory(bar, Scope.ALL).getRows(0), result, selection.getCount());
   }
 }

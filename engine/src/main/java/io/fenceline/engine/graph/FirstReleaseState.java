@@ -15,7 +15,7 @@ final class FirstReleaseState extends NodeState {
       throw new IllegalStateException(
           "first_release missed the steps from %s to %s".formatted(firstBar, step - 1));
     }
-    double[] row = arguments.getFirst().getRow(step);
+    double[] row = arguments[0].getRow(step);
     System.arraycopy(row, 0, getRow(step), 0, row.length);
   }
 }

@@ -2,15 +2,20 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.BarSource;
-import java.util.Arrays;
 
 /** What the nodes of one {@link NodeGraph} share. Not thread-safe. */
 final class GraphContext {
   final Schedule schedule;
   final BarSource source;
   final KeySlots keys;
-  final Selection selection = new Selection();
-  private double[] nullRow = {};
+
+  /** The selection of the nodes that have a value for each key. */
+  final Selection keySelection = new Selection(0);
+
+  /** The selection of the global nodes, whose rows have one element. */
+  final Selection globalSelection = new Selection(1);
+
+  final Members members = new Members(keySelection);
 
   GraphContext(Schedule schedule, BarSource source) {
     this.schedule = schedule;
@@ -21,16 +26,10 @@ final class GraphContext {
   /** Takes over new keys, and returns whether rows must become wider. */
   boolean updateKeys() {
     keys.updateKeys();
-    if (nullRow.length == keys.getWidth()) {
+    if (keySelection.getWidth() == keys.getWidth()) {
       return false;
     }
-    selection.setWidth(keys.getWidth());
-    nullRow = new double[keys.getWidth()];
-    Arrays.fill(nullRow, Double.NaN);
+    keySelection.setWidth(keys.getWidth());
     return true;
-  }
-
-  double[] getNullRow() {
-    return nullRow;
   }
 }

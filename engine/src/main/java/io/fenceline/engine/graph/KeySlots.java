@@ -2,9 +2,8 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.core.record.KeyOrder;
 import io.fenceline.engine.bars.BarSource;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 
 /**
  * The order of a source's keys, and the width of the evaluator's rows.
@@ -28,14 +27,15 @@ final class KeySlots {
       width = keyCount + 1 + width / 8;
     }
     if (keyCount > sortedSlots.length) {
+      int oldCount = sortedSlots.length;
+      sortedSlots = Arrays.copyOf(sortedSlots, keyCount);
+      for (int slot = oldCount; slot < keyCount; slot++) {
+        sortedSlots[slot] = slot;
+      }
       // The sort is linear in the part that is already in order.
-      sortedSlots =
-          IntStream.concat(
-                  Arrays.stream(sortedSlots), IntStream.range(sortedSlots.length, keyCount))
-              .boxed()
-              .sorted(Comparator.comparing(source::getKey, KeyOrder::compare))
-              .mapToInt(Integer::intValue)
-              .toArray();
+      IntArrays.mergeSort(
+          sortedSlots,
+          (left, right) -> KeyOrder.compare(source.getKey(left), source.getKey(right)));
     }
   }
 

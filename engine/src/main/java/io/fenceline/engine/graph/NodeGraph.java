@@ -2,13 +2,16 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.kernel.ElementwiseKernel;
+import io.fenceline.flow.kernel.series.Lookback;
+import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.ReductionKernel;
+import io.fenceline.flow.kernel.series.TimeSeriesKernel;
 import io.fenceline.flow.kernel.series.WindowKernel;
 import io.fenceline.flow.model.PredictionKernel;
-import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Retentions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,13 +30,16 @@ public final class NodeGraph {
 
   public NodeGraph(Plan plan, BarSource source) {
     context = new GraphContext(plan.getSchedule(), source);
+    int[] retentions = Retentions.computeRetentions(plan);
     for (Node node : plan.getNodes()) {
       int id = states.size();
       var spec =
           new NodeSpec(
               context,
               node.arguments().stream().map(states::get).toList(),
+              plan.getTyping(id).global(),
               plan.getHistory(id),
+              retentions[id],
               plan.getReach(id));
       states.add(createState(node, spec));
       if (node instanceof Node.FirstRelease) {
@@ -55,16 +61,20 @@ public final class NodeGraph {
               spec, call.operator().createKernel(Options.NONE, ElementwiseKernel.class));
       case Node.Predict _ ->
           new ElementwiseState(spec, new PredictionKernel(context.source::getString));
-      case Node.TimeSeries call -> {
-        Kernel kernel = call.operator().createKernel(call.options(), Kernel.class);
-        yield kernel instanceof ReductionKernel reduction
-            ? new ReductionState(spec, reduction, call.options())
-            : new WindowState(spec, (WindowKernel) kernel, call.options().getScope());
-      }
+      case Node.TimeSeries call -> createTimeSeriesState(call, spec);
       case Node.Panel call -> new PanelState(spec, call.options());
       case Node.CrossSection call -> new CrossSectionState(spec, call);
       case Node.FirstRelease _ -> new FirstReleaseState(spec);
       case Node.AdjustmentFactor _ -> new AdjustmentFactorState(spec);
+    };
+  }
+
+  private static NodeState createTimeSeriesState(Node.TimeSeries call, NodeSpec spec) {
+    Lookback lookback = Lookback.of(call.options());
+    return switch (call.operator().createKernel(call.options(), TimeSeriesKernel.class)) {
+      case ReductionKernel kernel -> new ReductionState(spec, kernel, lookback);
+      case QuantileKernel kernel -> new QuantileState(spec, kernel, lookback);
+      case WindowKernel kernel -> new WindowState(spec, kernel, lookback.scope());
     };
   }
 

@@ -1,43 +1,46 @@
 package io.fenceline.engine.graph;
 
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
- * One plan node's values: a row for each bar that is still needed, with an element for each slot.
+ * One plan node's values: a row for each bar that is still needed, with an element for each slot,
+ * or with one element if the node is global.
  *
  * <p>Invariant: after {@link #advanceTo}, the rows equal what an evaluation from scratch at that
- * step gives, and the changes name each retained cell whose value it altered. Not thread-safe.
+ * step gives, and the changes include each retained cell whose value it altered. Not thread-safe.
  */
 abstract class NodeState {
   final GraphContext context;
   final Selection selection;
-  final List<NodeState> arguments;
+  final NodeState[] arguments;
+  final ChangedCells changes;
+  final int retention;
 
   private final int history;
+  private final long calendarFirstBar;
   private final double[][] rows;
-  private final NavigableMap<Long, BitSet> changes = new TreeMap<>();
   private long lastBar = Long.MIN_VALUE;
 
   NodeState(NodeSpec spec) {
     context = spec.context();
-    selection = context.selection;
-    arguments = spec.arguments();
+    selection = spec.isGlobal() ? context.globalSelection : context.keySelection;
+    arguments = spec.arguments().toArray(NodeState[]::new);
     history = spec.history();
-    rows = new double[history + 1][];
+    retention = spec.retention();
+    calendarFirstBar = context.schedule.getFirstBar();
+    changes = new ChangedCells(selection, retention);
+    rows = new double[retention + 1][];
   }
 
   /** Moves to {@code step}, keeping only the bars that windows from {@code windowBar} on need. */
   final void advanceTo(long step, long windowBar) {
-    long firstBar = Math.max(context.schedule.getFirstBar(), windowBar - history);
-    changes.clear();
+    long firstBar = Math.max(calendarFirstBar, Math.max(windowBar - history, step - retention));
+    changes.startStep(step);
+    // An argument can change at a step at which this node has no bar to compute.
+    invalidateCaches();
     if (firstBar > step) {
       return;
     }
-    invalidateCaches();
     if (firstBar <= lastBar) {
       reviseBars(firstBar, lastBar, step);
     }
@@ -45,7 +48,7 @@ abstract class NodeState {
     lastBar = step;
   }
 
-  /** Discards what the node derived from cells of its arguments that have changed. */
+  /** Discards or updates what the node derived from cells of its arguments that have changed. */
   void invalidateCaches() {}
 
   /** Brings the retained bars [firstBar, previousStep] to their values at {@code step}. */
@@ -54,55 +57,70 @@ abstract class NodeState {
   /** Computes the new bars [firstBar, step] for all slots. */
   abstract void appendBars(long firstBar, long step);
 
-  /** Extends the rows to the context's width, with copies of their last, spare slot. */
+  /** Extends the rows to the selection's width, with copies of their last, spare slot. */
   void widenRows() {
+    widenRows(rows, selection.getWidth());
+  }
+
+  static void widenRows(double[][] rows, int width) {
     for (int index = 0; index < rows.length; index++) {
       double[] row = rows[index];
-      if (row != null) {
-        rows[index] = Arrays.copyOf(row, context.keys.getWidth());
-        Arrays.fill(rows[index], row.length, rows[index].length, row[row.length - 1]);
+      if (row != null && row.length < width) {
+        rows[index] = Arrays.copyOf(row, width);
+        Arrays.fill(rows[index], row.length, width, row[row.length - 1]);
       }
     }
   }
 
   /** Returns the row of a retained bar. Before the calendar's first bar it is all null. */
   final double[] getRow(long bar) {
-    if (bar < context.schedule.getFirstBar()) {
-      return context.getNullRow();
+    if (bar < calendarFirstBar) {
+      return selection.getNullRow();
     }
     int index = Math.floorMod(bar, rows.length);
     if (rows[index] == null) {
-      rows[index] = context.getNullRow().clone();
+      rows[index] = selection.getNullRow().clone();
     }
     return rows[index];
-  }
-
-  /** Returns the slots that the last step changed, by bar. */
-  final NavigableMap<Long, BitSet> getChanges() {
-    return changes;
   }
 
   /** Replaces the selected cells of a retained bar, and records those that change. */
   final void reviseRow(long bar, double[] values) {
     double[] row = getRow(bar);
-    BitSet changed = new BitSet(row.length);
-    for (int index = 0; index < selection.getCount(); index++) {
-      int slot = selection.getSlot(index);
-      if (Double.compare(row[slot], values[index]) != 0) {
-        row[slot] = values[index];
-        changed.set(slot);
+    SlotSet changed = changes.openBar(bar);
+    if (selection.isDense()) {
+      findDifferences(row, values, changed);
+    } else {
+      for (int index = 0; index < selection.getCount(); index++) {
+        int slot = selection.getSlot(index);
+        if (Double.compare(row[slot], values[index]) != 0) {
+          changed.addSlot(slot);
+        }
       }
     }
-    if (!changed.isEmpty()) {
-      changes.put(bar, changed);
+    selection.scatterRow(values, row);
+  }
+
+  /** Adds all slots as soon as the differences are too frequent for a sparse set. */
+  private static void findDifferences(double[] row, double[] values, SlotSet changed) {
+    for (int slot = 0; !changed.isFull(); slot++) {
+      int offset = Arrays.mismatch(row, slot, row.length, values, slot, row.length);
+      if (offset < 0) {
+        return;
+      }
+      slot += offset;
+      changed.addSlot(slot);
+      if (changed.getCount() > 32 + slot / 8) {
+        changed.addAllSlots();
+      }
     }
   }
 
   final void reviseCell(long bar, int slot, double value) {
     double[] row = getRow(bar);
-    if (Double.compare(row[slot], value) != 0) {
+    if (Double.doubleToRawLongBits(row[slot]) != Double.doubleToRawLongBits(value)) {
       row[slot] = value;
-      changes.computeIfAbsent(bar, _ -> new BitSet(row.length)).set(slot);
+      changes.openBar(bar).addSlot(slot);
     }
   }
 }

@@ -1,14 +1,12 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.Nulls;
+import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.ReductionKernel;
-import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +20,12 @@ final class ReductionState extends DerivedState {
   /** The cached state of the bars from {@code start}. */
   private static final class Block {
     private final double[][] state;
-    private final BitSet staleSlots = new BitSet();
+    private final SlotSet staleSlots;
     private long start = Long.MIN_VALUE;
 
-    Block(double[][] state) {
-      this.state = state;
+    Block(int componentCount, Selection selection) {
+      state = new double[componentCount][selection.getWidth()];
+      staleSlots = new SlotSet(selection);
     }
   }
 
@@ -34,82 +33,80 @@ final class ReductionState extends DerivedState {
   private record Part(long start, int barCount, @Nullable Block block) {}
 
   private final ReductionKernel kernel;
-  private final int n;
-  private final int minCount;
-  private final int horizon;
-  private final Scope scope;
+  private final Lookback lookback;
   private final int componentCount;
-
-  /** Smaller blocks are not cached. A long lookback spends more merges to save memory. */
-  private final int minLevel;
-
   private final @Nullable Block[][] blocksByLevel;
   private List<Part> preparedParts = List.of();
 
-  ReductionState(NodeSpec spec, ReductionKernel kernel, Options options) {
+  ReductionState(NodeSpec spec, ReductionKernel kernel, Lookback lookback) {
     super(spec);
     this.kernel = kernel;
-    n = options.getInt("n");
-    minCount = options.getInt("min_count");
-    horizon = options.contains("horizon") ? options.getInt("horizon") : 0;
-    scope = options.getScope();
-    componentCount = kernel.getComponentCount(arguments.size());
-    minLevel = n <= 256 ? 2 : 3;
-    blocksByLevel = new Block[Integer.SIZE - Integer.numberOfLeadingZeros(n)][];
+    this.lookback = lookback;
+    componentCount = kernel.getComponentCount(arguments.length);
+    blocksByLevel = new Block[lookback.getBlockLevelCount()][];
     Arrays.setAll(
-        blocksByLevel,
-        level -> new Block[level < minLevel ? 0 : ((spec.history() + n) >> level) + 1]);
+        blocksByLevel, level -> new Block[lookback.getCachedBlockCount(level, retention)]);
   }
 
   @Override
   void widenRows() {
     super.widenRows();
     for (var blocks : blocksByLevel) {
-      Arrays.fill(blocks, null);
-    }
-  }
-
-  @Override
-  void invalidateCaches() {
-    forEachChangedObservation(horizon, this::markStale);
-  }
-
-  private void markStale(BitSet slots, long bar) {
-    for (int level = minLevel; level < blocksByLevel.length; level++) {
-      Block block = blocksByLevel[level][getBlockIndex(level, bar)];
-      if (block != null && block.start >> level == bar >> level) {
-        block.staleSlots.or(slots);
+      for (Block block : blocks) {
+        if (block != null) {
+          widenRows(block.state, selection.getWidth());
+          if (!block.staleSlots.isEmpty()) {
+            // The spare slot, which the new ones copy, may be among them.
+            block.staleSlots.addAllSlots();
+          }
+        }
       }
     }
   }
 
   @Override
-  void computeRow(long bar, double[] result) {
-    double[][] state = mergeParts(preparedParts);
-    int count = selection.getCount();
-    kernel.finishValues(state, getHistory(bar, Scope.ALL), result, count);
-    double[] counts = state[0];
-    for (int index = 0; index < count; index++) {
-      result[index] = counts[index] < minCount ? Double.NaN : Nulls.toFiniteOrNull(result[index]);
+  void invalidateCaches() {
+    if (lookback.scope() != Scope.TIME_OF_DAY) {
+      forEachChangedObservation(lookback.horizon(), this::markStale);
+    }
+  }
+
+  private void markStale(SlotSet slots, long bar) {
+    for (int level = lookback.getMinBlockLevel(); level < blocksByLevel.length; level++) {
+      Block block = blocksByLevel[level][getBlockIndex(level, bar)];
+      if (block != null && block.start >> level == bar >> level) {
+        block.staleSlots.addSlots(slots);
+      }
     }
   }
 
   @Override
   void prepareRow(long bar) {
-    preparedParts = listParts(bar);
+    if (lookback.scope() != Scope.TIME_OF_DAY) {
+      preparedParts = splitRange(findFirstBarInScope(bar, lookback), bar + 1, Integer.SIZE);
+      return;
+    }
+    preparedParts = new ArrayList<>();
+    for (int age = lookback.barCount() - 1; age >= 0; age--) {
+      preparedParts.add(new Part(findBarOfAge(bar, age, Scope.TIME_OF_DAY), 1, null));
+    }
   }
 
-  private List<Part> listParts(long bar) {
-    if (scope == Scope.TIME_OF_DAY) {
-      return IntStream.range(0, n)
-          .mapToObj(index -> new Part(findBarOfAge(bar, n - 1 - index, scope), 1, null))
-          .toList();
+  @Override
+  void computeRow(long bar, double[] result) {
+    double[][] state = selection.allocateRows(componentCount);
+    mergeParts(preparedParts, state);
+    double[] values = kernel.computeValues(state, getHistory(bar, Scope.ALL), selection);
+    applyMinCount(values, state[0], lookback.minCount() - 1, result, selection.getCount());
+  }
+
+  private static void applyMinCount(
+      double[] values, double[] counts, double maxInsufficientCount, double[] result, int count) {
+    for (int index = 0; index < count; index++) {
+      result[index] =
+          Nulls.keepIfPositive(
+              counts[index] - maxInsufficientCount, Nulls.toFiniteOrNull(values[index]));
     }
-    long firstBar =
-        scope == Scope.SESSION
-            ? bar - context.schedule.getBarOfSession(bar)
-            : context.schedule.getFirstBar();
-    return splitRange(Math.max(firstBar, bar - n + 1), bar + 1, Integer.SIZE);
   }
 
   /** Splits [start, end) into the largest aligned blocks up to {@code maxLevel}. */
@@ -119,7 +116,7 @@ final class ReductionState extends DerivedState {
       int level =
           Math.min(maxLevel, Long.numberOfTrailingZeros(bar | Long.highestOneBit(end - bar)));
       parts.add(
-          level < minLevel
+          level < lookback.getMinBlockLevel()
               ? new Part(bar, 1, null)
               : new Part(bar, 1 << level, getFreshBlock(level, bar)));
     }
@@ -131,51 +128,67 @@ final class ReductionState extends DerivedState {
   }
 
   private Block getFreshBlock(int level, long start) {
-    Block block = blocksByLevel[level][getBlockIndex(level, start)];
+    int blockIndex = getBlockIndex(level, start);
+    Block block = blocksByLevel[level][blockIndex];
     if (block == null) {
-      block = new Block(new double[componentCount][context.keys.getWidth()]);
-      blocksByLevel[level][getBlockIndex(level, start)] = block;
+      block = new Block(componentCount, selection);
+      blocksByLevel[level][blockIndex] = block;
     }
     if (block.start != start) {
       block.start = start;
-      block.staleSlots.set(0, context.keys.getWidth());
+      block.staleSlots.addAllSlots();
     }
     if (!block.staleSlots.isEmpty()) {
-      List<Part> parts = splitRange(start, start + (1L << level), level - 1);
-      selection.selectSlots(block.staleSlots);
-      double[][] state = mergeParts(parts);
-      for (int component = 0; component < componentCount; component++) {
-        selection.scatterRow(state[component], block.state[component]);
-      }
-      block.staleSlots.clear();
+      refreshBlock(block, splitRange(start, start + (1L << level), level - 1));
     }
     return block;
   }
 
-  private double[][] mergeParts(List<Part> parts) {
-    double[][] state = readState(parts.getFirst());
-    if (parts.getFirst().block() != null) {
-      // Merging overwrites the state, which must not be the block's own.
-      for (int component = 0; component < componentCount; component++) {
-        double[] copy = selection.allocateRow();
-        System.arraycopy(state[component], 0, copy, 0, selection.getCount());
-        state[component] = copy;
-      }
-    }
-    for (Part part : parts.subList(1, parts.size())) {
-      selection.runWithScratch(
-          () -> kernel.mergeStates(state, readState(part), part.barCount(), selection.getCount()));
-    }
-    return state;
-  }
-
-  private double[][] readState(Part part) {
-    Block block = part.block();
-    if (block != null) {
-      return Arrays.stream(block.state).map(selection::gatherRow).toArray(double[][]::new);
+  private void refreshBlock(Block block, List<Part> parts) {
+    selection.selectSlots(block.staleSlots);
+    block.staleSlots.clear();
+    if (selection.isDense()) {
+      mergeParts(parts, block.state);
+      return;
     }
     double[][] state = selection.allocateRows(componentCount);
-    kernel.initializeState(getHistory(part.start(), Scope.ALL), state, selection.getCount());
+    mergeParts(parts, state);
+    for (int component = getFirstVaryingComponent(); component < componentCount; component++) {
+      selection.scatterRow(state[component], block.state[component]);
+    }
+  }
+
+  /** Unless nulls are skipped, the counts of all slots are equal and are never revised. */
+  private int getFirstVaryingComponent() {
+    return lookback.skipsNulls() ? 0 : 1;
+  }
+
+  private void mergeParts(List<Part> parts, double[][] state) {
+    int usedRowCount = selection.getUsedRowCount();
+    double[][] first = readState(parts.getFirst());
+    for (int component = 0; component < componentCount; component++) {
+      System.arraycopy(first[component], 0, state[component], 0, selection.getCount());
+    }
+    for (int index = 1; index < parts.size(); index++) {
+      selection.releaseRows(usedRowCount);
+      Part part = parts.get(index);
+      kernel.mergeStates(state, readState(part), part.barCount(), selection);
+    }
+    selection.releaseRows(usedRowCount);
+  }
+
+  /** Returns the selected slots of a part's state, for reading only. */
+  private double[][] readState(Part part) {
+    Block block = part.block();
+    if (block == null) {
+      double[][] observations = getHistory(part.start(), Scope.ALL).getRows(lookback.horizon());
+      return BarStates.createState(kernel, observations, lookback.skipsNulls(), selection);
+    }
+    double[][] state = new double[componentCount][];
+    state[0] = block.state[0];
+    for (int component = getFirstVaryingComponent(); component < componentCount; component++) {
+      state[component] = selection.gatherRow(block.state[component]);
+    }
     return state;
   }
 }

@@ -1,8 +1,6 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.engine.bars.BarSource;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.LongToDoubleFunction;
 
 /** A node that has one value for all keys: a literal, a bar's number or {@code at_key}. */
@@ -28,18 +26,14 @@ final class ScalarState extends DerivedState {
                 && !source.getKey(slot).equals(key)) {
               slot++;
             }
-            return spec.arguments().getFirst().getRow(bar)[slot];
+            double[] row = spec.arguments().getFirst().getRow(bar);
+            return row.length == 1 ? row[0] : row[slot];
           }
         });
   }
 
   @Override
-  void selectDependentSlots(BitSet changedSlots) {
-    selection.selectAll();
-  }
-
-  @Override
   void computeRow(long bar, double[] result) {
-    Arrays.fill(result, valueOfBar.applyAsDouble(bar));
+    result[0] = valueOfBar.applyAsDouble(bar);
   }
 }

@@ -1,80 +1,125 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.flow.kernel.Workspace;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
  * The slots that one computation covers. Kernels work on dense arrays, so the values of a few slots
  * are gathered into scratch rows, which stay valid until the next selection. Not thread-safe.
  */
-final class Selection {
-  /** Above this fraction of the slots, vectorized loops over all of them replace gathering. */
-  private static final double DENSE_FRACTION = 0.25;
-
-  private final List<double[]> scratchRows = new ArrayList<>();
+final class Selection implements Workspace {
+  private final List<double[]> denseRows = new ArrayList<>();
+  private final List<double[]> sparseRows = new ArrayList<>();
   private int usedRowCount;
   private int[] slots = {};
   private int count;
+  private double[] nullRow = {};
+  private double[] zeroRow = {};
+  private double[] oneRow = {};
 
+  Selection(int width) {
+    setWidth(width);
+  }
+
+  /** Sets the number of slots in a row. */
   void setWidth(int width) {
-    if (slots.length != width) {
-      slots = new int[width];
-      scratchRows.clear();
-    }
+    // A cache line holds 8 values, so gathering more slots costs as much as a vectorized loop.
+    slots = new int[Math.min(width / 2, 4 + width / 8)];
+    denseRows.clear();
+    sparseRows.clear();
+    nullRow = createRow(width, Double.NaN);
+    zeroRow = createRow(width, 0);
+    oneRow = createRow(width, 1);
+  }
+
+  static double[] createRow(int width, double value) {
+    double[] row = new double[width];
+    Arrays.fill(row, value);
+    return row;
+  }
+
+  int getWidth() {
+    return nullRow.length;
+  }
+
+  /** Returns the number of slots above which all slots are computed. */
+  int getMaxSparseCount() {
+    return slots.length;
+  }
+
+  double[] getNullRow() {
+    return nullRow;
+  }
+
+  double[] getZeroRow() {
+    return zeroRow;
+  }
+
+  double[] getOneRow() {
+    return oneRow;
   }
 
   void selectAll() {
     usedRowCount = 0;
-    count = slots.length;
+    count = getWidth();
   }
 
-  /** Selects at least the slots in {@code selected}. */
-  void selectSlots(BitSet selected) {
+  void selectSlots(SlotSet selected) {
     selectAll();
-    if (selected.cardinality() < DENSE_FRACTION * slots.length) {
-      count = 0;
-      for (int slot = selected.nextSetBit(0); slot >= 0; slot = selected.nextSetBit(slot + 1)) {
-        slots[count++] = slot;
+    if (!selected.isFull()) {
+      count = selected.getCount();
+      for (int index = 0; index < count; index++) {
+        slots[index] = selected.getSlot(index);
       }
     }
   }
 
-  int getCount() {
+  boolean isDense() {
+    return count == getWidth();
+  }
+
+  @Override
+  public int getCount() {
     return count;
   }
 
   int getSlot(int index) {
-    return count == slots.length ? index : slots[index];
+    return isDense() ? index : slots[index];
   }
 
-  double[] allocateRow() {
-    if (usedRowCount == scratchRows.size()) {
-      scratchRows.add(new double[slots.length]);
+  @Override
+  public double[] allocateRow() {
+    List<double[]> rows = isDense() ? denseRows : sparseRows;
+    if (usedRowCount == rows.size()) {
+      rows.add(new double[isDense() ? getWidth() : getMaxSparseCount()]);
     }
-    return scratchRows.get(usedRowCount++);
+    return rows.get(usedRowCount++);
   }
 
-  double[][] allocateRows(int rowCount) {
-    double[][] rows = new double[rowCount][];
-    Arrays.setAll(rows, _ -> allocateRow());
-    return rows;
+  int getUsedRowCount() {
+    return usedRowCount;
   }
 
-  /** Runs {@code computation}, and then reuses the scratch rows that it allocated. */
-  void runWithScratch(Runnable computation) {
-    int rowCount = usedRowCount;
-    computation.run();
+  /**
+   * Reuses the scratch rows that were allocated since {@link #getUsedRowCount} was {@code
+   * rowCount}.
+   */
+  void releaseRows(int rowCount) {
     usedRowCount = rowCount;
   }
 
-  /** Returns the selected values of {@code row}, for reading only. */
+  /** Returns the selected values of {@code row}, for reading only. A global value is repeated. */
   double[] gatherRow(double[] row) {
-    if (count == slots.length) {
+    if (isDense() && row.length == count) {
       return row;
     }
     double[] values = allocateRow();
+    if (row.length == 1) {
+      Arrays.fill(values, 0, count, row[0]);
+      return values;
+    }
     for (int index = 0; index < count; index++) {
       values[index] = row[slots[index]];
     }
@@ -82,7 +127,7 @@ final class Selection {
   }
 
   void scatterRow(double[] values, double[] row) {
-    if (count == slots.length) {
+    if (isDense()) {
       System.arraycopy(values, 0, row, 0, count);
       return;
     }

@@ -2,7 +2,6 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.series.WindowKernel;
 import io.fenceline.flow.operator.Scope;
-import java.util.List;
 
 /** Applies a time-series kernel that reads its arguments directly. */
 final class WindowState extends DerivedState {
@@ -16,12 +15,12 @@ final class WindowState extends DerivedState {
   }
 
   @Override
-  List<Integer> getAges() {
-    return scope == Scope.TIME_OF_DAY ? List.of() : kernel.getAges();
+  int[] getAges() {
+    return scope == Scope.TIME_OF_DAY ? new int[0] : kernel.getAges();
   }
 
   @Override
   void computeRow(long bar, double[] result) {
-    kernel.apply(getHistory(bar, scope), result, selection.getCount());
+    kernel.apply(getHistory(bar, scope), result, selection);
   }
 }

@@ -4,12 +4,13 @@ import io.fenceline.flow.operator.Kernel;
 
 /**
  * An operator over one group of one bar. {@code members} holds each argument's values for at least
- * one member, in key order, and may be overwritten. The engine makes infinite results null.
+ * one member, in key order, and may be overwritten. The engine makes infinite results null. Not
+ * thread-safe.
  */
 public sealed interface CrossSectionKernel extends Kernel {
   /** Gives one value to every key of the group. */
   non-sealed interface Statistic extends CrossSectionKernel {
-    double computeValue(double[][] members, int count);
+    double computeValue(double[][] members, double[] scratch, int count);
   }
 
   /** Gives each member its own value. */

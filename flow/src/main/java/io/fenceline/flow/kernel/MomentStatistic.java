@@ -15,21 +15,39 @@ public enum MomentStatistic {
     this.variableCount = variableCount;
   }
 
-  public Moments createMoments() {
-    return new Moments(variableCount);
+  /** Returns the statistic of each sample. It is not finite where a divisor is 0. */
+  public double[] computeValues(double[][] state, Workspace workspace) {
+    var moments = new Moments(variableCount);
+    int count = workspace.getCount();
+    double[] values = moments.computeComoments(state, variableCount - 1, 0, workspace);
+    switch (this) {
+      case VARIANCE, COVARIANCE -> divideByDegreesOfFreedom(values, state[0], count);
+      case DEVIATION -> {
+        divideByDegreesOfFreedom(values, state[0], count);
+        Rows.computeSquareRoots(values, values, count);
+      }
+      case CORRELATION ->
+          divideByNorms(
+              values,
+              moments.computeComoments(state, 0, 0, workspace),
+              moments.computeComoments(state, 1, 1, workspace),
+              count);
+      case BETA ->
+          Rows.divideRows(values, moments.computeComoments(state, 1, 1, workspace), values, count);
+    }
+    return values;
   }
 
-  /** Returns the statistic of one sample. It is not finite where a divisor is 0. */
-  public double computeValue(Moments moments, double[][] state, int index) {
-    double comoment = moments.getComoment(state, variableCount - 1, 0, index);
-    return switch (this) {
-      case VARIANCE, COVARIANCE -> comoment / (state[0][index] - 1);
-      case DEVIATION -> Math.sqrt(comoment / (state[0][index] - 1));
-      case CORRELATION ->
-          comoment
-              / (Math.sqrt(moments.getComoment(state, 0, 0, index))
-                  * Math.sqrt(moments.getComoment(state, 1, 1, index)));
-      case BETA -> comoment / moments.getComoment(state, 1, 1, index);
-    };
+  private static void divideByDegreesOfFreedom(double[] values, double[] counts, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] /= counts[index] - 1;
+    }
+  }
+
+  private static void divideByNorms(
+      double[] values, double[] firstSquares, double[] secondSquares, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] /= Math.sqrt(firstSquares[index]) * Math.sqrt(secondSquares[index]);
+    }
   }
 }

@@ -1,9 +1,10 @@
 package io.fenceline.flow.kernel;
 
-/** Branch-free tests and conversions of null, which is NaN. The JIT vectorizes loops over them. */
+/**
+ * Tests and conversions of null, which is NaN. They use only arithmetic and casts, because the JIT
+ * vectorizes neither a conditional expression nor a conversion to raw bits.
+ */
 public final class Nulls {
-  private static final long INFINITY_BITS = 0x7ff0_0000_0000_0000L;
-
   private Nulls() {}
 
   /** Maps an infinity to null, and -0 to 0. */
@@ -11,17 +12,13 @@ public final class Nulls {
     return value + (value * 0.0 + 0.0);
   }
 
-  /** Returns {@code value}, or {@code replacement} if {@code tested} is null. */
-  public static double replaceIfNull(double tested, double value, double replacement) {
-    long presentMask =
-        ((Double.doubleToRawLongBits(tested) & Long.MAX_VALUE) - INFINITY_BITS) >> 63;
-    return Double.longBitsToDouble(
-        (Double.doubleToRawLongBits(value) & presentMask)
-            | (Double.doubleToRawLongBits(replacement) & ~presentMask));
+  /** Returns 0 for null and 1 for a finite number. */
+  public static double countValue(double value) {
+    return (int) (value * 0.0 + 1);
   }
 
-  /** Returns 0 for null and 1 for a number. */
-  public static double countValue(double value) {
-    return replaceIfNull(value, 1, 0);
+  /** Returns {@code value} if {@code tested} is positive, and null otherwise. */
+  public static double keepIfPositive(double tested, double value) {
+    return value + 0.0 / Math.max(tested, 0);
   }
 }

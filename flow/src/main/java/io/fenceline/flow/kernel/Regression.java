@@ -4,98 +4,164 @@ import io.fenceline.flow.operator.Options;
 import java.util.Arrays;
 
 /**
- * Fits variable 0 on the other variables of {@link Moments}, and holds the last fit. Not
- * thread-safe.
+ * The fits of variable 0 on the other variables of {@link Moments}, for all samples of a state.
+ * Every matrix entry is a row with an element for each sample, so the solver is vectorized across
+ * keys. A singular fit has null slopes. The fits are valid as long as the workspace's rows are.
  */
 public final class Regression {
   private static final double MIN_PIVOT_RATIO = 1e-10;
 
-  private final Moments moments;
-  private final boolean hasIntercept;
-  private final double ridge;
-  private final double[][] factor;
-  private final double[] slopes;
-  private final double[] means;
-
-  public Regression(Moments moments, Options options) {
-    this.moments = moments;
-    hasIntercept = options.getInt("intercept") != 0;
-    ridge = options.getDouble("ridge");
-    means = new double[moments.getVariableCount()];
-    slopes = new double[means.length - 1];
-    factor = new double[slopes.length][slopes.length];
+  /** The options of a fit. */
+  public record Model(boolean hasIntercept, double ridge) {
+    public static Model of(Options options) {
+      return new Model(options.getInt("intercept") != 0, options.getDouble("ridge"));
+    }
   }
 
-  /** Fits the sample {@code index} of {@code state}. A singular fit has null slopes. */
-  public void fitSample(double[][] state, int index) {
+  private final Model model;
+  private final Moments moments;
+  private final double[][] state;
+  private final Workspace workspace;
+  private final int count;
+  private final double[][] means;
+  private final double[][] slopes;
+
+  public Regression(Model model, Moments moments, double[][] state, Workspace workspace) {
+    this.model = model;
+    this.moments = moments;
+    this.state = state;
+    this.workspace = workspace;
+    count = workspace.getCount();
+    means = new double[moments.variableCount()][];
     for (int variable = 0; variable < means.length; variable++) {
-      means[variable] = moments.getMean(state, variable, index);
+      means[variable] = moments.computeMeanOffsets(state, variable, workspace);
+      Rows.addRow(means[variable], moments.getPivots(state, variable), count);
     }
-    if (!factorizeNormalMatrix(state, index)) {
-      Arrays.fill(slopes, Double.NaN);
-      return;
-    }
+    slopes = new double[means.length - 1][];
+    solveNormalEquations(factorizeNormalMatrix());
+  }
+
+  /** Returns the lower Cholesky factor. */
+  private double[][][] factorizeNormalMatrix() {
+    double[][][] factor = new double[slopes.length][][];
     for (int row = 0; row < slopes.length; row++) {
-      slopes[row] =
-          subtractProducts(getMeanProduct(state, row + 1, 0, index), factor[row], slopes, row)
-              / factor[row][row];
+      factor[row] = new double[row + 1][];
+      for (int column = 0; column < row; column++) {
+        double[] entry = computeMeanProducts(row + 1, column + 1);
+        subtractDotProducts(entry, factor[row], factor[column], column);
+        Rows.divideRows(entry, factor[column][column], entry, count);
+        factor[row][column] = entry;
+      }
+      double[] diagonal = computeMeanProducts(row + 1, row + 1);
+      Rows.subtractValue(diagonal, -model.ridge, count);
+      double[] pivots = workspace.allocateRow();
+      System.arraycopy(diagonal, 0, pivots, 0, count);
+      subtractDotProducts(pivots, factor[row], factor[row], row);
+      nullifySingularPivots(pivots, diagonal);
+      Rows.computeSquareRoots(pivots, pivots, count);
+      factor[row][row] = pivots;
+    }
+    return factor;
+  }
+
+  private void nullifySingularPivots(double[] pivots, double[] diagonal) {
+    for (int index = 0; index < count; index++) {
+      if (!(diagonal[index] > 0 && pivots[index] >= MIN_PIVOT_RATIO * diagonal[index])) {
+        pivots[index] = Double.NaN;
+      }
+    }
+  }
+
+  private void solveNormalEquations(double[][][] factor) {
+    for (int row = 0; row < slopes.length; row++) {
+      slopes[row] = computeMeanProducts(row + 1, 0);
+      subtractDotProducts(slopes[row], factor[row], slopes, row);
+      Rows.divideRows(slopes[row], factor[row][row], slopes[row], count);
     }
     for (int row = slopes.length - 1; row >= 0; row--) {
-      slopes[row] /= factor[row][row];
+      Rows.divideRows(slopes[row], factor[row][row], slopes[row], count);
       for (int column = 0; column < row; column++) {
-        slopes[column] -= factor[row][column] * slopes[row];
+        addProducts(slopes[column], -1, factor[row][column], slopes[row]);
       }
     }
   }
 
-  /** Computes the Cholesky factor, and returns false if the matrix is singular. */
-  private boolean factorizeNormalMatrix(double[][] state, int index) {
-    for (int row = 0; row < slopes.length; row++) {
-      for (int column = 0; column < row; column++) {
-        factor[row][column] =
-            subtractProducts(
-                    getMeanProduct(state, row + 1, column + 1, index),
-                    factor[row],
-                    factor[column],
-                    column)
-                / factor[column][column];
-      }
-      double diagonal = getMeanProduct(state, row + 1, row + 1, index) + ridge;
-      double pivot = subtractProducts(diagonal, factor[row], factor[row], row);
-      if (!(diagonal > 0 && pivot >= MIN_PIVOT_RATIO * diagonal)) {
-        return false;
-      }
-      factor[row][row] = Math.sqrt(pivot);
+  private double[] computeMeanProducts(int first, int second) {
+    double[] products = moments.computeComoments(state, first, second, workspace);
+    Rows.divideRows(products, state[0], products, count);
+    if (!model.hasIntercept) {
+      addProducts(products, 1, means[first], means[second]);
     }
-    return true;
+    return products;
   }
 
-  private double getMeanProduct(double[][] state, int first, int second, int index) {
-    double centered = moments.getComoment(state, first, second, index) / state[0][index];
-    return hasIntercept ? centered : centered + means[first] * means[second];
+  private void subtractDotProducts(double[] minuends, double[][] x, double[][] y, int length) {
+    for (int position = 0; position < length; position++) {
+      addProducts(minuends, -1, x[position], y[position]);
+    }
   }
 
-  private static double subtractProducts(double minuend, double[] x, double[] y, int count) {
-    double difference = minuend;
+  private void addProducts(double[] sums, double sign, double[] x, double[] y) {
     for (int index = 0; index < count; index++) {
-      difference -= x[index] * y[index];
+      sums[index] += sign * x[index] * y[index];
     }
-    return difference;
   }
 
-  /** Returns the slope at {@code position}, from 1. */
+  /** Returns the first sample's slope at {@code position}, from 1. */
   public double getSlope(int position) {
-    return slopes[position - 1];
+    return slopes[position - 1][0];
   }
 
-  /** Applies the fit to element {@code index} of the variables after the first. */
-  public double predictValue(double[][] variables, int index) {
-    double value = hasIntercept ? means[0] : 0;
+  /** Applies each sample's fit to that sample's element of the variables after the first. */
+  public double[] predictForEachSample(double[][] variables) {
+    double[] result = workspace.allocateRow();
+    Arrays.fill(result, 0, count, 0);
+    double[] centered = workspace.allocateRow();
     for (int variable = 1; variable < means.length; variable++) {
-      value +=
-          slopes[variable - 1]
-              * (variables[variable][index] - (hasIntercept ? means[variable] : 0));
+      double[] x = variables[variable];
+      if (model.hasIntercept) {
+        ArithmeticKernels.subtract(new double[][] {x, means[variable]}, centered, count);
+        x = centered;
+      }
+      addProducts(result, 1, slopes[variable - 1], x);
     }
-    return Nulls.toFiniteOrNull(value);
+    if (model.hasIntercept) {
+      Rows.addRow(result, means[0], count);
+    }
+    return result;
+  }
+
+  /**
+   * Applies the first sample's fit to {@code rowCount} elements of the variables after the first.
+   */
+  public void predictFromFirstSample(double[][] variables, double[] result, int rowCount) {
+    Arrays.fill(result, 0, rowCount, getCenter(0));
+    for (int variable = 1; variable < means.length; variable++) {
+      addTerm(result, getSlope(variable), variables[variable], getCenter(variable), rowCount);
+    }
+  }
+
+  /** Computes the first sample's residuals, from variables whose pivots are subtracted. */
+  void computeResiduals(double[][] deviations, double[] result, int rowCount) {
+    Arrays.fill(result, 0, rowCount, 0);
+    for (int variable = 0; variable < means.length; variable++) {
+      double center =
+          model.hasIntercept
+              ? moments.computeMeanOffsets(state, variable, workspace)[0]
+              : -moments.getPivots(state, variable)[0];
+      addTerm(
+          result, variable == 0 ? 1 : -getSlope(variable), deviations[variable], center, rowCount);
+    }
+  }
+
+  private double getCenter(int variable) {
+    return model.hasIntercept ? means[variable][0] : 0;
+  }
+
+  private static void addTerm(
+      double[] sums, double slope, double[] x, double center, int rowCount) {
+    for (int index = 0; index < rowCount; index++) {
+      sums[index] = Nulls.toFiniteOrNull(sums[index] + slope * (x[index] - center));
+    }
   }
 }

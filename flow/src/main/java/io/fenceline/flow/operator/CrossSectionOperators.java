@@ -9,21 +9,20 @@ import java.util.List;
 final class CrossSectionOperators {
   static final List<OperatorDefinition> DEFINITIONS =
       OperatorDefinition.buildAll(
-          defineStatistic("cs_sum", "The sum.", "x")
-              .kernel(_ -> CrossSectionKernels.createReduction(Double::sum)),
+          defineStatistic("cs_sum", "The sum.", "x").kernel(_ -> CrossSectionKernels.createSum()),
           defineStatistic("cs_mean", "The mean.", "x")
-              .kernel(_ -> (CrossSectionKernel.Statistic) CrossSectionKernels::computeMean),
+              .kernel(_ -> CrossSectionKernels.createMean()),
           defineStatistic("cs_min", "The minimum.", "x")
-              .kernel(_ -> CrossSectionKernels.createReduction(Math::min)),
+              .kernel(_ -> CrossSectionKernels.createExtreme(-1)),
           defineStatistic("cs_max", "The maximum.", "x")
-              .kernel(_ -> CrossSectionKernels.createReduction(Math::max)),
+              .kernel(_ -> CrossSectionKernels.createExtreme(1)),
           defineStatistic(
                   "cs_std",
                   "The sample standard deviation; null below 2 members, exactly 0 if x is constant.",
                   "x")
               .kernel(_ -> CrossSectionKernels.createMomentStatistic(MomentStatistic.DEVIATION)),
           defineStatistic("cs_count", "The number of members.", "x")
-              .kernel(_ -> (CrossSectionKernel.Statistic) (_, count) -> count),
+              .kernel(_ -> (CrossSectionKernel.Statistic) (_, _, count) -> count),
           defineStatistic(
                   "cs_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
               .kernel(CrossSectionKernels::createQuantile)

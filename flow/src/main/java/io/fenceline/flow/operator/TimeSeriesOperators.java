@@ -1,10 +1,13 @@
 package io.fenceline.flow.operator;
 
 import io.fenceline.flow.kernel.MomentStatistic;
+import io.fenceline.flow.kernel.Quantile;
 import io.fenceline.flow.kernel.series.ExponentialDecayKernel;
 import io.fenceline.flow.kernel.series.ExtremeAgeKernel;
 import io.fenceline.flow.kernel.series.LinearDecayKernel;
+import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.MomentKernel;
+import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.SimpleReduction;
 import io.fenceline.flow.kernel.series.WindowKernels;
 import java.util.List;
@@ -18,7 +21,7 @@ final class TimeSeriesOperators {
           defineShift("diff", "`x - lag(x, n)`.")
               .kernel(options -> new WindowKernels.Difference(options.getInt("n"))),
           defineShift("ffill", "The newest x of age 0 to n that is not null.")
-              .kernel(options -> new WindowKernels.ForwardFill(options.getInt("n"))),
+              .kernel(_ -> SimpleReduction.LAST),
           defineRolling("ts_sum", "The sum.", "x").kernel(_ -> SimpleReduction.SUM),
           defineRolling("ts_product", "The product.", "x").kernel(_ -> SimpleReduction.PRODUCT),
           defineRolling("ts_mean", "The mean.", "x").kernel(_ -> SimpleReduction.MEAN),
@@ -30,42 +33,36 @@ final class TimeSeriesOperators {
                   "ts_var",
                   "The sample variance; null below 2 observations, exactly 0 if x is constant.",
                   "x")
-              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.VARIANCE)),
+              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.VARIANCE, options)),
           defineRolling("ts_std", "The square root of `ts_var`.", "x")
-              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.DEVIATION)),
+              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.DEVIATION, options)),
           defineRolling(
                   "ts_cov",
                   "The sample covariance; null below 2 observations, exactly 0 if x or y is constant.",
                   "x",
                   "y")
-              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.COVARIANCE)),
+              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.COVARIANCE, options)),
           defineRolling("ts_corr", "Pearson's correlation; null if x or y is constant.", "x", "y")
-              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.CORRELATION)),
+              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.CORRELATION, options)),
           defineRolling("ts_beta", "cov(y, x) / var(x); null if x is constant.", "y", "x")
-              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.BETA)),
+              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.BETA, options)),
           defineRolling(
                   "ts_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
-              .kernel(options ->
-                  new WindowKernels.Quantile(
-                      options.getInt("n"), options.getInt("min_count"), options.getDouble("q")))
+              .kernel(options -> new QuantileKernel(new Quantile(options.getDouble("q"))))
               .parameters(Parameter.QUANTILE),
           defineRolling("ts_median", "The quantile 0.5.", "x")
-              .kernel(options ->
-                  new WindowKernels.Quantile(
-                      options.getInt("n"), options.getInt("min_count"), 0.5)),
+              .kernel(_ -> new QuantileKernel(new Quantile(0.5))),
           defineRolling(
                   "ts_rank",
                   "The average rank (from 1) of the current x, divided by the number of observations.",
                   "x")
-              .kernel(options ->
-                  new WindowKernels.Rank(options.getInt("n"), options.getInt("min_count"))),
+              .kernel(options -> new WindowKernels.Rank(Lookback.of(options))),
           defineRolling("ts_argmin", "The age of the minimum; the newest on a tie.", "x")
               .kernel(_ -> new ExtremeAgeKernel(SimpleReduction.MIN)),
           defineRolling("ts_argmax", "The age of the maximum; the newest on a tie.", "x")
               .kernel(_ -> new ExtremeAgeKernel(SimpleReduction.MAX)),
           defineRolling("ts_ewma", "The mean weighted by 0.5^(age / half_life).", "x")
-              .kernel(options ->
-                  new ExponentialDecayKernel(options.getInt("n"), options.getDouble("half_life")))
+              .kernel(options -> new ExponentialDecayKernel(options.getDouble("half_life")))
               .parameters(Parameter.number("half_life", Double.MIN_VALUE, Double.MAX_VALUE)),
           defineRolling("ts_decay_linear", "The mean weighted by n - age.", "x")
               .kernel(options -> new LinearDecayKernel(options.getInt("n"))),

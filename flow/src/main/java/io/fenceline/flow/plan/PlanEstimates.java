@@ -1,40 +1,102 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.kernel.series.Lookback;
+import io.fenceline.flow.kernel.series.QuantileKernel;
+import io.fenceline.flow.kernel.series.ReductionKernel;
+import io.fenceline.flow.kernel.series.TimeSeriesKernel;
+import io.fenceline.flow.kernel.series.WindowKernel;
+import io.fenceline.flow.operator.Scope;
+import java.util.stream.IntStream;
 
-/** Rough memory and CPU models for admission and task sizing. No result depends on them. */
+/**
+ * The evaluator's memory and CPU models, for admission and task sizing. No result depends on them.
+ * The operator benchmark prints both beside its measurements.
+ */
 final class PlanEstimates {
-  private static final int OUTPUT_VALUE_NANOS = 10;
+  /** Assembling, encoding and hashing. */
+  private static final int OUTPUT_VALUE_NANOS = 12;
+
+  /** The scratch rows, key order and result rows that every evaluator has. */
+  private static final int FIXED_ROW_COUNT = 24;
+
+  /** An array's header, and the set of its changed slots without their list. */
+  private static final int ROW_OVERHEAD_BYTES = 100;
+
+  /** A value, and its share of the list of changed slots. */
+  private static final int CELL_BYTES = Double.BYTES + 1;
+
+  /**
+   * What a node needs for each key, besides a row for each retained bar. Nodes share scratch rows.
+   */
+  private record Demand(long cachedRowCount, long scratchRowCount, long barNanos) {}
 
   private PlanEstimates() {}
 
   static long estimateMemoryBytes(Plan plan, long keyCount) {
-    long cellCount = 0;
-    for (int id = 0; id < plan.getNodes().size(); id++) {
-      cellCount += (plan.getHistory(id) + 1L) * getWidth(plan, id, keyCount);
+    int[] retentions = Retentions.computeRetentions(plan);
+    long byteCount = (FIXED_ROW_COUNT + 2L * plan.getOutputs().size()) * getRowBytes(keyCount);
+    long scratchByteCount = 0;
+    for (int id = 0; id < retentions.length; id++) {
+      Demand demand = estimateDemand(plan.getNodes().get(id), retentions[id]);
+      long rowBytes = getRowBytes(plan.getTyping(id).global() ? 1 : keyCount);
+      byteCount += (retentions[id] + 1L + demand.cachedRowCount) * rowBytes;
+      scratchByteCount = Math.max(scratchByteCount, demand.scratchRowCount * rowBytes);
     }
-    return cellCount * Double.BYTES;
+    return byteCount + scratchByteCount;
   }
 
   static long estimateWindowCost(Plan plan, long keyCount) {
-    long barNanos = 0;
+    long barsPerWindow = getBarsPerWindow(plan.getSchedule());
+    long nanos = (plan.isSummary() ? 1 : keyCount) * plan.getOutputs().size() * OUTPUT_VALUE_NANOS;
     for (int id = 0; id < plan.getNodes().size(); id++) {
-      barNanos +=
-          switch (plan.getNodes().get(id)) {
-            case Node.CrossSection call -> 10L * call.arguments().size() * keyCount;
-            case Node.Panel call -> 10L * call.arguments().size() * keyCount;
-            case Node.TimeSeries call ->
-                5L * call.arguments().size() * getWidth(plan, id, keyCount);
-            default -> 2 * getWidth(plan, id, keyCount);
-          };
+      Node node = plan.getNodes().get(id);
+      long width =
+          plan.getTyping(id).global() && !(node instanceof Node.CrossSection) ? 1 : keyCount;
+      nanos +=
+          estimateDemand(node, 0).barNanos
+              * width
+              * Math.min(barsPerWindow, plan.getHistory(id) + 1L);
     }
-    long rowCount = plan.isSummary() ? 1 : keyCount;
-    return barNanos * getBarsPerWindow(plan.getSchedule())
-        + rowCount * plan.getOutputs().size() * OUTPUT_VALUE_NANOS;
+    return nanos;
   }
 
-  private static long getWidth(Plan plan, int nodeId, long keyCount) {
-    return plan.getTyping(nodeId).global() ? 1 : keyCount;
+  private static Demand estimateDemand(Node node, int retention) {
+    int argumentCount = node.arguments().size();
+    return switch (node) {
+      case Node.TimeSeries call -> estimateTimeSeries(call, retention);
+      case Node.CrossSection _, Node.Panel _ ->
+          new Demand(4, argumentCount, 4 + 3L * argumentCount);
+      default -> new Demand(0, argumentCount, 1);
+    };
+  }
+
+  private static Demand estimateTimeSeries(Node.TimeSeries call, int retention) {
+    Lookback lookback = Lookback.of(call.options());
+    long n = lookback.barCount();
+    boolean isConsecutive = lookback.scope() != Scope.TIME_OF_DAY;
+    return switch (call.operator().createKernel(call.options(), TimeSeriesKernel.class)) {
+      case ReductionKernel kernel -> {
+        long componentCount = kernel.getComponentCount(call.arguments().size());
+        long blockCount =
+            IntStream.range(0, lookback.getBlockLevelCount())
+                .map(level -> lookback.getCachedBlockCount(level, retention))
+                .sum();
+        long mergeCount = isConsecutive ? lookback.getBlockLevelCount() : n;
+        yield new Demand(
+            blockCount * componentCount, 3 * componentCount, mergeCount * componentCount / 2);
+      }
+      case QuantileKernel _ -> new Demand(2 * n + 2, 2, 5 + (isConsecutive ? n : 20 * n));
+      case WindowKernel kernel -> {
+        long readRowCount = kernel.getAges().length > 0 ? 1 : n * call.arguments().size();
+        // Only a revision copies rows, and at most an eighth of each.
+        yield new Demand(0, retention == 0 ? 0 : readRowCount / 8, readRowCount);
+      }
+    };
+  }
+
+  private static long getRowBytes(long width) {
+    return ROW_OVERHEAD_BYTES + width * CELL_BYTES;
   }
 
   private static long getBarsPerWindow(Schedule schedule) {

@@ -3,6 +3,7 @@ package io.fenceline.flow.plugin;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.Nulls;
+import io.fenceline.flow.kernel.Workspace;
 import io.fenceline.flow.kernel.series.History;
 import io.fenceline.flow.kernel.series.WindowKernel;
 import io.fenceline.flow.operator.Kernel;
@@ -40,7 +41,8 @@ final class PluginKernels {
     System.arraycopy(executeBatch(columns, count), 0, result, 0, count);
   }
 
-  private void applyTimeSeries(History history, double[] result, int count) {
+  private void applyTimeSeries(History history, double[] result, Workspace workspace) {
+    int count = workspace.getCount();
     int n = options.getInt("n");
     double[][][] rows = new double[history.getArgumentCount()][n][];
     for (int argument = 0; argument < rows.length; argument++) {

@@ -1,6 +1,6 @@
 package io.fenceline.flow.kernel.series;
 
-import java.util.Arrays;
+import io.fenceline.flow.kernel.Workspace;
 
 /** The age of the minimum or maximum. The state is the count, the extreme value and its age. */
 public record ExtremeAgeKernel(SimpleReduction extreme) implements ReductionKernel {
@@ -10,23 +10,39 @@ public record ExtremeAgeKernel(SimpleReduction extreme) implements ReductionKern
   }
 
   @Override
-  public void initializeState(History history, double[][] state, int count) {
-    extreme.initializeState(history, state, count);
-    Arrays.fill(state[2], 0, count, 0);
+  public double getNullReplacement() {
+    return extreme.getNullReplacement();
   }
 
   @Override
-  public void mergeStates(double[][] state, double[][] newer, int newerBarCount, int count) {
-    extreme.mergeStates(state, newer, newerBarCount, count);
-    double[] ages = state[2];
+  public void mergeStates(
+      double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
+    extreme.mergeStates(state, newer, newerBarCount, workspace);
+    double[] isNewer = workspace.allocateRow();
+    findNewerExtremes(state[1], newer[1], newer[0], isNewer, workspace.getCount());
+    mergeAges(state[2], newer[2], newerBarCount, isNewer, workspace.getCount());
+  }
+
+  private static void findNewerExtremes(
+      double[] merged, double[] newer, double[] newerCounts, double[] isNewer, int count) {
     for (int index = 0; index < count; index++) {
-      ages[index] =
-          state[1][index] == newer[1][index] ? newer[2][index] : ages[index] + newerBarCount;
+      isNewer[index] =
+          Math.signum(newerCounts[index])
+              * (1 - Math.abs(Math.signum(merged[index] - newer[index])));
+    }
+  }
+
+  private static void mergeAges(
+      double[] ages, double[] newerAges, double newerBarCount, double[] isNewer, int count) {
+    for (int index = 0; index < count; index++) {
+      double olderAge = ages[index] + newerBarCount;
+      ages[index] = olderAge + isNewer[index] * (newerAges[index] - olderAge);
     }
   }
 
   @Override
-  public void finishValues(double[][] state, History history, double[] result, int count) {
-    System.arraycopy(state[2], 0, result, 0, count);
+  public double[] computeValues(double[][] state, History history, Workspace workspace) {
+    SimpleReduction.replaceNumbers(state[1], state[2], workspace.getCount());
+    return state[1];
   }
 }

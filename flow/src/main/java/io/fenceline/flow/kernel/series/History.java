@@ -1,7 +1,5 @@
 package io.fenceline.flow.kernel.series;
 
-import java.util.Arrays;
-
 /** The arguments of a time-series operator at one bar, for a selection of keys. */
 public interface History {
   int getArgumentCount();
@@ -12,7 +10,9 @@ public interface History {
   /** Returns the first argument at age 0, and the others at age {@code horizon}. */
   default double[][] getRows(int horizon) {
     double[][] rows = new double[getArgumentCount()][];
-    Arrays.setAll(rows, argument -> getRow(argument, argument == 0 ? 0 : horizon));
+    for (int argument = 0; argument < rows.length; argument++) {
+      rows[argument] = getRow(argument, argument == 0 ? 0 : horizon);
+    }
     return rows;
   }
 }

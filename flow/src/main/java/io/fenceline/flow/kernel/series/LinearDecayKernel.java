@@ -1,6 +1,6 @@
 package io.fenceline.flow.kernel.series;
 
-import java.util.Arrays;
+import io.fenceline.flow.kernel.Workspace;
 
 /** The mean with weights n - age. The state is the count and the sums of x, age and age * x. */
 public record LinearDecayKernel(int n) implements ReductionKernel {
@@ -10,30 +10,38 @@ public record LinearDecayKernel(int n) implements ReductionKernel {
   }
 
   @Override
-  public void initializeState(History history, double[][] state, int count) {
-    SimpleReduction.SUM.initializeState(history, state, count);
-    Arrays.fill(state[2], 0, count, 0);
-    Arrays.fill(state[3], 0, count, 0);
-  }
-
-  @Override
-  public void mergeStates(double[][] state, double[][] newer, int newerBarCount, int count) {
+  public void mergeStates(
+      double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
     for (int component = 0; component < 2; component++) {
-      double[] sums = state[component];
-      double[] ageSums = state[component + 2];
-      double[] newerAgeSums = newer[component + 2];
-      for (int index = 0; index < count; index++) {
-        ageSums[index] += newerBarCount * sums[index] + newerAgeSums[index];
-      }
-      SimpleReduction.addRow(sums, newer[component], count);
+      mergeSums(state, newer, component, newerBarCount, workspace.getCount());
+    }
+  }
+
+  private static void mergeSums(
+      double[][] state, double[][] newer, int component, double newerBarCount, int count) {
+    double[] sums = state[component];
+    double[] newerSums = newer[component];
+    double[] ageSums = state[component + 2];
+    double[] newerAgeSums = newer[component + 2];
+    for (int index = 0; index < count; index++) {
+      double sum = sums[index];
+      ageSums[index] += newerBarCount * sum + newerAgeSums[index];
+      sums[index] = sum + newerSums[index];
     }
   }
 
   @Override
-  public void finishValues(double[][] state, History history, double[] result, int count) {
+  public double[] computeValues(double[][] state, History history, Workspace workspace) {
+    double[] counts = state[0];
+    double[] sums = state[1];
+    double[] ages = state[2];
+    double[] ageSums = state[3];
+    double maxWeight = n;
+    int count = workspace.getCount();
     for (int index = 0; index < count; index++) {
-      result[index] =
-          (n * state[1][index] - state[3][index]) / (n * state[0][index] - state[2][index]);
+      sums[index] =
+          (maxWeight * sums[index] - ageSums[index]) / (maxWeight * counts[index] - ages[index]);
     }
+    return sums;
   }
 }

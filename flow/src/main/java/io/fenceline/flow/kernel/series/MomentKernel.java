@@ -3,63 +3,56 @@ package io.fenceline.flow.kernel.series;
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.Regression;
+import io.fenceline.flow.kernel.Workspace;
 import io.fenceline.flow.operator.Options;
 
 /** The reductions whose state is the {@link Moments} of all their arguments. */
 public abstract class MomentKernel implements ReductionKernel {
-  private final int horizon;
+  private final boolean skipsNulls;
   private Moments moments = new Moments(0);
 
-  /** Each observation pairs the first argument with the others of {@code horizon} bars before. */
-  private MomentKernel(int horizon) {
-    this.horizon = horizon;
+  private MomentKernel(Options options) {
+    skipsNulls = Lookback.of(options).skipsNulls();
   }
 
-  public static MomentKernel forStatistic(MomentStatistic statistic) {
-    return new MomentKernel(0) {
+  public static MomentKernel forStatistic(MomentStatistic statistic, Options options) {
+    return new MomentKernel(options) {
       @Override
-      public void finishValues(double[][] state, History history, double[] result, int count) {
-        Moments layout = getMoments(history.getArgumentCount());
-        for (int index = 0; index < count; index++) {
-          result[index] = statistic.computeValue(layout, state, index);
-        }
+      public double[] computeValues(double[][] state, History history, Workspace workspace) {
+        return statistic.computeValues(state, workspace);
       }
     };
   }
 
   public static MomentKernel forForecast(Options options) {
-    return new MomentKernel(options.getInt("horizon")) {
+    var model = Regression.Model.of(options);
+    return new MomentKernel(options) {
       @Override
-      public void finishValues(double[][] state, History history, double[] result, int count) {
-        var regression = new Regression(getMoments(history.getArgumentCount()), options);
-        double[][] current = history.getRows(0);
-        for (int index = 0; index < count; index++) {
-          regression.fitSample(state, index);
-          result[index] = regression.predictValue(current, index);
-        }
+      public double[] computeValues(double[][] state, History history, Workspace workspace) {
+        return new Regression(model, new Moments(history.getArgumentCount()), state, workspace)
+            .predictForEachSample(history.getRows(0));
       }
     };
   }
 
-  final Moments getMoments(int argumentCount) {
-    if (moments.getVariableCount() != argumentCount) {
-      moments = new Moments(argumentCount);
-    }
-    return moments;
-  }
-
   @Override
   public int getComponentCount(int argumentCount) {
-    return getMoments(argumentCount).getComponentCount();
+    return new Moments(argumentCount).getComponentCount();
   }
 
   @Override
-  public void initializeState(History history, double[][] state, int count) {
-    getMoments(history.getArgumentCount()).initializeState(history.getRows(horizon), state, count);
-  }
-
-  @Override
-  public void mergeStates(double[][] state, double[][] newer, int newerBarCount, int count) {
-    moments.mergeStates(state, newer, count);
+  public void mergeStates(
+      double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
+    while (moments.getComponentCount() < state.length) {
+      moments = new Moments(moments.variableCount() + 1);
+    }
+    if (skipsNulls) {
+      moments.adoptPivots(state, newer, workspace.getCount());
+    }
+    if (newerBarCount == 1) {
+      moments.addObservations(state, newer, workspace);
+    } else {
+      moments.mergeStates(state, newer, workspace);
+    }
   }
 }

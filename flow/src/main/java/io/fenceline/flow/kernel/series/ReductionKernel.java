@@ -1,26 +1,32 @@
 package io.fenceline.flow.kernel.series;
 
-import io.fenceline.flow.operator.Kernel;
+import io.fenceline.flow.kernel.Workspace;
 
 /**
  * A time-series operator whose state for a range of bars follows from the states of its parts. The
  * engine caches the states of aligned blocks of bars, and decides the order of merges.
  *
- * <p>A state has a row for each component and an element for each key. Component 0 is the number of
- * observations, by which the engine applies {@code min_count}. Not thread-safe.
+ * <p>A state has a row for each component and an element for each key. The state of one bar is the
+ * number of observations, the arguments, and zeros. Unless {@link Lookback#skipsNulls}, the engine
+ * leaves nulls in the arguments, and the kernel must propagate them to its value.
  */
-public interface ReductionKernel extends Kernel {
+public non-sealed interface ReductionKernel extends TimeSeriesKernel {
   int getComponentCount(int argumentCount);
 
-  /** Sets {@code state} to that of the single bar at which {@code history} stands. */
-  void initializeState(History history, double[][] state, int count);
+  /** Returns the finite number that stands for a skipped null in the state of one bar. */
+  default double getNullReplacement() {
+    return 0;
+  }
+
+  /** May replace rows in the state of one bar. The rows that it finds are read-only. */
+  default void completeBarState(double[][] state, Workspace workspace) {}
+
+  /** Extends {@code state} by the next {@code newerBarCount} bars, whose state is {@code newer}. */
+  void mergeStates(double[][] state, double[][] newer, int newerBarCount, Workspace workspace);
 
   /**
-   * Extends {@code state} by the {@code newerBarCount} following bars, whose state is {@code
-   * newer}.
+   * Returns the operator's values, and may overwrite {@code state} after component 0. The engine
+   * applies {@code min_count}, and makes infinite values null.
    */
-  void mergeStates(double[][] state, double[][] newer, int newerBarCount, int count);
-
-  /** Computes the operator's values, of which the engine makes the infinite ones null. */
-  void finishValues(double[][] state, History history, double[] result, int count);
+  double[] computeValues(double[][] state, History history, Workspace workspace);
 }

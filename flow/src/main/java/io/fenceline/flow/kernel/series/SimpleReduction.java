@@ -1,27 +1,25 @@
 package io.fenceline.flow.kernel.series;
 
-import io.fenceline.flow.kernel.ElementwiseKernels;
-import io.fenceline.flow.kernel.Nulls;
+import io.fenceline.flow.kernel.ArithmeticKernels;
+import io.fenceline.flow.kernel.Rows;
+import io.fenceline.flow.kernel.Workspace;
 
 /** The reductions whose state is a count and one accumulated value. */
 public enum SimpleReduction implements ReductionKernel {
-  COUNT(0),
   SUM(0),
   MEAN(0),
   PRODUCT(1),
-  MIN(Double.POSITIVE_INFINITY),
-  MAX(Double.NEGATIVE_INFINITY);
+  MIN(Double.MAX_VALUE),
+  MAX(-Double.MAX_VALUE),
+  /** Accumulates the maximum only to propagate nulls. */
+  COUNT(0),
+  /** The newest observation. */
+  LAST(0);
 
   private final double identity;
 
   SimpleReduction(double identity) {
     this.identity = identity;
-  }
-
-  static void addRow(double[] sums, double[] addends, int count) {
-    for (int index = 0; index < count; index++) {
-      sums[index] += addends[index];
-    }
   }
 
   @Override
@@ -30,47 +28,47 @@ public enum SimpleReduction implements ReductionKernel {
   }
 
   @Override
-  public void initializeState(History history, double[][] state, int count) {
-    double[] x = history.getRow(0, 0);
-    double[] counts = state[0];
-    double[] values = state[1];
-    for (int index = 0; index < count; index++) {
-      counts[index] = Nulls.countValue(x[index]);
-      values[index] = Nulls.replaceIfNull(x[index], x[index], identity);
-    }
+  public double getNullReplacement() {
+    return identity;
   }
 
   @Override
-  public void mergeStates(double[][] state, double[][] newer, int newerBarCount, int count) {
-    addRow(state[0], newer[0], count);
-    double[] values = state[1];
-    double[] newerValues = newer[1];
+  public void mergeStates(
+      double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
+    int count = workspace.getCount();
+    Rows.addRow(state[0], newer[0], count);
+    double[][] values = {state[1], newer[1]};
     switch (this) {
-      case COUNT, SUM, MEAN -> addRow(values, newerValues, count);
-      case PRODUCT -> {
-        for (int index = 0; index < count; index++) {
-          values[index] *= newerValues[index];
-        }
-      }
-      case MIN -> {
-        for (int index = 0; index < count; index++) {
-          values[index] = Math.min(values[index], newerValues[index]);
-        }
-      }
-      case MAX -> {
-        for (int index = 0; index < count; index++) {
-          values[index] = Math.max(values[index], newerValues[index]);
-        }
-      }
+      case SUM, MEAN -> Rows.addRow(state[1], newer[1], count);
+      case PRODUCT -> ArithmeticKernels.multiply(values, state[1], count);
+      case MIN -> ArithmeticKernels.selectLeast(values, state[1], count);
+      case MAX, COUNT -> ArithmeticKernels.selectGreatest(values, state[1], count);
+      case LAST -> replaceObserved(state[1], newer[1], newer[0], count);
+    }
+  }
+
+  private static void replaceObserved(
+      double[] values, double[] newer, double[] newerCounts, int count) {
+    for (int index = 0; index < count; index++) {
+      double isObserved = Math.signum(newerCounts[index]);
+      values[index] = isObserved * newer[index] + (1 - isObserved) * values[index];
     }
   }
 
   @Override
-  public void finishValues(double[][] state, History history, double[] result, int count) {
+  public double[] computeValues(double[][] state, History history, Workspace workspace) {
     if (this == MEAN) {
-      ElementwiseKernels.divide(new double[][] {state[1], state[0]}, result, count);
-    } else {
-      System.arraycopy(state[this == COUNT ? 0 : 1], 0, result, 0, count);
+      Rows.divideRows(state[1], state[0], state[1], workspace.getCount());
+    } else if (this == COUNT) {
+      replaceNumbers(state[1], state[0], workspace.getCount());
+    }
+    return state[1];
+  }
+
+  /** Overwrites the elements of {@code values} that are not null. */
+  static void replaceNumbers(double[] values, double[] replacements, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] = values[index] * 0.0 + replacements[index];
     }
   }
 }

@@ -1,14 +1,13 @@
 package io.fenceline.flow.kernel.series;
 
-import io.fenceline.flow.operator.Kernel;
-import java.util.List;
+import io.fenceline.flow.kernel.Workspace;
 
 /** A time-series operator that reads its arguments directly. */
-public interface WindowKernel extends Kernel {
-  void apply(History history, double[] result, int count);
+public non-sealed interface WindowKernel extends TimeSeriesKernel {
+  void apply(History history, double[] result, Workspace workspace);
 
-  /** Returns the only ages that the kernel reads, or an empty list if it reads its whole reach. */
-  default List<Integer> getAges() {
-    return List.of();
+  /** Returns the only ages that the kernel reads, or none if it reads its whole reach. */
+  default int[] getAges() {
+    return new int[0];
   }
 }

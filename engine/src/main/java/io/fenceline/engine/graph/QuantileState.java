@@ -1,0 +1,167 @@
+package io.fenceline.engine.graph;
+
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.kernel.series.Lookback;
+import io.fenceline.flow.kernel.series.QuantileKernel;
+import io.fenceline.flow.kernel.series.SortedSamples;
+import io.fenceline.flow.operator.Scope;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * Applies a {@link QuantileKernel} to a sorted sample for each slot. Moving a sample by one bar, or
+ * revising one of its bars, replaces one value.
+ */
+final class QuantileState extends DerivedState {
+  private static final long NOT_LOADED = Long.MIN_VALUE / 2;
+
+  private final QuantileKernel kernel;
+  private final Lookback lookback;
+
+  /** The samples' values by bar modulo n, because the argument forgets those that it replaces. */
+  private final double[][] sampledRows;
+
+  private final SortedSamples samples;
+
+  /** For each slot, the newest bar of its sample. */
+  private long[] sampleBars = {};
+
+  QuantileState(NodeSpec spec, QuantileKernel kernel, Lookback lookback) {
+    super(spec);
+    this.kernel = kernel;
+    this.lookback = lookback;
+    sampledRows = new double[lookback.barCount()][1];
+    samples = new SortedSamples(lookback.barCount());
+  }
+
+  @Override
+  void widenRows() {
+    super.widenRows();
+    int oldWidth = sampleBars.length;
+    int width = selection.getWidth();
+    widenRows(sampledRows, width);
+    samples.setWidth(width);
+    sampleBars = Arrays.copyOf(sampleBars, width);
+    Arrays.fill(sampleBars, oldWidth, width, NOT_LOADED);
+  }
+
+  @Override
+  void invalidateCaches() {
+    if (lookback.scope() != Scope.TIME_OF_DAY) {
+      forEachChangedObservation(0, this::reviseSamples);
+    }
+  }
+
+  private void reviseSamples(SlotSet slots, long bar) {
+    double[] row = arguments[0].getRow(bar);
+    double[] sampled = getSampledRow(bar);
+    long lastBar = findLastBarInScope(bar);
+    if (slots.isFull()
+        && Arrays.stream(sampleBars).allMatch(each -> bar <= each && each <= lastBar)) {
+      selection.selectAll();
+      replaceRow(sampled, row);
+      return;
+    }
+    for (int index = 0; index < slots.getCount(); index++) {
+      int slot = slots.getSlot(index);
+      if (bar <= sampleBars[slot] && sampleBars[slot] <= lastBar) {
+        replaceValue(slot, sampled, row[slot]);
+      }
+    }
+  }
+
+  @Override
+  void computeRow(long bar, double[] result) {
+    moveSamples(bar);
+    double[] current = arguments[0].getRow(bar);
+    double[] sampled = getSampledRow(bar);
+    if (selection.isDense()) {
+      replaceRow(sampled, current);
+    }
+    for (int index = 0; index < selection.getCount(); index++) {
+      int slot = selection.getSlot(index);
+      replaceValue(slot, sampled, current[slot]);
+      sampleBars[slot] = bar;
+      result[index] =
+          samples.getSize(slot) < lookback.minCount()
+              ? Double.NaN
+              : kernel.computeValue(samples, slot);
+    }
+  }
+
+  private void replaceRow(double[] sampled, double[] row) {
+    samples.replaceValues(sampled, row, selection);
+    System.arraycopy(row, 0, sampled, 0, row.length);
+  }
+
+  /**
+   * Brings the selected samples to {@code bar}, except possibly for the value of that bar itself.
+   */
+  private void moveSamples(long bar) {
+    boolean isConsecutive = lookback.scope() != Scope.TIME_OF_DAY;
+    long firstBar = findFirstBarInScope(bar, lookback);
+    long lastBar = findLastBarInScope(bar);
+    var reloadedSlots = new IntArrayList();
+    for (int index = 0; index < selection.getCount(); index++) {
+      int slot = selection.getSlot(index);
+      long sampleBar = sampleBars[slot];
+      if (!isConsecutive || sampleBar < firstBar || sampleBar > lastBar) {
+        reloadedSlots.add(slot);
+      } else if (sampleBar < bar - 1) {
+        replaceValues(slot, bar, 1, (int) (bar - sampleBar));
+      } else if (sampleBar > bar) {
+        replaceValues(
+            slot, bar, lookback.barCount() - (int) (sampleBar - bar), lookback.barCount());
+      }
+    }
+    if (!reloadedSlots.isEmpty()) {
+      loadSamples(reloadedSlots.toIntArray(), bar);
+    }
+  }
+
+  private void loadSamples(int[] slots, long bar) {
+    for (int age = 0; age < lookback.barCount(); age++) {
+      double[] row = getArgumentRow(bar, age);
+      double[] sampled = getSampledRow(bar - age);
+      for (int slot : slots) {
+        sampled[slot] = row[slot];
+      }
+    }
+    for (int slot : slots) {
+      samples.loadSample(slot, sampledRows);
+    }
+  }
+
+  private void replaceValues(int slot, long bar, int startAge, int endAge) {
+    for (int age = startAge; age < endAge; age++) {
+      replaceValue(slot, getSampledRow(bar - age), getArgumentRow(bar, age)[slot]);
+    }
+  }
+
+  private void replaceValue(int slot, double[] sampled, double value) {
+    if (Double.doubleToRawLongBits(sampled[slot]) != Double.doubleToRawLongBits(value)) {
+      samples.replaceValue(slot, sampled[slot], value);
+      sampled[slot] = value;
+    }
+  }
+
+  /** Returns the newest bar whose lookback of consecutive bars covers {@code bar}. */
+  private long findLastBarInScope(long bar) {
+    long lastBar = bar + lookback.barCount() - 1;
+    if (lookback.scope() != Scope.SESSION) {
+      return lastBar;
+    }
+    Schedule schedule = context.schedule;
+    int session = schedule.getSession(bar);
+    return Math.min(
+        lastBar, schedule.getFirstBarOfSession(session) + schedule.getBarCount(session) - 1);
+  }
+
+  private double[] getArgumentRow(long bar, int age) {
+    return arguments[0].getRow(findBarOfAge(bar, age, lookback.scope()));
+  }
+
+  private double[] getSampledRow(long bar) {
+    return sampledRows[Math.floorMod(bar, sampledRows.length)];
+  }
+}

@@ -1,0 +1,98 @@
+package io.fenceline.flow.kernel;
+
+/**
+ * The exponential function, the hyperbolic tangent and powers. Like {@link LogarithmKernel}, they
+ * give the same bits everywhere. Not thread-safe.
+ */
+public final class ExponentialKernels {
+  /** Beyond this magnitude of x, exp(x) is 0 or infinite. */
+  private static final double EXP_LIMIT = 800;
+
+  /** Beyond this magnitude of x, tanh(x) rounds to -1 or 1. */
+  private static final double TANH_LIMIT = 20;
+
+  private static final double INVERSE_LOG_2 = 1 / StrictMath.log(2);
+  private static final int MAX_MULTIPLIED_EXPONENT = 8;
+
+  private double[] exponents = {};
+
+  public void computeExp(double[][] arguments, double[] result, int count) {
+    computeParts(arguments[0], EXP_LIMIT, 1, result, count);
+    for (int index = 0; index < count; index++) {
+      // Each half of the exponent is in the range of normal numbers.
+      int exponent = (int) exponents[index];
+      int half = exponent >> 1;
+      result[index] =
+          Nulls.toFiniteOrNull(
+              (1 + result[index]) * getPowerOfTwo(half) * getPowerOfTwo(exponent - half));
+    }
+  }
+
+  public void computeTanh(double[][] arguments, double[] result, int count) {
+    computeParts(arguments[0], TANH_LIMIT, 2, result, count);
+    for (int index = 0; index < count; index++) {
+      double scale = getPowerOfTwo((int) exponents[index]);
+      double expMinusOne = scale * result[index] + (scale - 1);
+      result[index] = expMinusOne / (expMinusOne + 2);
+    }
+  }
+
+  public static void computePower(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    double[] y = arguments[1];
+    for (int index = 0; index < count; index++) {
+      result[index] = Nulls.toFiniteOrNull(raiseToPower(x[index], y[index]));
+    }
+  }
+
+  private static double raiseToPower(double x, double y) {
+    int exponent = (int) y;
+    if (exponent != y || exponent < 1 || exponent > MAX_MULTIPLIED_EXPONENT) {
+      return Double.isNaN(x) ? x : StrictMath.pow(x, y);
+    }
+    double power = x;
+    for (int factorCount = 1; factorCount < exponent; factorCount++) {
+      power *= x;
+    }
+    return power;
+  }
+
+  /** Writes exp(factor * x) as 2^exponent * (1 + result), with x clipped to [-limit, limit]. */
+  private void computeParts(double[] x, double limit, double factor, double[] result, int count) {
+    if (exponents.length < count) {
+      exponents = new double[result.length];
+    }
+    for (int index = 0; index < count; index++) {
+      result[index] = factor * Math.max(-limit, Math.min(x[index], limit));
+    }
+    reduceArguments(result, exponents, count);
+    computeSeries(result, count);
+  }
+
+  private static void reduceArguments(double[] values, double[] exponents, int count) {
+    for (int index = 0; index < count; index++) {
+      double value = values[index];
+      double exponent = Math.rint(value * INVERSE_LOG_2);
+      exponents[index] = exponent;
+      values[index] =
+          value - exponent * LogarithmKernel.LOG_2_HIGH - exponent * LogarithmKernel.LOG_2_LOW;
+    }
+  }
+
+  /** Computes the Taylor series of exp(r) - 1, for a magnitude of r of at most log(2) / 2. */
+  private static void computeSeries(double[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      double r = values[index];
+      double sum = 1.0 / 39_916_800 + r * (1.0 / 479_001_600 + r * (1.0 / 6_227_020_800L));
+      sum =
+          1.0 / 5_040 + r * (1.0 / 40_320 + r * (1.0 / 362_880 + r * (1.0 / 3_628_800 + r * sum)));
+      sum = 1.0 / 2 + r * (1.0 / 6 + r * (1.0 / 24 + r * (1.0 / 120 + r * (1.0 / 720 + r * sum))));
+      values[index] = r + r * r * sum;
+    }
+  }
+
+  private static double getPowerOfTwo(int exponent) {
+    return Double.longBitsToDouble(
+        (long) (exponent + Double.MAX_EXPONENT) << LogarithmKernel.FRACTION_BIT_COUNT);
+  }
+}

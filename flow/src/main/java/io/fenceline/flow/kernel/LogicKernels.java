@@ -1,0 +1,94 @@
+package io.fenceline.flow.kernel;
+
+/**
+ * The element-wise kernels of comparisons and conditions. They compare by {@link Math#signum},
+ * which propagates null and which the JIT vectorizes.
+ */
+public final class LogicKernels {
+  private LogicKernels() {}
+
+  public static void testLess(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    double[] y = arguments[1];
+    for (int index = 0; index < count; index++) {
+      result[index] = Math.max(Math.signum(y[index] - x[index]), 0);
+    }
+  }
+
+  public static void testGreater(double[][] arguments, double[] result, int count) {
+    testLess(new double[][] {arguments[1], arguments[0]}, result, count);
+  }
+
+  public static void testUnequal(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    double[] y = arguments[1];
+    for (int index = 0; index < count; index++) {
+      result[index] = Math.abs(Math.signum(x[index] - y[index]));
+    }
+  }
+
+  public static void testBoth(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    double[] y = arguments[1];
+    for (int index = 0; index < count; index++) {
+      result[index] = Math.signum(Math.min(Math.abs(x[index]), Math.abs(y[index])));
+    }
+  }
+
+  public static void testEither(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    double[] y = arguments[1];
+    for (int index = 0; index < count; index++) {
+      result[index] = Math.signum(Math.abs(x[index]) + Math.abs(y[index]));
+    }
+  }
+
+  public static void testZero(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    for (int index = 0; index < count; index++) {
+      result[index] = 1 - Math.signum(Math.abs(x[index]));
+    }
+  }
+
+  public static void testNull(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    for (int index = 0; index < count; index++) {
+      result[index] = 1 - Nulls.countValue(x[index]);
+    }
+  }
+
+  /** Returns the kernel that is 1 where {@code condition} is 0, and 0 where it is 1. */
+  public static ElementwiseKernel negateCondition(ElementwiseKernel condition) {
+    return (arguments, result, count) -> {
+      condition.apply(arguments, result, count);
+      testZero(new double[][] {result}, result, count);
+    };
+  }
+
+  public static void selectBranch(double[][] arguments, double[] result, int count) {
+    double[] conditions = arguments[0];
+    double[] a = arguments[1];
+    double[] b = arguments[2];
+    for (int index = 0; index < count; index++) {
+      double condition = conditions[index];
+      // A mask replaces the branch, which the processor would mispredict.
+      long zeroMask = (Double.doubleToRawLongBits(Math.abs(condition)) - 1) >> 63;
+      long bits =
+          (Double.doubleToRawLongBits(a[index]) & ~zeroMask)
+              | (Double.doubleToRawLongBits(b[index]) & zeroMask);
+      result[index] = Double.longBitsToDouble(bits) + condition * 0.0;
+    }
+  }
+
+  public static void coalesce(double[][] arguments, double[] result, int count) {
+    System.arraycopy(arguments[0], 0, result, 0, count);
+    for (int argument = 1; argument < arguments.length; argument++) {
+      double[] replacements = arguments[argument];
+      for (int index = 0; index < count; index++) {
+        if (Double.isNaN(result[index])) {
+          result[index] = replacements[index];
+        }
+      }
+    }
+  }
+}

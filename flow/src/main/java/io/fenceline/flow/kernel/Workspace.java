@@ -1,0 +1,33 @@
+package io.fenceline.flow.kernel;
+
+/** The scratch memory of one kernel call, whose rows have an element for each selected key. */
+public interface Workspace {
+  /** Returns a workspace for one element, such as the state of a cross-section. */
+  static Workspace createScalar() {
+    return new Workspace() {
+      @Override
+      public int getCount() {
+        return 1;
+      }
+
+      @Override
+      public double[] allocateRow() {
+        return new double[1];
+      }
+    };
+  }
+
+  /** Returns the number of elements in use. A row can be longer. */
+  int getCount();
+
+  /** Returns a row of undefined values, which the kernel must not retain. */
+  double[] allocateRow();
+
+  default double[][] allocateRows(int rowCount) {
+    double[][] rows = new double[rowCount][];
+    for (int index = 0; index < rowCount; index++) {
+      rows[index] = allocateRow();
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,46 @@
+package io.fenceline.flow.kernel.series;
+
+import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.operator.Scope;
+
+/**
+ * The bars that a time-series operator covers.
+ *
+ * @param barCount their number, including the current one
+ * @param minCount the number of observations below which the value is null
+ * @param horizon an observation pairs the first argument with the others of this many bars before
+ */
+public record Lookback(int barCount, int minCount, int horizon, Scope scope) {
+  /** An operator without {@code min_count} covers the ages 0 to n. */
+  public static Lookback of(Options options) {
+    int n = options.getInt("n");
+    int horizon = options.contains("horizon") ? options.getInt("horizon") : 0;
+    return options.contains("min_count")
+        ? new Lookback(n, options.getInt("min_count"), horizon, options.getScope())
+        : new Lookback(n + 1, 1, horizon, options.getScope());
+  }
+
+  /** Returns false if one null observation makes the value null. */
+  public boolean skipsNulls() {
+    return minCount < barCount;
+  }
+
+  /**
+   * Returns the binary logarithm of the bar count of a reduction's smallest cached blocks. A long
+   * lookback spends more merges to save memory.
+   */
+  public int getMinBlockLevel() {
+    return barCount <= 256 ? 2 : 3;
+  }
+
+  /** Returns the least level whose blocks are longer than the lookback. */
+  public int getBlockLevelCount() {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(barCount);
+  }
+
+  /** Returns the number of blocks of 2^level bars that a reduction caches. */
+  public int getCachedBlockCount(int level, int retention) {
+    boolean isCached = scope != Scope.TIME_OF_DAY && level >= getMinBlockLevel();
+    return isCached ? ((retention + barCount) >> level) : 0;
+  }
+}
