@@ -6,17 +6,17 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /** Latencies with the wall times at which they began. Thread-safe. */
-final class LatencyLog {
+public final class LatencyLog {
   private record Sample(long startTime, long latencyNanos) {}
 
   private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
 
-  void addSample(long startTime, long latencyNanos) {
+  public void addSample(long startTime, long latencyNanos) {
     samples.add(new Sample(startTime, latencyNanos));
   }
 
   /** Summarizes the samples that began in [fromTime, toTime). */
-  String formatSummary(long fromTime, long toTime) {
+  public String formatSummary(long fromTime, long toTime) {
     double[] millis =
         selectSamples(fromTime, toTime)
             .mapToDouble(sample -> sample.latencyNanos() / 1e6)

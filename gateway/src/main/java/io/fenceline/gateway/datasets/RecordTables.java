@@ -10,6 +10,7 @@ import io.fenceline.gateway.table.TableBatch;
 import io.fenceline.gateway.table.TableColumn;
 import io.fenceline.gateway.table.TableWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends record versions as a table with the column names that an import expects. */
-final class RecordTables {
+public final class RecordTables {
   private static final List<TableColumn> FIXED_COLUMNS =
       List.of(
           new TableColumn("symbol", TableColumn.Kind.STRING),
@@ -30,7 +31,7 @@ final class RecordTables {
           new TableColumn("deleted", TableColumn.Kind.BOOLEAN));
 
   /** Passes batches of versions to a consumer. */
-  interface BatchSource {
+  public interface BatchSource {
     void readBatches(Consumer<RecordBatch> consumer);
   }
 
@@ -39,10 +40,17 @@ final class RecordTables {
   static void sendTable(
       HttpCall call, @Nullable TableFormat format, Schema schema, BatchSource source)
       throws IOException {
+    TableFormat resolved = TableFormat.getOrDefault(format);
+    writeTable(call.openResponseBody(resolved.getMediaType()), resolved, schema, source);
+  }
+
+  public static void writeTable(
+      OutputStream output, TableFormat format, Schema schema, BatchSource source)
+      throws IOException {
     List<TableColumn> columns =
         Stream.concat(FIXED_COLUMNS.stream(), schema.columns().stream().map(TableColumn::of))
             .toList();
-    try (TableWriter writer = TableWriter.openResponse(call, format, columns)) {
+    try (TableWriter writer = TableWriter.create(format, columns, output)) {
       source.readBatches(batch -> {
         try {
           writer.writeBatch(toTableBatch(batch));

@@ -84,7 +84,8 @@ final class OutputCommitter {
     for (int restageCount = 0; ; restageCount++) {
       List<OutputPart> outputParts = stagedParts.stream().map(Futures::await).toList();
       try {
-        return lease.callGate(new CommitOutput(assignment.lease(), outputParts)).overlaps();
+        var commit = new CommitOutput(assignment.lease(), outputParts);
+        return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.STALE_STORE_EPOCH || restageCount == MAX_RESTAGE_COUNT) {
           throw e;

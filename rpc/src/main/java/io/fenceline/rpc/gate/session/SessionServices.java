@@ -2,6 +2,7 @@ package io.fenceline.rpc.gate.session;
 
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.cluster.GroupClient;
+import io.fenceline.rpc.cluster.LatencyHistogram;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.PublicationReader;
@@ -12,7 +13,8 @@ record SessionServices(
     GateClient gateClient,
     BlobClient blobClient,
     PublicationReader publicationReader,
-    ResultFormat resultFormat) {
+    ResultFormat resultFormat,
+    LatencyHistogram commitLatencies) {
   static SessionServices create(NodeContext context, ResultFormat resultFormat) {
     var gateClient = new GateClient(context);
     var blobClient = new BlobClient(context);
@@ -21,6 +23,7 @@ record SessionServices(
         gateClient,
         blobClient,
         new PublicationReader(gateClient, blobClient),
-        resultFormat);
+        resultFormat,
+        new LatencyHistogram(context.getMetrics(), "commit"));
   }
 }

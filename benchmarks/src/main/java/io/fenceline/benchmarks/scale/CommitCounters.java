@@ -1,0 +1,59 @@
+package io.fenceline.benchmarks.scale;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.cluster.ClusterStatus;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.cluster.LatencyHistogram;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The cluster's commit counters at one moment. */
+record CommitCounters(long time, ClusterStatus status) {
+  private static final String HISTOGRAM_NAME = "commit";
+
+  static CommitCounters read(FencelineClient client) {
+    return new CommitCounters(TimeSource.SYSTEM.getWallNanos(), client.getClusterStatus());
+  }
+
+  /** Describes the rates, and the workers' commit latencies, since {@code start}. */
+  String describeSince(CommitCounters start) {
+    double minutes = (double) (time - start.time) / Times.MINUTE;
+    double callCount =
+        Math.max(1.0, sumIncrease(start, LatencyHistogram.getTotalName(HISTOGRAM_NAME)));
+    String latencies =
+        LatencyHistogram.BOUNDS_MILLIS.stream()
+            .map(bound ->
+                "%d ms %.2f%%"
+                    .formatted(
+                        bound,
+                        100
+                            * sumIncrease(
+                                start, LatencyHistogram.getBucketName(HISTOGRAM_NAME, bound))
+                            / callCount))
+            .collect(Collectors.joining(", "));
+    return "%.0f commits and %.0f windows a minute, %d stale tokens rejected; commits within %s"
+        .formatted(
+            (status.commitCount() - start.status.commitCount()) / minutes,
+            (status.publishedWindowCount() - start.status.publishedWindowCount()) / minutes,
+            status.staleTokenRejectionCount() - start.status.staleTokenRejectionCount(),
+            latencies);
+  }
+
+  private double sumIncrease(CommitCounters start, String metric) {
+    Map<String, Long> startValues = start.readMetric(metric);
+    return readMetric(metric).entrySet().stream()
+        .mapToDouble(entry -> entry.getValue() - startValues.getOrDefault(entry.getKey(), 0L))
+        .sum();
+  }
+
+  /** Keyed by process, because a restarted node counts from 0. */
+  private Map<String, Long> readMetric(String metric) {
+    return status.nodes().stream()
+        .filter(node -> node.metrics().containsKey(metric))
+        .collect(
+            Collectors.toMap(
+                node -> node.id() + "/" + node.pid(),
+                node -> node.metrics().getOrDefault(metric, 0L)));
+  }
+}
