@@ -13,6 +13,7 @@ import io.fenceline.testing.reference.RecordVersion;
 import io.fenceline.testing.reference.TestCatalog;
 import io.fenceline.testing.reference.TestDataset;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
