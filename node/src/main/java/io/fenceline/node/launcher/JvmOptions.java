@@ -3,6 +3,7 @@ package io.fenceline.node.launcher;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.rpc.cluster.NodeRole;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,26 +14,68 @@ final class JvmOptions {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "--add-opens=java.base/java.nio=ALL-UNNAMED",
+          // Only Linux knows UseTransparentHugePages.
+          "-XX:+IgnoreUnrecognizedVMOptions",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
-          "-Xms32m");
+          "-XX:MetaspaceSize=256m",
+          "-XX:MaxHeapFreeRatio=100");
+
+  /**
+   * A coordinator's work is spread thinly over much code, so the optimizing compiler costs more CPU
+   * time than it saves, until the commit rate is one that only a large cluster reaches.
+   */
+  private static final List<String> QUICK_COMPILER_OPTIONS =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:ReservedCodeCacheSize=128m",
+          "-XX:CompileThresholdScaling=0.05");
+
+  private static final int MIN_LARGE_CLUSTER_WORKER_COUNT = 32;
 
   private JvmOptions() {}
 
   /** Returns the defaults, then the user's options for all nodes and for the node's role. */
   static List<String> listOptions(NodeSpec node, Topology topology) {
+    int processorCount = computeProcessorCount(node, topology);
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    options.add("-XX:ActiveProcessorCount=" + computeProcessorCount(node, topology));
+    options.add("-XX:ActiveProcessorCount=" + processorCount);
+    options.addAll(listStartupCacheOptions());
     options.addAll(
         switch (node.role()) {
-          case COORDINATOR, STORE -> List.of("-XX:+UseParallelGC", "-Xmx1g");
-          case GATEWAY -> List.of("-XX:+UseParallelGC", "-Xmx3g");
-          case WORKER ->
-              List.of("-XX:+UseParallelGC", "-Xmx" + topology.workerHeapMegabytes() + "m");
+          case COORDINATOR, STORE -> List.of("-XX:+UseParallelGC", "-Xms192m", "-Xmx1g");
+          case GATEWAY -> List.of("-XX:+UseParallelGC", "-Xms192m", "-Xmx3g");
+          case WORKER -> listWorkerOptions(processorCount, topology.workerHeapMegabytes());
         });
+    int workerCount = topology.listNodes(NodeRole.WORKER).size();
+    if (node.role() == NodeRole.COORDINATOR
+        && workerCount > 0
+        && workerCount < MIN_LARGE_CLUSTER_WORKER_COUNT) {
+      options.addAll(QUICK_COMPILER_OPTIONS);
+    }
     options.addAll(readUserOptions("NODE"));
     options.addAll(readUserOptions(node.role().name()));
     return options;
+  }
+
+  /** G1 never copies large arrays, such as bar blocks. The serial collector is the smallest. */
+  private static List<String> listWorkerOptions(int processorCount, int heapMegabytes) {
+    String maxHeap = "-Xmx" + heapMegabytes + "m";
+    return processorCount > 2
+        ? List.of(
+            "-XX:+UseG1GC",
+            "-Xms16m",
+            maxHeap,
+            "-XX:GCTimeRatio=99",
+            "-XX:+UseTransparentHugePages")
+        : List.of("-XX:+UseSerialGC", "-Xms16m", maxHeap);
+  }
+
+  /** Nodes share the launcher's ahead-of-time cache, because they have its class path. */
+  private static List<String> listStartupCacheOptions() {
+    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:AOTCache=") || option.startsWith("-Xlog:aot"))
+        .toList();
   }
 
   /** Thread pools get twice the node's share of the cores, because load is never even. */
