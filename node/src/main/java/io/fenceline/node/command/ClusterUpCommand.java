@@ -76,6 +76,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
     NodeCounts newClusterCounts = resolveCounts(NodeCounts.getLocalDefault());
     int shardCount = requireNonNullElse(gateShardCount, ClusterConfig.DEFAULT_GATE_SHARD_COUNT);
     Limits.checkRange("gate-shards", shardCount, 1, 256);
+    Topology.checkWorkerSettings(slotCount, workerHeapMegabytes);
     try (var _ = directoryOption.lockDirectory()) {
       if (!directory.isInitialized() && host == null) {
         LocalCluster.initialize(directory, newClusterCounts, shardCount);

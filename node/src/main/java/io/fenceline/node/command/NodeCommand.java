@@ -94,7 +94,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Limits.checkRange("slots", slotCount, 1, 1_024);
+    Topology.checkWorkerSettings(slotCount, null);
     Limits.checkRange("snapshot-entries", snapshotEntryCount, 1, Integer.MAX_VALUE);
     Limits.checkRange(
         "capacity-bytes", requireNonNullElse(capacityByteCount, 1L), 1, Long.MAX_VALUE);

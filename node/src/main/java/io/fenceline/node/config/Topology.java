@@ -25,9 +25,18 @@ public record Topology(
           "The topology has format_version=%d; this release reads %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
-    Limits.checkRange("slots", slotCount, 1, 1_024);
-    Limits.checkRange("worker_heap_megabytes", workerHeapMegabytes, 64, 1 << 20);
+    checkWorkerSettings(slotCount, workerHeapMegabytes);
     nodes = List.copyOf(nodes);
+  }
+
+  /** Refuses a setting that is out of range. A null argument is not checked. */
+  public static void checkWorkerSettings(@Nullable Integer slots, @Nullable Integer heapMegabytes) {
+    if (slots != null) {
+      Limits.checkRange("slots", slots, 1, 1_024);
+    }
+    if (heapMegabytes != null) {
+      Limits.checkRange("worker_heap_megabytes", heapMegabytes, 64, 1 << 20);
+    }
   }
 
   public static Topology createEmpty() {

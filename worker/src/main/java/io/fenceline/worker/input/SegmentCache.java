@@ -125,7 +125,7 @@ public final class SegmentCache implements SegmentLoader {
 
   private MemorySegment mapContent(byte[] content) {
     try {
-      return scratchMemory.allocate(content.length).copyFrom(MemorySegment.ofArray(content));
+      return scratchMemory.mapCopy(content);
     } catch (UncheckedIOException e) {
       LOGGER.warn("Cannot cache a segment in {}: {}", scratchMemory.directory(), e.toString());
       return MemorySegment.ofArray(content);

@@ -9,6 +9,7 @@ import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.rpc.catalog.Snapshot;
 import io.fenceline.rpc.gate.InputState;
 import io.fenceline.worker.input.InputServices;
 import java.util.Collection;
@@ -60,7 +61,7 @@ public final class LiveInputs {
             .sorted(Comparator.comparing(DatasetInfo::name))
             .toList();
     return new InputState(
-        ContentHash.of(datasets.toString()),
+        Snapshot.computeId(datasets),
         manifests.stream().flatMap(manifest -> manifest.silentProducerIds().stream()).toList());
   }
 

@@ -1,0 +1,77 @@
+package io.fenceline.testing.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.node.config.NodeSpec;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeRole;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class LauncherIT {
+  @Test
+  void keepsDataAndPortsAcrossRestartWithTlsAndAnotherWorker() {
+    try (TestCluster cluster = TestCluster.builder().coordinators(1).stores(1).workers(0).start()) {
+      Path directory = cluster.getDirectory().path();
+      Path ticks =
+          cluster.writeFile(
+              "ticks.csv", "symbol,event_time,known_time,price\nA,2024-01-02,2024-01-02,7\n");
+      Path flow =
+          cluster.writeFile(
+              "a.flow", "flow a\ninput ticks\nbar 1d\noutput x = last(ticks.price) / 2\n");
+      cluster.runCli("import", "ticks", ticks, "--timezone=UTC").requireOutput();
+      List<NodeSpec> originalNodes = cluster.getDirectory().readTopology().nodes();
+
+      cluster.runCli("cluster", "down", "--dir", directory).requireOutput();
+      assertThat(cluster.listNodes()).noneMatch(NodeProcess::isRunning);
+      cluster.runCli("cluster", "certificates", "--dir", directory).requireOutput();
+      cluster.runCli("cluster", "up", "--dir", directory, "--workers=1").requireOutput();
+
+      assertThat(cluster.getDirectory().readTopology().nodes()).containsAll(originalNodes);
+      assertThat(cluster.listNodes(NodeRole.WORKER)).hasSize(1);
+      assertThat(cluster.getDirectory().getClientConfigFile()).content().contains("https://");
+      cluster.runCli("snapshot", "seal").requireOutput();
+      String runId = cluster.runCli("run", flow, "--json").requireJson().get("run_id").asString();
+      assertThat(cluster.runCli("results", "get", runId).requireOutput()).endsWith(",A,3.5");
+    }
+  }
+
+  @Test
+  void initializesSeveralHostsOnceAndRequiresTheHostName(@TempDir Path parent) throws Exception {
+    Path directory = parent.resolve("cluster");
+    Path layout =
+        Files.writeString(
+            parent.resolve("hosts.json"),
+            """
+            {"hosts": [{"host": "localhost", "coordinators": 1, "gateways": 1},
+                       {"host": "127.0.0.1", "stores": 1}]}
+            """);
+
+    runCli("cluster", "init", "--dir", directory, layout).requireOutput();
+
+    assertThat(directory.resolve("node.p12")).exists();
+    assertThat(runCli("cluster", "init", "--dir", directory, layout).stderr())
+        .contains("already holds");
+    assertThat(runCli("cluster", "up", "--dir", directory).stderr()).contains("--host must name");
+  }
+
+  @Test
+  void refusesInvalidCountsWithoutCreatingACluster(@TempDir Path directory) {
+    for (String option : List.of("--workers=-1", "--stores=0", "--slots=0", "--gate-shards=0")) {
+      assertThat(runCli("cluster", "up", "--dir", directory, option).exitCode())
+          .as(option)
+          .isEqualTo(2);
+      assertThat(directory.resolve("topology.json")).as(option).doesNotExist();
+    }
+  }
+
+  private static CliResult runCli(Object... arguments) {
+    return CliResult.runCommand(InputStream.nullInputStream(), List.of(arguments));
+  }
+}

@@ -1,0 +1,184 @@
+package io.fenceline.testing.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.cluster.CacheApi;
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The workers' heaps are so small that each task loads its bars in several chunks. */
+@Timeout(300)
+class WorkerIT {
+  private static final Instant START_TIME = Instant.parse("2024-01-02T00:00:00Z");
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+
+  private static TestCluster cluster;
+  private static FencelineClient client;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).slots(2).workerHeapMegabytes(128).start();
+    client = cluster.getClient();
+    cluster.runCli("import", "ticks", writeTicks(START_TIME, 120_000, 30)).requireOutput();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void sharesBarBlocksBetweenWorkersAndFlows() {
+    dropBarCaches();
+    long initialFetchCount = sumMetric("fetched_bar_block_count");
+    Run batch = runFlow(RunRequest.builder(formatFlow("ticks", "bar 1s", 20)));
+    long computedBlockCount = sumMetric("computed_bar_block_count");
+
+    runFlow(RunRequest.builder(formatFlow("ticks", "bar 1s", 19)));
+
+    assertThat(sumMetric("fetched_bar_block_count")).isGreaterThan(initialFetchCount);
+    assertThat(sumMetric("computed_bar_block_count")).isEqualTo(computedBlockCount);
+    assertRecomputationMatches(
+        batch, RunRequest.builder(formatFlow("ticks", "bar 1s", 20)).setMode(Run.Mode.REPLAY));
+  }
+
+  @Test
+  void computesBlocksLocallyWhileTheirOwnerIsPaused() {
+    String flow = formatFlow("ticks", "bar 1s", 7);
+    Run expected = runFlow(RunRequest.builder(flow));
+    dropBarCaches();
+    NodeProcess owner = cluster.getNode("worker-2");
+
+    owner.pause();
+    try {
+      assertRecomputationMatches(expected, RunRequest.builder(flow));
+    } finally {
+      cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
+      cluster.startAllNodes();
+    }
+  }
+
+  @Test
+  void pacedReplayEqualsBatch() {
+    String flow = formatFlow("ticks", "bar 10s\nwindow 5m", 4);
+
+    Run replay = runFlow(RunRequest.builder(flow).setMode(Run.Mode.REPLAY).setSpeed(2_000.0));
+
+    assertRecomputationMatches(replay, RunRequest.builder(flow));
+  }
+
+  @Test
+  void streamsCatchUpAndJoinTheSharedFolderWithoutSeam() {
+    // The ticks keep becoming known for a minute after the streams start.
+    Instant startTime = Instant.now().minusSeconds(60);
+    cluster.runCli("import", "stream", writeTicks(startTime, 12_000, 10)).requireOutput();
+    client.openDataset("stream");
+    List<String> flows =
+        List.of(
+            formatFlow("stream", "bar 100ms", 5),
+            formatFlow("stream", "bar 100ms\nwindow 1s", 3),
+            formatFlow("stream", "bar 100ms\nwindow 500ms\ndelay 250ms", 80));
+
+    List<String> runIds = flows.stream().map(flow -> startStream(flow, startTime)).toList();
+
+    for (int index = 0; index < flows.size(); index++) {
+      Run live = client.stopStream(runIds.get(index));
+      assertRecomputationMatches(
+          live,
+          RunRequest.builder(flows.get(index)).setFrom(startTime).setTo(live.publishedThrough()));
+    }
+  }
+
+  @Test
+  void failsStreamWhoseDatasetIsBackfilled() {
+    cluster.runCli("import", "backfilled", writeTicks(START_TIME, 10, 1)).requireOutput();
+    client.openDataset("backfilled");
+    String runId = startStream(formatFlow("backfilled", "bar 200ms", 2), null);
+
+    cluster
+        .runCli("import", "backfilled", writeTicks(START_TIME.plusSeconds(9), 10, 1), "--backfill")
+        .requireOutput();
+
+    await().atMost(TIMEOUT).until(() -> client.getRun(runId).state() == Run.State.FAILED);
+    assertThat(client.getRun(runId).error().toException().getErrorCode())
+        .isEqualTo(ErrorCode.DATASET_NOT_LIVE);
+  }
+
+  private static String formatFlow(String dataset, String schedule, int barCount) {
+    return """
+    flow test
+    input %1$s
+    %2$s
+    output total = ts_sum(sum(%1$s.price), %3$d, min_count = 1)
+    output released = lag(first_release(cs_rank(last(%1$s.price))), 2)
+    """
+        .formatted(dataset, schedule, barCount);
+  }
+
+  /** One tick in ten is known up to 3 seconds late. */
+  private static Path writeTicks(Instant startTime, int rowCount, long intervalMillis) {
+    var random = new SplittableRandom(1);
+    var text = new StringBuilder("symbol,event_time,known_time,price\n");
+    for (int row = 0; row < rowCount; row++) {
+      Instant eventTime = startTime.plusMillis(row * intervalMillis);
+      Instant knownTime = eventTime.plusMillis(row % 10 == 0 ? random.nextInt(3_000) : 0);
+      text.append(
+          "S%d,%s,%s,%d\n"
+              .formatted(random.nextInt(20), eventTime, knownTime, random.nextInt(1_000)));
+    }
+    return cluster.writeFile("ticks.csv", text.toString());
+  }
+
+  /** Returns once the stream has published a window that ends a second after it started. */
+  private static String startStream(String flow, Instant from) {
+    String runId =
+        client
+            .submitRun(RunRequest.builder(flow).setMode(Run.Mode.LIVE).setFrom(from).build())
+            .runId();
+    Instant targetTime = Instant.now().plusSeconds(1);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> client.getRun(runId).checkNotFailed().publishedThrough(),
+            time -> time != null && time.isAfter(targetTime));
+    return runId;
+  }
+
+  private static Run runFlow(RunRequest.Builder request) {
+    client.sealSnapshot(List.of(), null);
+    return client.runFlow(request.build()).checkNotFailed();
+  }
+
+  /** A recomputation that differs from a published window fails its run. */
+  private static void assertRecomputationMatches(Run published, RunRequest.Builder request) {
+    assertThat(runFlow(request.setRecompute(true)).computedWindowCount())
+        .isPositive()
+        .isEqualTo(published.publishedWindowCount());
+  }
+
+  private static void dropBarCaches() {
+    client.getConnection().call(CacheApi.DROP_CACHES, new Empty());
+  }
+
+  private static long sumMetric(String name) {
+    return cluster.listNodes(NodeRole.WORKER).stream()
+        .mapToLong(worker -> cluster.readMetric(worker, name))
+        .sum();
+  }
+}
