@@ -1,5 +1,6 @@
 package io.fenceline.benchmarks;
 
+import io.fenceline.engine.bars.live.Sharding;
 import static io.fenceline.benchmarks.bars.AggregateSet.LOOKBACK_BARS;
 import static io.fenceline.benchmarks.bars.TickShape.START_TIME;
 import static java.util.Objects.requireNonNull;
@@ -26,9 +27,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Times the live folder on one thread, over a recording of 150,000 trades a second in batches of 10
+ * Times the live folder over a recording of 150,000 trades a second in batches of 10
  * ms, and checks the last lookback against blocks. Arguments: the recording's length in seconds,
- * the bar duration, then one or more {@link AggregateSet}s.
+ * the bar duration, the thread count, then one or more {@link AggregateSet}s.
  */
 public final class LiveFolderBenchmark {
   private static final long BATCH_INTERVAL = 10 * Times.MILLISECOND;
@@ -57,18 +58,18 @@ public final class LiveFolderBenchmark {
 
   public static void main(String[] arguments) {
     var benchmark = new LiveFolderBenchmark(Long.parseLong(arguments[0]) * Times.SECOND);
-    for (int index = 2; index < arguments.length; index++) {
+    for (int index = 3; index < arguments.length; index++) {
       System.out.print(arguments[index] + ": ");
-      benchmark.replay(AggregateSet.valueOf(arguments[index]).compileFlow(arguments[1]));
+      benchmark.replay(AggregateSet.valueOf(arguments[index]).compileFlow(arguments[1]), Integer.parseInt(arguments[2]));
     }
   }
 
-  private void replay(Plan plan) {
+  private void replay(Plan plan, int shardCount) {
     long firstStep = plan.getSchedule().findBar(START_TIME) + 1;
     long lastStep = plan.getSchedule().findWindowAtOrBefore(endTime);
     allocatedBytes = 0;
     var folder =
-        new LiveFolder(LiveFolder.findWarmUpTime(plan, firstStep), segments, this::allocate);
+        new LiveFolder(LiveFolder.findWarmUpTime(plan, firstStep), segments, this::allocate, new Sharding(shardCount, tasks -> tasks.parallelStream().forEach(Runnable::run)));
     LiveBarSource source = folder.subscribe(plan, Map.of());
     requireNonNull(segments.getManifests().get(DATASET))
         .forEach(each -> folder.append(DATASET, each));
@@ -103,7 +104,7 @@ public final class LiveFolderBenchmark {
     }
   }
 
-  private MemorySegment allocate(long byteCount, long byteAlignment) {
+  private synchronized MemorySegment allocate(long byteCount, long byteAlignment) {
     allocatedBytes += byteCount;
     return memory.allocate(byteCount, byteAlignment);
   }

@@ -3,6 +3,7 @@ package io.fenceline.testing.bars;
 import io.fenceline.core.Times;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.engine.bars.live.Sharding;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.DataGenerator;
 import io.fenceline.testing.generator.Precision;
@@ -42,10 +43,14 @@ final class AggregateScenario {
     return BlockBarSource.compute(plan, segments.getManifests(), segments, firstWindow, lastWindow);
   }
 
-  static LiveFolder createFolder(TestSegments segments, long startTime) {
+  LiveFolder createFolder(TestSegments segments, long startTime) {
     var folder =
         new LiveFolder(
-            startTime, segments, (size, _) -> MemorySegment.ofArray(new byte[(int) size]));
+            startTime,
+            segments,
+            (size, _) -> MemorySegment.ofArray(new byte[(int) size]),
+            new Sharding(
+                random.nextInt(1, 4), tasks -> tasks.parallelStream().forEach(Runnable::run)));
     segments
         .getManifests()
         .forEach((name, list) -> list.forEach(each -> folder.append(name, each)));

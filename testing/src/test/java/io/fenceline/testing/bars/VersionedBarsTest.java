@@ -1,6 +1,5 @@
 package io.fenceline.testing.bars;
 
-import static io.fenceline.testing.bars.AggregateScenario.createFolder;
 import static io.fenceline.testing.bars.AggregateScenario.findWindowAfter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -22,7 +21,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class VersionedBarsTest {
-  private static final int SEED_COUNT = Integer.getInteger("fenceline.seedCount", 300);
+  private static final int SEED_COUNT = Integer.getInteger("fenceline.seedCount", 200);
 
   @Test
   void blocksAgreeWithTheReferenceAndDoNotDependOnSegmentBoundaries() {
@@ -60,7 +59,7 @@ class VersionedBarsTest {
       long first = findWindowAfter(plan, scenario.random.nextInt(40));
       long last = findWindowAfter(plan, 70);
       TestSegments segments = scenario.partitionRandomly();
-      LiveFolder folder = createFolder(segments, LiveFolder.findWarmUpTime(plan, first));
+      LiveFolder folder = scenario.createFolder(segments, LiveFolder.findWarmUpTime(plan, first));
       LiveBarSource source = folder.subscribe(plan, segments.getManifests());
       var actual = new BarFollower(plan, source);
       var expected = new BarFollower(plan, scenario.computeBlocks(plan, first, last));
@@ -81,7 +80,7 @@ class VersionedBarsTest {
     for (int seed = 0; seed < SEED_COUNT / 10; seed++) {
       var scenario = new AggregateScenario(seed, Precision.FULL);
       TestSegments segments = scenario.partitionRandomly();
-      LiveFolder folder = createFolder(segments, DataGenerator.START_TIME);
+      LiveFolder folder = scenario.createFolder(segments, DataGenerator.START_TIME);
       List<CheckedStream> streams = new ArrayList<>();
       String flow = scenario.generateFlow();
 

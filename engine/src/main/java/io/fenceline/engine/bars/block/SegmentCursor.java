@@ -35,15 +35,17 @@ final class SegmentCursor {
     revisions = segment.getRevisionIndex();
   }
 
-  /** Selects a key's rows in (afterTime, throughTime], and tells whether there are any. */
-  boolean selectRows(int slot, long afterTime, long throughTime) {
-    if (!segment.getStatistics().overlapsEventTimes(afterTime, throughTime)) {
-      return false;
-    }
+  /** Moves to the first key with at least {@code slot}, and returns its slot or the maximum. */
+  int advanceToSlot(int slot) {
     while (keyIndex < slots.length && slots[keyIndex] < slot) {
       keyIndex++;
     }
-    if (keyIndex == slots.length || slots[keyIndex] != slot) {
+    return keyIndex < slots.length ? slots[keyIndex] : Integer.MAX_VALUE;
+  }
+
+  /** Selects the key's rows in (afterTime, throughTime], and tells whether there are any. */
+  boolean selectRows(long afterTime, long throughTime) {
+    if (!segment.getStatistics().overlapsEventTimes(afterTime, throughTime)) {
       return false;
     }
     fromRow = segment.findFirstRowAfter(keyIndex, afterTime);

@@ -20,6 +20,10 @@ import java.util.Map;
 final class SegmentReader extends RecordReader {
   private final StringDictionary strings;
   private final SegmentCursor[] cursors;
+
+  /** The slot at which each cursor stands. Skipping a small segment reads nothing else. */
+  private final int[] cursorSlots;
+
   private final SegmentCursor[] runs;
   private final int[] runCursorIndexes;
   private final RunMerger merger = new RunMerger();
@@ -37,6 +41,7 @@ final class SegmentReader extends RecordReader {
     Arrays.sort(
         this.cursors,
         Comparator.comparingLong(cursor -> cursor.segment.getStatistics().maxEventTime()));
+    cursorSlots = Arrays.stream(this.cursors).mapToInt(each -> each.advanceToSlot(0)).toArray();
     runCursorIndexes = new int[cursors.size()];
     runs = new SegmentCursor[cursors.size()];
   }
@@ -69,7 +74,7 @@ final class SegmentReader extends RecordReader {
     long cutoffTime = startTime;
     for (int index = cursors.length - 1; index >= 0 && missingCount > 0; index--) {
       SegmentCursor cursor = cursors[index];
-      if (cursor.selectRows(slot, earliestTime, startTime)) {
+      if (hasKey(index, slot) && cursor.selectRows(earliestTime, startTime)) {
         int row = Math.max(cursor.fromRow, cursor.toRow - missingCount);
         cutoffTime = Math.min(cutoffTime, cursor.segment.getEventTimes().get(row) - 1);
         missingCount -= cursor.toRow - row;
@@ -78,12 +83,19 @@ final class SegmentReader extends RecordReader {
     return missingCount == 0 ? cutoffTime : earliestTime;
   }
 
+  private boolean hasKey(int cursorIndex, int slot) {
+    if (cursorSlots[cursorIndex] < slot) {
+      cursorSlots[cursorIndex] = cursors[cursorIndex].advanceToSlot(slot);
+    }
+    return cursorSlots[cursorIndex] == slot;
+  }
+
   private void selectRuns(int slot, long afterTime, long throughTime) {
     runCount = 0;
     rowCount = 0;
     for (int index = 0; index < cursors.length; index++) {
       SegmentCursor cursor = cursors[index];
-      if (cursor.selectRows(slot, afterTime, throughTime)) {
+      if (hasKey(index, slot) && cursor.selectRows(afterTime, throughTime)) {
         cursor.offset = rowCount;
         rowCount = RecordTable.checkRowCount((long) rowCount + cursor.toRow - cursor.fromRow);
         runCursorIndexes[runCount] = index;

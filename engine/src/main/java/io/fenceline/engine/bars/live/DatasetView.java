@@ -49,7 +49,7 @@ final class DatasetView {
   private Coverage coverage;
   private @Nullable KeyRecords[] recordsBySlot = {};
 
-  DatasetView(Coverage coverage, KeySlots keys, SegmentAllocator allocator) {
+  DatasetView(Coverage coverage, ShardKeys keys, SegmentAllocator allocator) {
     this.coverage = coverage;
     keyFilter = keys.createFilter(coverage.keys);
     int fieldCount = KeyRecords.FIRST_VALUE + coverage.columnNames.size();

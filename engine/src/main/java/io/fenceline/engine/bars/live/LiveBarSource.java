@@ -9,7 +9,9 @@ import io.fenceline.flow.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -25,8 +27,9 @@ import java.util.function.IntUnaryOperator;
  * readable with {@link #acceptSteps}, reads them, and frees them with {@link #releaseSteps}.
  */
 public final class LiveBarSource implements BarSource {
-  /** An update in the folder's codes, with the strings that they stand for. */
-  record Publication(int aggregateIndex, BarUpdate update, String[] keys, String[] strings) {}
+  /** An update in a shard's codes, with the strings that they stand for. */
+  record Publication(
+      int shardIndex, int aggregateIndex, BarUpdate update, String[] keys, String[] strings) {}
 
   /** An update with its slots and values in this source's codes. */
   private record AcceptedUpdate(BarUpdate update, int[] slots, double[] values) {}
@@ -35,12 +38,13 @@ public final class LiveBarSource implements BarSource {
   private final List<Node.Aggregate> aggregates;
   private final long firstStep;
   private final Queue<Publication> publications = new ConcurrentLinkedQueue<>();
-  private final List<NavigableMap<Long, AcceptedUpdate>> updatesByAggregate = new ArrayList<>();
+  private final List<NavigableMap<Long, List<AcceptedUpdate>>> updatesByAggregate =
+      new ArrayList<>();
   private final StringDictionary keys = new StringDictionary();
   private final StringDictionary strings = new StringDictionary();
 
-  /** For each of the folder's slots, this source's slot plus 1, or 0. */
-  private final IntArrayList slotsByFolderSlot = new IntArrayList();
+  /** For each slot of each shard, this source's slot plus 1, or 0. */
+  private final Map<Integer, IntArrayList> slotsByShard = new HashMap<>();
 
   LiveBarSource(Plan plan, long firstStep) {
     this.plan = plan;
@@ -89,11 +93,12 @@ public final class LiveBarSource implements BarSource {
   public void acceptSteps() {
     while (!publications.isEmpty()) {
       Publication next = publications.remove();
-      slotsByFolderSlot.size(Math.max(slotsByFolderSlot.size(), next.keys.length));
+      IntArrayList slots = slotsByShard.computeIfAbsent(next.shardIndex, _ -> new IntArrayList());
+      slots.size(Math.max(slots.size(), next.keys.length));
       acceptUpdate(
           next.aggregateIndex,
           next.update,
-          slot -> translateSlot(slot, next.keys),
+          slot -> translateSlot(slots, slot, next.keys),
           code -> next.strings[(int) code]);
     }
   }
@@ -126,20 +131,22 @@ public final class LiveBarSource implements BarSource {
   @Override
   public void readBar(int aggregateIndex, long bar, double[] row) {
     Arrays.fill(row, 0, keys.size(), Double.NaN);
-    AcceptedUpdate accepted = getUpdate(aggregateIndex, bar);
-    for (int index = 0; index < accepted.update.getCellCount(); index++) {
-      row[accepted.slots[index]] = accepted.values[index];
+    for (AcceptedUpdate accepted : getUpdates(aggregateIndex, bar)) {
+      for (int index = 0; index < accepted.update.getCellCount(); index++) {
+        row[accepted.slots[index]] = accepted.values[index];
+      }
     }
   }
 
   @Override
   public void readRevisions(int aggregateIndex, long step, long minBar, RevisionSink sink) {
-    AcceptedUpdate accepted = getUpdate(aggregateIndex, step);
-    int cellCount = accepted.update.getCellCount();
-    for (int index = cellCount; index < accepted.slots.length; index++) {
-      long bar = step - accepted.update.revisionAges.getInt(index - cellCount);
-      if (bar >= minBar) {
-        sink.accept(bar, accepted.slots[index], accepted.values[index]);
+    for (AcceptedUpdate accepted : getUpdates(aggregateIndex, step)) {
+      int cellCount = accepted.update.getCellCount();
+      for (int index = cellCount; index < accepted.slots.length; index++) {
+        long bar = step - accepted.update.revisionAges.getInt(index - cellCount);
+        if (bar >= minBar) {
+          sink.accept(bar, accepted.slots[index], accepted.values[index]);
+        }
       }
     }
   }
@@ -156,11 +163,11 @@ public final class LiveBarSource implements BarSource {
   }
 
   /** Fails for a step that is not held, because treating it as empty would be a wrong answer. */
-  private AcceptedUpdate getUpdate(int aggregateIndex, long step) {
+  private List<AcceptedUpdate> getUpdates(int aggregateIndex, long step) {
     if (step < plan.getSchedule().getFirstBar()) {
-      return new AcceptedUpdate(new BarUpdate(step, 0), new int[0], new double[0]);
+      return List.of();
     }
-    AcceptedUpdate accepted = updatesByAggregate.get(aggregateIndex).get(step);
+    List<AcceptedUpdate> accepted = updatesByAggregate.get(aggregateIndex).get(step);
     if (accepted == null) {
       throw new IllegalStateException(
           "step=%d of aggregateIndex=%d is released or not yet accepted; firstStep=%d"
@@ -189,13 +196,14 @@ public final class LiveBarSource implements BarSource {
     }
     updatesByAggregate
         .get(aggregateIndex)
-        .put(update.step, new AcceptedUpdate(update, slots, values));
+        .computeIfAbsent(update.step, _ -> new ArrayList<>())
+        .add(new AcceptedUpdate(update, slots, values));
   }
 
-  private int translateSlot(int folderSlot, String[] folderKeys) {
-    if (slotsByFolderSlot.getInt(folderSlot) == 0) {
-      slotsByFolderSlot.set(folderSlot, keys.intern(folderKeys[folderSlot]) + 1);
+  private int translateSlot(IntArrayList slots, int shardSlot, String[] shardKeys) {
+    if (slots.getInt(shardSlot) == 0) {
+      slots.set(shardSlot, keys.intern(shardKeys[shardSlot]) + 1);
     }
-    return slotsByFolderSlot.getInt(folderSlot) - 1;
+    return slots.getInt(shardSlot) - 1;
   }
 }

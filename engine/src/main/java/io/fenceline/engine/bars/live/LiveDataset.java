@@ -4,30 +4,23 @@ import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.engine.bars.live.DatasetView.Coverage;
 import java.lang.foreign.SegmentAllocator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.function.Supplier;
 
 /** Moves one dataset's segments into its view as their rows become known. Not thread-safe. */
 final class LiveDataset {
-  private record QueuedSegment(SegmentStatistics statistics, Supplier<Segment> loader) {}
-
   private final String name;
-  private final KeySlots keys;
+  private final ShardKeys keys;
   private final StringDictionary strings;
-  private final PriorityQueue<QueuedSegment> queuedSegments =
-      new PriorityQueue<>(Comparator.comparingLong(each -> each.statistics.minKnownTime()));
   private final List<PendingSegment> pendingSegments = new ArrayList<>();
   private final List<LiveScan> readers = new ArrayList<>();
   private final SegmentAllocator allocator;
   private DatasetView view;
 
-  LiveDataset(String name, KeySlots keys, StringDictionary strings, SegmentAllocator allocator) {
+  LiveDataset(String name, ShardKeys keys, StringDictionary strings, SegmentAllocator allocator) {
     this.name = name;
     this.keys = keys;
     this.strings = strings;
@@ -39,8 +32,9 @@ final class LiveDataset {
     return view;
   }
 
-  void enqueueSegment(SegmentStatistics statistics, Supplier<Segment> loader) {
-    queuedSegments.add(new QueuedSegment(statistics, loader));
+  /** Adds the rows of {@code segment} that become known after {@code afterTime}. */
+  void addSegment(Segment segment, long afterTime) {
+    pendingSegments.add(new PendingSegment(segment, afterTime, keys, strings));
   }
 
   /** Rebuilds the view as of {@code time} if it lacks part of {@code required}. Atomic. */
@@ -66,20 +60,6 @@ final class LiveDataset {
   void removeReader(LiveScan scan) {
     if (readers.remove(scan) && readers.isEmpty()) {
       view = new DatasetView(Coverage.EMPTY, keys, allocator);
-    }
-  }
-
-  /**
-   * Loads the segments with rows known in (afterTime, time]. It can be repeated after a failure.
-   */
-  void loadSegments(long afterTime, long time) {
-    while (!queuedSegments.isEmpty()
-        && queuedSegments.element().statistics.minKnownTime() <= time) {
-      QueuedSegment next = queuedSegments.element();
-      if (next.statistics.maxKnownTime() > afterTime) {
-        pendingSegments.add(new PendingSegment(next.loader.get(), afterTime, keys, strings));
-      }
-      queuedSegments.remove();
     }
   }
 

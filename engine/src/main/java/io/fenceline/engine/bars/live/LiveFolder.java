@@ -1,22 +1,21 @@
 package io.fenceline.engine.bars.live;
 
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.engine.bars.fold.InputUsage;
-import io.fenceline.flow.plan.Input;
-import io.fenceline.flow.plan.Node;
+import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.flow.plan.Plan;
 import java.lang.foreign.SegmentAllocator;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Stage 1 for live streams and replay. It keeps the view of its datasets as of one time, and moves
@@ -27,29 +26,35 @@ import java.util.OptionalInt;
  * revisions are. A dataset name must mean one dataset to all subscribers. Not thread-safe.
  */
 public final class LiveFolder {
-  /** Routes the aggregate {@code scanIndex} of a scan to a subscriber. */
-  private record Route(int scanIndex, LiveBarSource source, int aggregateIndex, int lookbackBars) {}
+  private record QueuedSegment(String datasetName, long minKnownTime, Supplier<Segment> loader) {}
 
   private final SegmentLoader loader;
-  private final SegmentAllocator allocator;
-  private final KeySlots keys = new KeySlots();
-  private final StringDictionary strings = new StringDictionary();
-  private final Map<String, LiveDataset> datasets = new HashMap<>();
-  private final Map<LiveScan, List<Route>> routesByScan = new LinkedHashMap<>();
-  private String[] publishedKeys = {};
-  private String[] publishedStrings = {};
+  private final Sharding sharding;
+  private final List<FolderShard> shards = new ArrayList<>();
+  private final PriorityQueue<QueuedSegment> queue =
+      new PriorityQueue<>(Comparator.comparingLong(QueuedSegment::minKnownTime));
   private long time;
 
+  /** Creates a folder that uses only the calling thread. */
+  public LiveFolder(long startTime, SegmentLoader loader, SegmentAllocator allocator) {
+    this(startTime, loader, allocator, Sharding.NONE);
+  }
+
   /**
-   * Creates a folder as of {@code startTime}.
+   * Creates a folder as of {@code startTime}. Its shards call the loader and allocator
+   * concurrently.
    *
    * @param allocator provides the views' memory a few megabytes at a time, which must stay valid
    *     while it is reachable. A record in a lookback takes 32 bytes, and 8 for each column read
    */
-  public LiveFolder(long startTime, SegmentLoader loader, SegmentAllocator allocator) {
+  public LiveFolder(
+      long startTime, SegmentLoader loader, SegmentAllocator allocator, Sharding sharding) {
     this.time = startTime;
     this.loader = loader;
-    this.allocator = allocator;
+    this.sharding = sharding;
+    for (int index = 0; index < sharding.shardCount(); index++) {
+      shards.add(new FolderShard(index, sharding.shardCount(), startTime, loader, allocator));
+    }
   }
 
   /** Returns the start time from which a folder provides every step that {@code window} reads. */
@@ -77,36 +82,28 @@ public final class LiveFolder {
         Math.max(
             schedule.getFirstBar(),
             schedule.findBar(Schedule.subtractSaturating(time, schedule.getDelay()) + 1));
-    extendViews(plan, firstStep, manifests);
-    List<Node.Aggregate> aggregates = plan.getAggregates();
-    List<Node.Aggregate> missing =
-        aggregates.stream().filter(each -> findScan(each, schedule).isEmpty()).toList();
-    InputUsage.groupByScan(missing).forEach(group -> startScan(group, schedule, firstStep));
     var source = new LiveBarSource(plan, firstStep);
-    for (int index = 0; index < aggregates.size(); index++) {
-      Node.Aggregate aggregate = aggregates.get(index);
-      var entry = findScan(aggregate, schedule).orElseThrow();
-      int scanIndex = entry.getKey().findAggregate(aggregate, schedule.getDelay());
-      int lookbackBars = InputUsage.findLookbackBars(plan, List.of(aggregate));
-      entry.getValue().add(new Route(scanIndex, source, index, lookbackBars));
+    try {
+      runOnShards(shard -> shard.subscribe(source, plan, manifests));
+    } catch (RuntimeException e) {
+      unsubscribe(source);
+      throw e;
     }
-    updateScans();
     return source;
   }
 
   public void unsubscribe(LiveBarSource source) {
-    routesByScan.values().forEach(routes -> routes.removeIf(route -> route.source.equals(source)));
-    updateScans();
+    shards.forEach(shard -> shard.unsubscribe(source));
   }
 
   /** Queues a segment, in any order. Its rows known by {@link #getTime} are ignored. */
   public void append(String datasetName, Segment segment) {
-    getDataset(datasetName).enqueueSegment(segment.getStatistics(), () -> segment);
+    enqueueSegment(datasetName, segment.getStatistics(), () -> segment);
   }
 
   /** Queues a segment that is loaded only when its first row becomes known. */
   public void append(String datasetName, SegmentRef segment) {
-    getDataset(datasetName).enqueueSegment(segment.statistics(), () -> loader.load(segment));
+    enqueueSegment(datasetName, segment.statistics(), () -> loader.load(segment));
   }
 
   /**
@@ -116,77 +113,40 @@ public final class LiveFolder {
    */
   public void advanceTo(long frontier) {
     while (time < frontier) {
-      long nextTime =
-          routesByScan.keySet().stream()
-              .mapToLong(LiveScan::getNextAsOfTime)
-              .reduce(frontier, Math::min);
-      datasets.values().forEach(dataset -> dataset.loadSegments(time, nextTime));
-      datasets.values().forEach(dataset -> dataset.applyRows(nextTime));
-      time = nextTime;
-      routesByScan.forEach(this::publishDueStep);
-    }
-  }
-
-  private void publishDueStep(LiveScan scan, List<Route> routes) {
-    if (scan.getNextAsOfTime() > time) {
-      return;
-    }
-    BarUpdate[] updates = scan.computeStep();
-    if (publishedKeys.length != keys.getSlotCount() || publishedStrings.length != strings.size()) {
-      publishedKeys = keys.listKeys();
-      publishedStrings = strings.toArray();
-    }
-    for (Route route : routes) {
-      route.source.publish(
-          new LiveBarSource.Publication(
-              route.aggregateIndex, updates[route.scanIndex], publishedKeys, publishedStrings));
-    }
-  }
-
-  private void extendViews(Plan plan, long firstStep, Map<String, List<SegmentRef>> manifests) {
-    Map<String, DatasetView.Coverage> coverages = new HashMap<>();
-    for (Node.Aggregate aggregate : plan.getAggregates()) {
-      var usage = new InputUsage(List.of(aggregate));
-      long firstBar = firstStep - InputUsage.findLookbackBars(plan, List.of(aggregate));
-      for (Map.Entry<Input, Long> reach : usage.getReaches().entrySet()) {
-        Input input = reach.getKey();
-        long expiryTime = LiveScan.findExpiryTime(plan.getSchedule(), firstBar, reach.getValue());
-        var coverage = DatasetView.Coverage.of(input, expiryTime, usage.getColumnNames(input));
-        coverages.merge(input.name(), coverage, DatasetView.Coverage::extend);
+      long nextTime = Math.min(frontier, shards.getFirst().findNextAsOfTime());
+      while (!queue.isEmpty() && queue.element().minKnownTime <= nextTime) {
+        Segment segment = queue.element().loader.get();
+        String datasetName = queue.remove().datasetName;
+        shards.forEach(shard -> shard.addSegment(datasetName, segment));
       }
+      runOnShards(shard -> shard.advanceTo(nextTime));
+      time = nextTime;
     }
-    coverages.forEach((name, coverage) ->
-        getDataset(name)
-            .extendView(coverage, time, manifests.getOrDefault(name, List.of()), loader));
   }
 
-  private void startScan(List<Node.Aggregate> aggregates, Schedule schedule, long firstStep) {
-    var scan =
-        new LiveScan(
-            aggregates, schedule, firstStep, input -> getDataset(input.name()), keys, strings);
-    routesByScan.put(scan, new ArrayList<>());
-    scan.getInputs().forEach(dataset -> dataset.addReader(scan));
+  private void enqueueSegment(
+      String datasetName, SegmentStatistics statistics, Supplier<Segment> segment) {
+    if (statistics.maxKnownTime() > time) {
+      queue.add(new QueuedSegment(datasetName, statistics.minKnownTime(), segment));
+    }
   }
 
-  /** Gives each scan the longest lookback of its subscribers, and stops a scan that has none. */
-  private void updateScans() {
-    routesByScan.forEach((scan, routes) -> {
-      OptionalInt lookbackBars = routes.stream().mapToInt(Route::lookbackBars).max();
-      lookbackBars.ifPresentOrElse(
-          scan::setLookbackBars,
-          () -> scan.getInputs().forEach(dataset -> dataset.removeReader(scan)));
-    });
-    routesByScan.values().removeIf(List::isEmpty);
-  }
-
-  private Optional<Map.Entry<LiveScan, List<Route>>> findScan(
-      Node.Aggregate aggregate, Schedule schedule) {
-    return routesByScan.entrySet().stream()
-        .filter(entry -> entry.getKey().findAggregate(aggregate, schedule.getDelay()) >= 0)
-        .findFirst();
-  }
-
-  private LiveDataset getDataset(String name) {
-    return datasets.computeIfAbsent(name, _ -> new LiveDataset(name, keys, strings, allocator));
+  /** Throws a shard's failure only after every shard has ended, so that none is still running. */
+  private void runOnShards(Consumer<FolderShard> action) {
+    Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
+    List<Runnable> tasks = new ArrayList<>();
+    for (FolderShard shard : shards) {
+      tasks.add(() -> {
+        try {
+          action.accept(shard);
+        } catch (RuntimeException e) {
+          failures.add(e);
+        }
+      });
+    }
+    sharding.runner().accept(tasks);
+    if (!failures.isEmpty()) {
+      throw failures.element();
+    }
   }
 }

@@ -30,7 +30,7 @@ final class LiveScan {
 
   private final List<Node.Aggregate> aggregates;
   private final Schedule schedule;
-  private final KeySlots keys;
+  private final ShardKeys keys;
   private final Map<String, Long> reaches = new HashMap<>();
   private final List<LiveDataset> inputs;
   private final List<SingleCell> cells;
@@ -49,7 +49,7 @@ final class LiveScan {
       Schedule schedule,
       long firstStep,
       Function<Input, LiveDataset> datasets,
-      KeySlots keys,
+      ShardKeys keys,
       StringDictionary strings) {
     this.aggregates = aggregates;
     this.schedule = schedule;

@@ -18,7 +18,7 @@ final class PendingSegment {
   }
 
   private final Segment segment;
-  private final KeySlots keys;
+  private final ShardKeys keys;
   private final StringDictionary strings;
   private final long afterTime;
 
@@ -30,7 +30,7 @@ final class PendingSegment {
   private long minKnownTime;
 
   /** Selects the rows of {@code segment} that become known after {@code afterTime}. */
-  PendingSegment(Segment segment, long afterTime, KeySlots keys, StringDictionary strings) {
+  PendingSegment(Segment segment, long afterTime, ShardKeys keys, StringDictionary strings) {
     this.segment = segment;
     this.keys = keys;
     this.strings = strings;
@@ -96,7 +96,7 @@ final class PendingSegment {
         keyEndRow = segment.getKeyStart(keyIndex + 1);
         slot = keys.resolveSlot(segment.getKeys(), keyIndex);
       }
-      if (!view.includesSlot(slot)) {
+      if (slot < 0 || !view.includesSlot(slot)) {
         return;
       }
       fields[KeyRecords.EVENT_TIME] = segment.getEventTimes().get(row);
