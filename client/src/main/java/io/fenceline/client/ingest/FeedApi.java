@@ -16,7 +16,7 @@ public final class FeedApi {
   public static final int MAX_BATCH_CELL_COUNT = 2 << 20;
 
   /** The time between a producer's batches that bounds the rate of log entries and small blobs. */
-  public static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(10);
+  public static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(20);
 
   private static final String PATH = "/v1/datasets/{dataset}/producers/{producer_id}/";
 

@@ -61,12 +61,17 @@ final class Compaction {
   }
 
   private void readSegments(List<SegmentRef> segments, EventTimePartitioner partitioner) {
+    int runRowCount = FeedApi.getMaxBatchRowCount(dataset.schema()) / 4;
     var builder = new RecordBatchBuilder(dataset.schema());
     for (SegmentRef segment : segments) {
       RecordBatch batch = context.loadSegment(segment).readBatch();
       originalChecksum.addBatch(batch);
-      builder.addBatch(batch);
-      if (builder.getRowCount() >= FeedApi.getMaxBatchRowCount(dataset.schema())) {
+      if (batch.rowCount() >= runRowCount && batch.schema().equals(dataset.schema())) {
+        partitioner.addBatch(batch);
+      } else {
+        builder.addBatch(batch);
+      }
+      if (builder.getRowCount() >= runRowCount) {
         partitioner.addBatch(builder.build());
         builder = new RecordBatchBuilder(dataset.schema());
       }

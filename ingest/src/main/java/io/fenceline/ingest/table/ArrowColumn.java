@@ -2,6 +2,7 @@ package io.fenceline.ingest.table;
 
 import java.math.BigDecimal;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
@@ -23,6 +24,8 @@ import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
  * @param indexes maps a row of the range to its index in {@code values}
  */
 record ArrowColumn(FieldVector values, IntUnaryOperator indexes, CellEncoder encoder) {
+
+  private static final int MAX_STRING_BYTE_COUNT = 16 << 20;
 
   static ArrowColumn of(
       FieldVector vector,
@@ -86,7 +89,9 @@ record ArrowColumn(FieldVector values, IntUnaryOperator indexes, CellEncoder enc
     return encoder.encodeStrings(
         dictionary,
         row -> {
-          byte[] bytes = strings.get(indexes.applyAsInt(row));
+          int index = indexes.applyAsInt(row);
+          Objects.checkIndex(strings.getValueLength(index), MAX_STRING_BYTE_COUNT);
+          byte[] bytes = strings.get(index);
           return dictionary.intern(bytes, 0, bytes.length);
         });
   }

@@ -9,24 +9,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import org.apache.arrow.compression.CommonsCompressionFactory;
-import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.ipc.ArrowFileReader;
 import org.apache.arrow.vector.ipc.ArrowReader;
-import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.util.ValueVectorUtility;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the Arrow IPC file (Feather) and stream formats. */
 final class ArrowIpcReader implements FormatReader {
   static final String FILE_MAGIC = "ARROW1";
   static final String STREAM_MAGIC = "\377\377\377\377";
-
-  /** Bounds the native memory of the record batches that all readers hold. */
-  private static final BufferAllocator ALLOCATOR = new RootAllocator(4L << 30);
 
   private final SourceFile file;
   private final ArrowReader reader;
@@ -45,11 +38,10 @@ final class ArrowIpcReader implements FormatReader {
     try (InputStream input = file.openStream()) {
       isFileFormat = new String(input.readNBytes(FILE_MAGIC.length()), UTF_8).equals(FILE_MAGIC);
     }
-    var codecs = CommonsCompressionFactory.INSTANCE;
     ArrowReader reader =
         isFileFormat
-            ? new ArrowFileReader(file.content().openChannel(), ALLOCATOR, codecs)
-            : new ArrowStreamReader(file.openStream(), ALLOCATOR, codecs);
+            ? BoundedArrowReaders.openFile(file.content().openChannel())
+            : BoundedArrowReaders.openStream(file.openStream());
     try {
       return new ArrowIpcReader(file, reader);
     } catch (IOException | RuntimeException e) {
@@ -71,6 +63,7 @@ final class ArrowIpcReader implements FormatReader {
       if (!reader.loadNextBatch()) {
         return null;
       }
+      ValueVectorUtility.validate(batch);
     }
     int rowCount = Math.min(maxRowCount, batch.getRowCount() - batchOffset);
     long firstRowIndex = nextRowIndex;

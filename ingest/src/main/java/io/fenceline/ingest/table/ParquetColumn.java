@@ -4,11 +4,14 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.Validity;
 import dev.hardwood.schema.ColumnSchema;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.function.Function;
@@ -71,7 +74,15 @@ final class ParquetColumn {
   }
 
   SourceColumn decodeColumn() {
-    return decoder.get();
+    try {
+      return decoder.get();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | DateTimeException e) {
+      throw new FencelineException(
+          ErrorCode.INVALID_INPUT,
+          "%s or later, column '%s': corrupt value: %s"
+              .formatted(locator.apply(0), schema.name(), e.getMessage()),
+          e);
+    }
   }
 
   private static <T> Supplier<SourceColumn> defer(T values, Function<T, SourceColumn> decoder) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnProjection;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads the flat columns of a Parquet file. Pages are decoded ahead, on a pool for all files. */
 final class ParquetReader implements FormatReader {
   private static final HardwoodContext DECODER_POOL = HardwoodContext.create();
+
+  private static final long MAX_BATCH_BYTE_COUNT = 32 << 20;
 
   private final SourceFile file;
   private final ParquetFileReader reader;
@@ -51,7 +54,7 @@ final class ParquetReader implements FormatReader {
   public @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount) {
     long fileRowCount = reader.getFileMetaData().numRows();
     if (columnReaders == null && fileRowCount > 0) {
-      columnReaders = openColumns(columnIndexes, (int) Math.min(maxRowCount, fileRowCount));
+      columnReaders = openColumns(columnIndexes, Math.min(maxRowCount, computeMaxBatchRowCount()));
     }
     if (columnReaders == null || !columnReaders.nextBatch()) {
       if (nextRowIndex != fileRowCount) {
@@ -82,6 +85,14 @@ final class ParquetReader implements FormatReader {
     reader.close();
   }
 
+  /** Keeps a batch of long strings small. */
+  private int computeMaxBatchRowCount() {
+    long rowCount = reader.getFileMetaData().numRows();
+    long byteCount =
+        reader.getFileMetaData().rowGroups().stream().mapToLong(RowGroup::totalByteSize).sum();
+    return Math.clamp(rowCount / (1 + byteCount / MAX_BATCH_BYTE_COUNT), 1, Integer.MAX_VALUE);
+  }
+
   private ColumnReaders openColumns(List<Integer> columnIndexes, int batchRowCount) {
     for (int index : columnIndexes) {
       ColumnSchema column = reader.getFileSchema().getColumn(index);
@@ -109,6 +120,10 @@ final class ParquetReader implements FormatReader {
 
     @Override
     public ByteBuffer readRange(long offset, int length) throws IOException {
+      if (length == 0) {
+        // The library would repeat this read for ever.
+        throw new IOException("a page extends beyond its column chunk");
+      }
       try (SeekableByteChannel channel = file.content().openChannel()) {
         Objects.checkFromIndexSize(offset, length, channel.size());
         ByteBuffer range = ByteBuffer.allocate(length);

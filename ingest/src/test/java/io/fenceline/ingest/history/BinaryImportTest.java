@@ -3,13 +3,17 @@ package io.fenceline.ingest.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.table.SourceFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +47,22 @@ class BinaryImportTest {
 
     assertThatThrownBy(() -> new ImportFixture("").importFiles(List.of(file)))
         .hasMessageStartingWith(name + ": not a complete, valid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ns.parquet", "polars.parquet", "lz4.feather", "polars.arrows"})
+  @Timeout(60)
+  void readsOrRefusesACorruptFile(String name) throws IOException {
+    var random = new SplittableRandom(1);
+    for (int index = 0; index < 300; index++) {
+      byte[] bytes = Files.readAllBytes(FIXTURES.resolve(name));
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      try {
+        new ImportFixture("").importFiles(List.of(SourceFile.of(name, bytes)));
+      } catch (FencelineException e) {
+        assertThat(e.getErrorCode()).as(e.getMessage()).isEqualTo(ErrorCode.INVALID_INPUT);
+      }
+    }
   }
 
   @Test

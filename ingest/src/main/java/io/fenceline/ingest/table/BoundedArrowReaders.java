@@ -1,0 +1,133 @@
+package io.fenceline.ingest.table;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.SeekableByteChannel;
+import java.util.List;
+import net.jpountz.lz4.LZ4FrameInputStream;
+import org.apache.arrow.compression.CommonsCompressionFactory;
+import org.apache.arrow.compression.Lz4CompressionCodec;
+import org.apache.arrow.memory.ArrowBuf;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.compression.CompressionCodec;
+import org.apache.arrow.vector.compression.CompressionUtil;
+import org.apache.arrow.vector.ipc.ArrowFileReader;
+import org.apache.arrow.vector.ipc.ArrowReader;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.arrow.vector.ipc.ReadChannel;
+import org.apache.arrow.vector.ipc.message.ArrowDictionaryBatch;
+import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
+import org.apache.arrow.vector.ipc.message.MessageChannelReader;
+
+/**
+ * Opens Arrow readers that check the lengths which the library would allocate on the heap
+ * unchecked. Otherwise one corrupt byte could exhaust the heap of every gateway that retries a
+ * file.
+ */
+final class BoundedArrowReaders {
+  private static final int MAX_METADATA_BYTE_COUNT = 16 << 20;
+
+  /** Bounds the native memory of the record batches that all readers hold. */
+  private static final BufferAllocator ALLOCATOR = new RootAllocator(4L << 30);
+
+  private static final CompressionCodec.Factory CODECS =
+      new CommonsCompressionFactory() {
+        @Override
+        public CompressionCodec createCodec(CompressionUtil.CodecType type) {
+          return type == CompressionUtil.CodecType.LZ4_FRAME
+              ? new Lz4Codec()
+              : super.createCodec(type);
+        }
+      };
+
+  private BoundedArrowReaders() {}
+
+  static ArrowReader openFile(SeekableByteChannel channel) {
+    return new ArrowFileReader(channel, ALLOCATOR, CODECS) {
+      @Override
+      protected void loadRecordBatch(ArrowRecordBatch batch) {
+        checkBufferCounts(batch);
+        super.loadRecordBatch(batch);
+      }
+
+      @Override
+      protected void loadDictionary(ArrowDictionaryBatch batch) {
+        checkBufferCounts(batch.getDictionary());
+        super.loadDictionary(batch);
+      }
+    };
+  }
+
+  static ArrowReader openStream(InputStream input) {
+    var messages =
+        new MessageChannelReader(new PrefixCheckingChannel(Channels.newChannel(input)), ALLOCATOR);
+    return new ArrowStreamReader(messages, ALLOCATOR, CODECS) {
+      @Override
+      protected void loadRecordBatch(ArrowRecordBatch batch) {
+        checkBufferCounts(batch);
+        super.loadRecordBatch(batch);
+      }
+
+      @Override
+      protected void loadDictionary(ArrowDictionaryBatch batch) {
+        checkBufferCounts(batch.getDictionary());
+        super.loadDictionary(batch);
+      }
+    };
+  }
+
+  private static void checkBufferCounts(ArrowRecordBatch batch) {
+    List<Long> counts = requireNonNullElse(batch.getVariadicBufferCounts(), List.of());
+    if (counts.stream().anyMatch(count -> count < 0 || count > batch.getBuffers().size())) {
+      batch.close();
+      throw new IllegalArgumentException("a batch has the invalid buffer counts " + counts);
+    }
+  }
+
+  /** Checks the 4-byte length that precedes each message's metadata. */
+  private static final class PrefixCheckingChannel extends ReadChannel {
+    PrefixCheckingChannel(ReadableByteChannel channel) {
+      super(channel);
+    }
+
+    @Override
+    public int readFully(ByteBuffer buffer) throws IOException {
+      int byteCount = super.readFully(buffer);
+      if (buffer.capacity() == Integer.BYTES
+          && buffer.duplicate().order(ByteOrder.LITTLE_ENDIAN).getInt(0)
+              > MAX_METADATA_BYTE_COUNT) {
+        throw new IOException("a message's metadata exceeds " + MAX_METADATA_BYTE_COUNT + " bytes");
+      }
+      return byteCount;
+    }
+  }
+
+  /** Decompresses straight into native memory, and much faster than the library's codec. */
+  private static final class Lz4Codec extends Lz4CompressionCodec {
+    @Override
+    protected ArrowBuf doDecompress(BufferAllocator allocator, ArrowBuf compressed) {
+      byte[] frame = new byte[Math.toIntExact(compressed.writerIndex() - Long.BYTES)];
+      compressed.getBytes(Long.BYTES, frame);
+      try (ArrowBuf target = allocator.buffer(readUncompressedLength(compressed));
+          var input = new LZ4FrameInputStream(new ByteArrayInputStream(frame))) {
+        byte[] block = new byte[1 << 16];
+        for (int length = input.read(block); length >= 0; length = input.read(block)) {
+          target.writeBytes(block, 0, length);
+        }
+        target.getReferenceManager().retain();
+        return target;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}
