@@ -15,6 +15,9 @@ import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -29,6 +32,7 @@ import tools.jackson.core.JacksonException;
 final class HttpExchanges {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final int UPLOAD_CHUNK_BYTES = 256 << 10;
+  private static final Duration MAX_WRITE_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_ERROR_BYTES = 1 << 20;
 
   private final String token;
@@ -42,6 +46,9 @@ final class HttpExchanges {
 
   /** Sends a request and returns the body of its successful response. */
   InputStream sendBytes(String url, Endpoint<?, ?> endpoint, byte[] body) throws IOException {
+    if (body.length > UPLOAD_CHUNK_BYTES) {
+      return sendStream(url, endpoint, output -> output.write(body));
+    }
     HttpURLConnection connection = openConnection(url, endpoint);
     if (connection.getDoOutput()) {
       connection.getOutputStream().write(body);
@@ -55,8 +62,13 @@ final class HttpExchanges {
     connection.setChunkedStreamingMode(UPLOAD_CHUNK_BYTES);
     try {
       OutputStream output = connection.getOutputStream();
-      body.writeTo(output);
-      output.close();
+      var watchdog =
+          new WriteWatchdog(
+              connection, Collections.min(List.of(endpoint.readTimeout(), MAX_WRITE_TIMEOUT)));
+      body.writeTo(watchdog.guardStream(output));
+      try (var _ = watchdog.startTimer()) {
+        output.close();
+      }
     } catch (IOException | RuntimeException e) {
       // Closing the output would send the last chunk, and a partial body would look complete.
       connection.disconnect();
@@ -97,6 +109,10 @@ final class HttpExchanges {
       }
     } catch (JacksonException e) {
       throw new IOException("HTTP status " + status, e);
+    }
+    // The JDK discards the body of this status if the request was streamed.
+    if (status == HttpURLConnection.HTTP_UNAUTHORIZED) {
+      throw new FencelineException(ErrorCode.UNAUTHENTICATED, "The token is not valid");
     }
     throw new IOException("HTTP status " + status);
   }
