@@ -3,6 +3,7 @@ package io.fenceline.gateway.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.record.ValueColumn;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteOrder;
@@ -75,15 +76,17 @@ final class ArrowTableWriter implements TableWriter {
         .order(ByteOrder.LITTLE_ENDIAN)
         .asLongBuffer()
         .put(cells.values(), 0, rowCount);
+    vector.getValidityBuffer().setBytes(0, encodeValidity(cells, rowCount));
+  }
+
+  private static byte[] encodeValidity(ValueColumn cells, int rowCount) {
     byte[] validity = new byte[Math.ceilDiv(rowCount, Byte.SIZE)];
     Arrays.fill(validity, (byte) -1);
     boolean[] nulls = cells.nulls();
     for (int row = 0; nulls != null && row < rowCount; row++) {
-      if (nulls[row]) {
-        validity[row / Byte.SIZE] &= (byte) ~(1 << (row % Byte.SIZE));
-      }
+      validity[row / Byte.SIZE] ^= (byte) ((nulls[row] ? 1 : 0) << (row % Byte.SIZE));
     }
-    vector.getValidityBuffer().setBytes(0, validity);
+    return validity;
   }
 
   private static void copyBooleans(ValueColumn cells, int rowCount, BitVector vector) {
@@ -93,12 +96,27 @@ final class ArrowTableWriter implements TableWriter {
   }
 
   private static void copyStrings(ValueColumn cells, int rowCount, VarCharVector vector) {
-    vector.reset();
+    int[] offsets = new int[rowCount + 1];
+    var bytes = new FastByteArrayOutputStream(Long.BYTES * rowCount);
     for (int row = 0; row < rowCount; row++) {
       if (!cells.isNull(row)) {
-        vector.setSafe(row, cells.dictionary()[(int) cells.values()[row]].getBytes(UTF_8));
+        byte[] value = cells.dictionary()[(int) cells.values()[row]].getBytes(UTF_8);
+        bytes.write(value, 0, value.length);
       }
+      offsets[row + 1] = bytes.length;
     }
+    if (vector.getValueCapacity() <= rowCount || vector.getByteCapacity() < bytes.length) {
+      vector.allocateNew(bytes.length, rowCount + 1);
+    }
+    vector
+        .getOffsetBuffer()
+        .nioBuffer(0, offsets.length * Integer.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asIntBuffer()
+        .put(offsets);
+    vector.getDataBuffer().setBytes(0, bytes.array, 0, bytes.length);
+    vector.getValidityBuffer().setBytes(0, encodeValidity(cells, rowCount));
+    vector.setLastSet(rowCount - 1);
   }
 
   private static ArrowType toArrowType(TableColumn.Kind kind) {

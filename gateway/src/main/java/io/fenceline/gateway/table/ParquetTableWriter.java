@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
@@ -21,7 +22,10 @@ import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
 import org.xerial.snappy.Snappy;
 
-/** Writes Parquet with Snappy compression. It buffers one row group. */
+/**
+ * Writes Parquet with Snappy compression. It buffers one row group, and encodes its columns in
+ * parallel.
+ */
 final class ParquetTableWriter implements TableWriter {
   private static final long ROW_GROUP_BYTES = 16 << 20;
 
@@ -29,7 +33,7 @@ final class ParquetTableWriter implements TableWriter {
   private final ParquetProperties properties;
   private final ParquetFileWriter file;
   private ColumnChunkPageWriteStore pages;
-  private ColumnWriteStore rowGroup;
+  private List<ColumnWriteStore> columnStores;
   private long groupRowCount;
 
   private static final class SnappyCompressor implements BytesInputCompressor {
@@ -69,16 +73,10 @@ final class ParquetTableWriter implements TableWriter {
 
   @Override
   public void writeBatch(TableBatch batch) throws IOException {
-    List<ColumnWriter> writers =
-        schema.getColumns().stream().map(rowGroup::getColumnWriter).toList();
-    for (int row = 0; row < batch.rowCount(); row++) {
-      for (int index = 0; index < writers.size(); index++) {
-        writeCell(writers.get(index), batch.columns().get(index), row);
-      }
-      rowGroup.endRecord();
-    }
+    IntStream.range(0, columnStores.size()).parallel().forEach(index -> writeColumn(batch, index));
     groupRowCount += batch.rowCount();
-    if (rowGroup.getBufferedSize() >= ROW_GROUP_BYTES) {
+    if (columnStores.stream().mapToLong(ColumnWriteStore::getBufferedSize).sum()
+        >= ROW_GROUP_BYTES) {
       finishRowGroup();
       startRowGroup();
     }
@@ -92,6 +90,17 @@ final class ParquetTableWriter implements TableWriter {
     file.end(Map.of());
   }
 
+  private void writeColumn(TableBatch batch, int index) {
+    ColumnWriteStore store = columnStores.get(index);
+    ColumnWriter writer =
+        store.getColumnWriter(
+            schema.getColumnDescription(new String[] {schema.getFieldName(index)}));
+    for (int row = 0; row < batch.rowCount(); row++) {
+      writeCell(writer, batch.columns().get(index), row);
+      store.endRecord();
+    }
+  }
+
   private void startRowGroup() {
     pages =
         new ColumnChunkPageWriteStore(
@@ -99,13 +108,17 @@ final class ParquetTableWriter implements TableWriter {
             schema,
             properties.getAllocator(),
             properties.getColumnIndexTruncateLength());
-    rowGroup = properties.newColumnWriteStore(schema, pages);
+    columnStores =
+        schema.getFields().stream()
+            .map(field ->
+                properties.newColumnWriteStore(new MessageType(schema.getName(), field), pages))
+            .toList();
     groupRowCount = 0;
   }
 
   private void finishRowGroup() throws IOException {
     file.startBlock(groupRowCount);
-    rowGroup.flush();
+    columnStores.forEach(ColumnWriteStore::flush);
     pages.flushToFileWriter(file);
     file.endBlock();
   }
