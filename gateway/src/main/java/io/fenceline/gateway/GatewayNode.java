@@ -62,7 +62,7 @@ public final class GatewayNode implements AutoCloseable {
   private void addAnalystRoutes(ClusterClients cluster) {
     var calendars = new CalendarRegistry(cluster.catalog());
     var plugins = new PluginRegistry(cluster.catalog());
-    var binder = new FlowBinder(cluster, calendars, plugins::findJar);
+    var binder = new FlowBinder(calendars, plugins::findJar);
     var flowRegistry = new FlowRegistry(cluster);
     var scanner = new RecordScanner(cluster);
     routeGroups.add(calendars);

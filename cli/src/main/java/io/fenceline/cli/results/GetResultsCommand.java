@@ -2,6 +2,7 @@ package io.fenceline.cli.results;
 
 import io.fenceline.cli.OutputOptions;
 import io.fenceline.cli.WindowOptions;
+import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.EventReader;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.SubscriptionEvent;
@@ -28,7 +29,10 @@ public final class GetResultsCommand extends ResultCommand {
 
   @Override
   protected void execute() throws IOException {
-    if (follow) {
+    if (follow && output.getFormat() == TableFormat.PARQUET && isRunId()) {
+      // A Parquet file is readable only when it is complete.
+      createClient().awaitRun(source).checkNotFailed();
+    } else if (follow) {
       followWindows();
       return;
     }

@@ -10,9 +10,13 @@ abstract class ResultCommand extends ClientCommand {
   @Parameters(paramLabel = "RUN", description = "A run's id, or a flow as [OWNER:]NAME@VERSION.")
   String source;
 
+  final boolean isRunId() {
+    return !source.contains("@");
+  }
+
   /** Warns if the source is a run that has not published all its windows. */
   final void warnIfIncomplete() {
-    if (source.contains("@")) {
+    if (!isRunId()) {
       return;
     }
     Run run = createClient().getRun(source);

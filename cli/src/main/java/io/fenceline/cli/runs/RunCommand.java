@@ -25,7 +25,10 @@ public final class RunCommand extends RunReportingCommand {
   @Mixin private FlowOptions flow;
   @Mixin private WindowOptions windows;
 
-  @Option(names = "--snapshot", paramLabel = "ID", description = "Default: the newest snapshot.")
+  @Option(
+      names = "--snapshot",
+      paramLabel = "ID",
+      description = "Default: the newest snapshot with all the flow's inputs.")
   private @Nullable ContentHash snapshotId;
 
   @Option(

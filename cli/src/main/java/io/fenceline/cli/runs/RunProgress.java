@@ -3,6 +3,7 @@ package io.fenceline.cli.runs;
 import io.fenceline.cli.Terminal;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ public final class RunProgress {
   private final Terminal terminal;
   private final long startNanos = System.nanoTime();
   private long lastLogNanos = startNanos - LOG_INTERVAL_NANOS;
+  private boolean hasShownWarnings;
 
   public RunProgress(Terminal terminal) {
     this.terminal = terminal;
@@ -37,17 +39,35 @@ public final class RunProgress {
           Consumer<Run> listener =
               run -> {
                 runs.put(run.runId(), run);
+                showClusterWarnings(client);
                 showProgress(formatProgress(runs.values()));
               };
           runs.put(submitted.runId(), client.awaitRun(submitted.runId(), listener));
         }
       }
     } finally {
-      terminal
-          .err()
-          .println((terminal.isInteractive() ? CLEAR_LINE : "") + formatProgress(runs.values()));
+      replaceLine(formatProgress(runs.values()));
     }
     return List.copyOf(runs.values());
+  }
+
+  /** Tells the user once why a long wait may never end, such as a cluster without workers. */
+  private void showClusterWarnings(FencelineClient client) {
+    if (hasShownWarnings || System.nanoTime() - startNanos < LOG_INTERVAL_NANOS) {
+      return;
+    }
+    hasShownWarnings = true;
+    List<String> warnings;
+    try {
+      warnings = client.getClusterStatus().warnings();
+    } catch (FencelineException e) {
+      warnings = List.of(e.getMessage());
+    }
+    warnings.forEach(warning -> replaceLine("warning: " + warning));
+  }
+
+  private void replaceLine(String line) {
+    terminal.err().println((terminal.isInteractive() ? CLEAR_LINE : "") + line);
   }
 
   private void showProgress(String line) {

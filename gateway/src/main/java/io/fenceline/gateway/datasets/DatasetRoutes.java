@@ -4,8 +4,6 @@ import io.fenceline.client.datasets.Dataset;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotApi;
 import io.fenceline.client.datasets.SnapshotSummary;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.RouteGroup;
@@ -54,13 +52,7 @@ public final class DatasetRoutes implements RouteGroup {
 
   /** Returns the dataset as {@code snapshot} sealed it, or refuses a name that it lacks. */
   public static DatasetInfo getSealedDataset(Snapshot snapshot, String name) {
-    return snapshot
-        .findDataset(name)
-        .orElseThrow(() ->
-            new FencelineException(
-                ErrorCode.NOT_FOUND,
-                "Dataset '%s' is not in snapshot %s; seal it with 'fenceline snapshot seal'"
-                    .formatted(name, snapshot.snapshotId())));
+    return snapshot.findDataset(name).orElseThrow(() -> new UnsealedInputException(snapshot, name));
   }
 
   private Snapshot sealSnapshot(SnapshotApi.SealRequest request) {

@@ -8,7 +8,6 @@ import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.plan.Input;
-import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import java.util.List;
@@ -22,16 +21,13 @@ import java.util.stream.Collectors;
 
 /** Compiles submitted flows against the catalog. Thread-safe. */
 public final class FlowBinder {
-  private final KeyCountEstimator keyCounts;
+
   private final CalendarRegistry calendars;
   private final Function<String, Optional<byte[]>> pluginFinder;
 
   /** {@code pluginFinder} returns the content of the operator jar with a given name. */
-  public FlowBinder(
-      ClusterClients cluster,
-      CalendarRegistry calendars,
-      Function<String, Optional<byte[]>> pluginFinder) {
-    this.keyCounts = new KeyCountEstimator(cluster);
+  public FlowBinder(CalendarRegistry calendars, Function<String, Optional<byte[]>> pluginFinder) {
+
     this.calendars = calendars;
     this.pluginFinder = pluginFinder;
   }
@@ -82,13 +78,15 @@ public final class FlowBinder {
         new FlowSource(
             Objects.requireNonNullElse(files.fileName(), "flow"), files.text(), files.includes());
     CompiledFlow compiled = FlowCompiler.compile(source, params, environment);
-    int keyCount = 1;
+    long keyCount = 1;
     for (Input input : compiled.plan().getInputs()) {
       DatasetInfo dataset = Objects.requireNonNull(datasetsByName.get(input.name()));
       keyCount =
           Math.max(
               keyCount,
-              input.keys() == null ? keyCounts.estimateKeyCount(dataset) : input.keys().size());
+              input.keys() == null
+                  ? dataset.statistics().maxSegmentKeyCount()
+                  : input.keys().size());
     }
     return new BoundFlow(compiled.definition(), compiled.plan(), datasetsByName, keyCount);
   }

@@ -32,7 +32,7 @@ final class SourceResolver {
 
   ResultSource resolveSource(HttpCall call, String reference) {
     if (!reference.contains("@")) {
-      return loadSource(reference, reference, false);
+      return loadRun(reference);
     }
     Matcher matcher = FLOW_REFERENCE.matcher(reference);
     Arguments.checkArgument(
@@ -47,6 +47,21 @@ final class SourceResolver {
     FlowApi.FlowVersion version = getVersion(flow, matcher.group("version"));
     return loadSource(
         flow.owner() + ":" + flow.name() + "@" + version.version(), version.runId(), true);
+  }
+
+  private ResultSource loadRun(String runId) {
+    try {
+      return loadSource(runId, runId, false);
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      throw new FencelineException(
+          ErrorCode.NOT_FOUND,
+          e.getMessage()
+              + ". To read a flow by name, write NAME@latest or NAME@VERSION; 'fenceline flow versions NAME' lists its versions",
+          e);
+    }
   }
 
   private FlowApi.FlowVersion getVersion(FlowApi.NamedFlow flow, String versionText) {

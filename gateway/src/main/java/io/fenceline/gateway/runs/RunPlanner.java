@@ -14,7 +14,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
-import io.fenceline.gateway.datasets.DatasetRoutes;
+import io.fenceline.gateway.datasets.UnsealedInputException;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.http.Arguments;
@@ -33,11 +33,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and compiles requests into what the gate runs. It starts nothing. Thread-safe. */
 final class RunPlanner {
   private static final long MAX_SWEEP_DEFINITION_BYTES = 64 << 20;
+  private static final int SEARCHED_SNAPSHOT_COUNT = 1_000;
 
   private final ClusterClients cluster;
   private final FlowBinder binder;
@@ -47,13 +50,47 @@ final class RunPlanner {
     this.binder = binder;
   }
 
-  /** Plans one run for each combination of {@code grid}; an empty grid has one combination. */
+  /**
+   * Plans one run for each combination of {@code grid}; an empty grid has one combination. The
+   * default snapshot is the newest that holds all the flow's inputs.
+   */
   List<RunSpec> planRuns(String owner, RunRequest request, Map<String, List<Double>> grid) {
     checkOptions(request);
     Snapshot snapshot =
         request.mode() == Run.Mode.LIVE
             ? null
             : cluster.catalog().call(new CatalogQuery.GetSnapshot(request.snapshotId()));
+    var requiredNames = new TreeSet<String>();
+    while (true) {
+      try {
+        return planOnSnapshot(owner, request, grid, snapshot);
+      } catch (UnsealedInputException e) {
+        if (request.snapshotId() != null) {
+          throw e;
+        }
+        requiredNames.add(e.getDatasetName());
+        snapshot = getNewestSnapshotWith(requiredNames);
+      }
+    }
+  }
+
+  private Snapshot getNewestSnapshotWith(Set<String> datasetNames) {
+    return cluster.catalog().call(new CatalogQuery.ListSnapshots(SEARCHED_SNAPSHOT_COUNT)).stream()
+        .filter(snapshot ->
+            datasetNames.stream().allMatch(name -> snapshot.findDataset(name).isPresent()))
+        .findFirst()
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.NOT_FOUND,
+                "No recent snapshot holds the datasets %s; seal the flow's inputs together with 'fenceline snapshot seal'"
+                    .formatted(datasetNames)));
+  }
+
+  private List<RunSpec> planOnSnapshot(
+      String owner,
+      RunRequest request,
+      Map<String, List<Double>> grid,
+      @Nullable Snapshot snapshot) {
     List<DatasetInfo> datasets =
         snapshot == null
             ? cluster.catalog().call(new CatalogQuery.ListDatasets())
@@ -166,7 +203,7 @@ final class RunPlanner {
   /** Tells a dataset that exists but is not in the snapshot from a misspelled name. */
   private void checkUnsealedDataset(@Nullable Snapshot snapshot, String name) {
     if (snapshot != null && cluster.catalog().find(new CatalogQuery.GetDataset(name)).isPresent()) {
-      DatasetRoutes.getSealedDataset(snapshot, name);
+      throw new UnsealedInputException(snapshot, name);
     }
   }
 

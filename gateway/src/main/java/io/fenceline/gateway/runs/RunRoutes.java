@@ -6,6 +6,7 @@ import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.FlowDefinition;
@@ -31,10 +32,15 @@ import io.fenceline.rpc.gate.WindowRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Submits, describes and controls runs. */
 public final class RunRoutes implements RouteGroup {
+  private static final int SUBMISSION_CONCURRENCY = 16;
+
   private final ClusterClients cluster;
   private final GateClient gate;
   private final CalendarRegistry calendars;
@@ -62,8 +68,7 @@ public final class RunRoutes implements RouteGroup {
         (call, request) -> describeRun(submitAndAwaitRun(call.getPrincipal(), request)));
     router.add(
         RunApi.SUBMIT_SWEEP,
-        (call, request) ->
-            describeRuns(submitRuns(call.getPrincipal(), request.run(), request.grid())));
+        (call, request) -> describeRuns(submitSweep(call.getPrincipal(), request)));
     router.add(RunApi.LIST_RUNS, (_, request) -> describeRuns(listRuns(request)));
     router.add(
         RunApi.GET_RUN,
@@ -103,26 +108,39 @@ public final class RunRoutes implements RouteGroup {
   private RunStatus submitAndAwaitRun(Principal user, RunRequest request) {
     Duration wait = resolveWait(request.waitMillis());
     RunStatus run = submitRuns(user, request, Map.of()).getFirst();
-    return wait.isZero() || run.state() != RunState.RUNNING
-        ? run
-        : gate.awaitRun(run.runId(), wait);
+    Future<RunStatus> outcome =
+        wait.isZero() || run.state() != RunState.RUNNING
+            ? CompletableFuture.completedFuture(run)
+            : CompletableFuture.supplyAsync(
+                () -> gate.awaitRun(run.runId(), wait), Thread::startVirtualThread);
+    registerVersion(run);
+    return Futures.await(outcome);
   }
 
-  /** Starts no run unless all are valid. Versions are registered while the workers compute. */
-  private List<RunStatus> submitRuns(
-      Principal user, RunRequest request, Map<String, List<Double>> grid) {
-    List<RunSpec> specs = planner.planRuns(user.name(), request, grid);
-    submitter.checkAdmission(user, specs);
-    List<RunStatus> runs = specs.stream().map(submitter::submitRun).toList();
-    for (RunStatus run : runs) {
-      RunMetadata metadata = RunMetadata.decode(run.metadata());
-      flowRegistry.registerRun(metadata.flowName(), metadata.params(), run);
-    }
+  private List<RunStatus> submitSweep(Principal user, RunApi.SweepRequest request) {
+    List<RunStatus> runs = submitRuns(user, request.run(), request.grid());
+    runs.forEach(this::registerVersion);
     return runs;
   }
 
+  /** Starts no run unless all are valid. */
+  private List<RunStatus> submitRuns(
+      Principal user, RunRequest request, Map<String, List<Double>> grid) {
+    var load = CompletableFuture.supplyAsync(gate::getClusterLoad, Thread::startVirtualThread);
+    List<RunSpec> specs = planner.planRuns(user.name(), request, grid);
+    submitter.checkAdmission(user, specs, Futures.await(load));
+    return specs.stream()
+        .gather(Gatherers.mapConcurrent(SUBMISSION_CONCURRENCY, submitter::submitRun))
+        .toList();
+  }
+
+  private void registerVersion(RunStatus run) {
+    RunMetadata metadata = RunMetadata.decode(run.metadata());
+    flowRegistry.registerRun(metadata.flowName(), metadata.params(), run);
+  }
+
   private RunStatus retryRun(Principal user, RunId runId) {
-    submitter.checkAdmission(user, List.of(gate.getRunSpec(runId)));
+    submitter.checkAdmission(user, List.of(gate.getRunSpec(runId)), gate.getClusterLoad());
     return gate.retryRun(runId);
   }
 
@@ -133,7 +151,7 @@ public final class RunRoutes implements RouteGroup {
     RunSpec spec =
         planner.planVerification(
             user.name(), run, windows, IdempotencyKeys.getOrGenerate(request.idempotencyKey()));
-    submitter.checkAdmission(user, List.of(spec));
+    submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
     return submitter.submitRun(spec);
   }
 

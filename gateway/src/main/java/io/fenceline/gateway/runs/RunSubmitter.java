@@ -29,8 +29,7 @@ final class RunSubmitter {
    * Refuses runs that fit no worker or exceed the user's quota. Gateways do not coordinate, so
    * simultaneous requests can exceed a quota together.
    */
-  void checkAdmission(Principal user, List<RunSpec> specs) {
-    ClusterLoad load = gate.getClusterLoad();
+  void checkAdmission(Principal user, List<RunSpec> specs, ClusterLoad load) {
     long memoryBytes =
         specs.stream().mapToLong(spec -> spec.flow().cost().memoryBytes()).max().orElse(0);
     if (load.workerCount() > 0 && memoryBytes > load.maxWorkerMemoryBytes()) {

@@ -45,7 +45,8 @@ final class StatusCollector {
   }
 
   /** The status, and the gate's counters if every shard answered. */
-  record Report(ClusterStatus status, @Nullable GateStatistics completeStatistics) {}
+  record Report(
+      ClusterStatus status, @Nullable GateStatistics completeStatistics, boolean isReady) {}
 
   Report collectReport() {
     var warnings = new ArrayList<String>();
@@ -64,11 +65,28 @@ final class StatusCollector {
       gate = shard.map(gate::merge).orElse(gate);
     }
     GateStatistics completeStatistics = warnings.isEmpty() ? gate : null;
+    if (countUsableNodes(nodes, NodeRole.WORKER) == 0) {
+      warnings.add("No worker is up, so runs wait");
+    }
+    boolean hasEnoughStores =
+        countUsableNodes(nodes, NodeRole.STORE) >= context.getConfig().getMinCopyCount();
+    if (!hasEnoughStores) {
+      warnings.add("Too few stores are up: a write needs " + context.getConfig().getMinCopyCount());
+    }
     if (gate.hashMismatchCount() > 0) {
       warnings.add(
           "%d recomputations disagreed with published windows".formatted(gate.hashMismatchCount()));
     }
-    return new Report(buildStatus(describeNodes(nodes, gate), gate, warnings), completeStatistics);
+    return new Report(
+        buildStatus(describeNodes(nodes, gate), gate, warnings),
+        completeStatistics,
+        completeStatistics != null && hasEnoughStores);
+  }
+
+  private static long countUsableNodes(List<NodeStatus> nodes, NodeRole role) {
+    return nodes.stream()
+        .filter(status -> status.node().role() == role && status.isUp() && !status.isDraining())
+        .count();
   }
 
   private static ClusterStatus buildStatus(

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.client.cluster.ClusterApi;
-import io.fenceline.client.cluster.ClusterStatus;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.GatewayConnection;
@@ -21,14 +20,12 @@ import java.time.Duration;
 
 /** Serves the cluster's status, metrics and health checks. */
 public final class StatusRoutes implements RouteGroup {
-  private final NodeContext context;
   private final StatusCollector collector;
 
   /** The readiness check needs no credential, so its cost to the cluster is bounded by a cache. */
   private final LoadingCache<Empty, Boolean> readiness;
 
   public StatusRoutes(NodeContext context) {
-    this.context = context;
     collector = new StatusCollector(context);
     readiness = Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build(_ -> isReady());
   }
@@ -69,14 +66,7 @@ public final class StatusRoutes implements RouteGroup {
 
   private boolean isReady() {
     try {
-      StatusCollector.Report report = collector.collectReport();
-      long storeCount =
-          report.status().nodes().stream()
-              .filter(node ->
-                  node.role() == ClusterStatus.Role.STORE && node.state() == ClusterStatus.State.UP)
-              .count();
-      return report.completeStatistics() != null
-          && storeCount >= context.getConfig().getMinCopyCount();
+      return collector.collectReport().isReady();
     } catch (FencelineException e) {
       return false;
     }

@@ -152,7 +152,25 @@ class AnalystCommandsIT {
     assertFailure(runOnSnapshot(flowFile, "--param", "m=1"), 2, "m");
     assertFailure(runOnSnapshot(flowFile, "--speed", "2"), 2, "speed requires mode=replay");
     assertFailure(cluster.runCli("live", "start", flowFile), 2, "dataset open ticks");
-    assertFailure(cluster.runCli("results", "get", "r0-absent"), 2, "NOT_FOUND");
+    assertFailure(cluster.runCli("results", "get", "totals"), 2, "NOT_FOUND", "NAME@latest");
+    assertFailure(cluster.runCli("run", unsealedFlow), 2, "[unsealed]", "snapshot seal");
+  }
+
+  @Test
+  void defaultsToTheNewestSnapshotThatHoldsTheInputs() {
+    cluster
+        .runCli(
+            "import",
+            "other",
+            cluster.writeFile("other.csv", ApiCluster.TICKS),
+            "--repeats",
+            "revisions")
+        .requireOutput();
+    sealDataset("other");
+
+    assertThat(
+            cluster.runCli("run", flowFile, "--json").requireJson().get("snapshot_id").asString())
+        .isEqualTo(snapshotId);
   }
 
   @Test
