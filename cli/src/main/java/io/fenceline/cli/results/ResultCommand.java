@@ -11,7 +11,7 @@ abstract class ResultCommand extends ClientCommand {
   String source;
 
   final boolean isRunId() {
-    return !source.contains("@");
+    return source.matches("r[0-9]+-[0-9a-f]+");
   }
 
   /** Warns if the source is a run that has not published all its windows. */

@@ -310,7 +310,12 @@ class AnalystCommandsIT {
             "--output",
             exportFile)
         .requireOutput();
-    cluster.runCli("import", format, exportFile).requireOutput();
+    // An import reads a JSON string that holds a number as that number, unless it is told the type.
+    CliResult imported =
+        format.equals("jsonl")
+            ? cluster.runCli("import", format, exportFile, "--type", "note=string")
+            : cluster.runCli("import", format, exportFile);
+    imported.requireOutput();
     String copySnapshotId = sealDataset(format);
     cluster
         .runCli("import", format, cluster.writeFile("later.csv", versions.replace("2024", "2025")))
