@@ -7,6 +7,7 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.BarRange;
+import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.engine.bars.fold.KeyFolder;
 import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Input;
@@ -23,17 +24,13 @@ public final class BarBlockComputer {
 
   /** Scans the group's segments once, and returns one block for each aggregate, in their order. */
   public static List<BarBlock> computeBlocks(BarBlockGroup group, SegmentLoader loader) {
-    Map<String, List<Segment>> segments = new LinkedHashMap<>();
-    group
-        .extent()
-        .segments()
-        .forEach((name, refs) -> segments.put(name, refs.stream().map(loader::load).toList()));
+    BarRange range = group.createRange();
+    Map<String, List<Segment>> segments = loadSegments(group, range, loader);
     KeyUnion union =
         KeyUnion.of(
             segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
     Map<String, List<SegmentCursor>> cursors = createCursors(segments, union.slots().iterator());
 
-    BarRange range = group.createRange();
     var strings = new StringDictionary();
     List<BarBlockBuilder> builders =
         group.aggregates().stream()
@@ -54,6 +51,21 @@ public final class BarBlockComputer {
     findIncludedSlots(group.aggregates().getFirst().input(), union.keys()).stream()
         .forEach(slot -> folder.foldKey(slot, range));
     return builders.stream().map(BarBlockBuilder::build).toList();
+  }
+
+  private static Map<String, List<Segment>> loadSegments(
+      BarBlockGroup group, BarRange range, SegmentLoader loader) {
+    Map<String, List<Segment>> segments = new LinkedHashMap<>();
+    for (Map.Entry<Input, Long> reach :
+        new InputUsage(group.aggregates()).getReaches().entrySet()) {
+      String name = reach.getKey().name();
+      List<Segment> loaded =
+          requireNonNull(group.extent().segments().get(name)).stream().map(loader::load).toList();
+      segments.put(
+          name,
+          SmallSegments.combine(loaded, range.getStartTime(reach.getValue()), range.getEndTime()));
+    }
+    return segments;
   }
 
   private static Map<String, List<SegmentCursor>> createCursors(

@@ -104,10 +104,9 @@ final class SegmentCursor {
     long onTimeLimit =
         Schedule.subtractSaturating(range.getAsOfTime(bar), segment.getMaxUnindexedDelay());
     int tailRow = endRow;
-    if (segment.getStatistics().maxEventTime() > onTimeLimit) {
-      while (tailRow > firstRow && eventTimes.get(tailRow - 1) > onTimeLimit) {
-        tailRow--;
-      }
+    if (segment.getStatistics().maxEventTime() > onTimeLimit
+        && eventTimes.get(endRow - 1) > onTimeLimit) {
+      tailRow = segment.findFirstRowAfter(firstRow, endRow, onTimeLimit);
     }
     int indexedRow = revisions.getRow(nextEntry);
     for (int row = Math.min(indexedRow, tailRow); row < endRow; ) {
