@@ -61,7 +61,7 @@ final class StoreFixture implements AutoCloseable {
         Heartbeat.class,
         heartbeat -> {
           heartbeats.put(heartbeat.node().nodeId().name(), heartbeat);
-          return new HeartbeatReply(isDraining(heartbeat));
+          return new HeartbeatReply(isDraining(heartbeat), List.of());
         });
     router.register(
         ListNodes.class,

@@ -10,7 +10,6 @@ import io.fenceline.core.NodeId;
 import io.fenceline.rpc.cluster.MembershipProtocol;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.rpc.cluster.MembershipProtocol.Heartbeat;
-import io.fenceline.rpc.cluster.MembershipProtocol.HeartbeatReply;
 import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeInfo;
@@ -72,7 +71,8 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
       Optional<NodeTable.Registration> registration =
           machine.getNodeTable().findNode(node.nodeId()).filter(known -> known.node().equals(node));
       return registration.isPresent() && group.isLeader()
-          ? CompletableFuture.completedFuture(new HeartbeatReply(registration.get().isDraining()))
+          ? CompletableFuture.completedFuture(
+              machine.getNodeTable().createReply(registration.get().isDraining()))
           : group.propose(new CatalogEntry.RegisterNode(node));
     });
   }

@@ -6,7 +6,9 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
 import io.fenceline.rpc.cluster.MembershipProtocol.HeartbeatReply;
 import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.transport.Ack;
+import io.fenceline.rpc.transport.Address;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,12 +20,11 @@ final class NodeTable {
 
   private final RecordStore records;
   private final Map<NodeId, Registration> registrations = new TreeMap<>();
+  private final Map<NodeId, Address> coordinatorAddresses = new TreeMap<>();
 
   NodeTable(RecordStore records) {
     this.records = records;
-    records
-        .listPrefix(CatalogKeys.NODES, Registration.class)
-        .forEach(registration -> registrations.put(registration.node().nodeId(), registration));
+    records.listPrefix(CatalogKeys.NODES, Registration.class).forEach(this::indexRegistration);
   }
 
   Optional<Registration> findNode(NodeId nodeId) {
@@ -37,7 +38,11 @@ final class NodeTable {
   HeartbeatReply registerNode(NodeInfo node) {
     boolean isDraining = findNode(node.nodeId()).filter(Registration::isDraining).isPresent();
     saveRegistration(new Registration(node, isDraining));
-    return new HeartbeatReply(isDraining);
+    return createReply(isDraining);
+  }
+
+  HeartbeatReply createReply(boolean isDraining) {
+    return new HeartbeatReply(isDraining, List.copyOf(coordinatorAddresses.values()));
   }
 
   Ack setDraining(NodeId nodeId, boolean isDraining) {
@@ -51,12 +56,21 @@ final class NodeTable {
 
   Ack unregisterNode(NodeId nodeId) {
     registrations.remove(nodeId);
+    coordinatorAddresses.remove(nodeId);
     records.delete(CatalogKeys.NODES.add(nodeId.name()));
     return Ack.INSTANCE;
   }
 
   private void saveRegistration(Registration registration) {
-    registrations.put(registration.node().nodeId(), registration);
+    indexRegistration(registration);
     records.put(CatalogKeys.NODES.add(registration.node().nodeId().name()), registration);
+  }
+
+  private void indexRegistration(Registration registration) {
+    NodeInfo node = registration.node();
+    registrations.put(node.nodeId(), registration);
+    if (node.role() == NodeRole.COORDINATOR) {
+      coordinatorAddresses.put(node.nodeId(), node.address());
+    }
   }
 }

@@ -78,6 +78,10 @@ public final class GroupClient {
     return leaderLocator.listCoordinatorAddresses();
   }
 
+  void addCoordinatorAddresses(List<Address> addresses) {
+    leaderLocator.addCoordinatorAddresses(addresses);
+  }
+
   private static boolean isTransient(ErrorCode errorCode) {
     return switch (errorCode) {
       case NOT_LEADER, UNAVAILABLE, TIMEOUT, OVERLOADED -> true;

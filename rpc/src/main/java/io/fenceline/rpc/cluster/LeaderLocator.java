@@ -58,6 +58,10 @@ final class LeaderLocator {
         groupId, (_, leader) -> leader.isDone() && leader.join().equals(address) ? null : leader);
   }
 
+  void addCoordinatorAddresses(List<Address> addresses) {
+    coordinatorAddresses.addAll(addresses);
+  }
+
   List<Address> listCoordinatorAddresses() {
     return List.copyOf(coordinatorAddresses);
   }

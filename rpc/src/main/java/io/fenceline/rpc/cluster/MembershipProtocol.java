@@ -32,8 +32,8 @@ public final class MembershipProtocol {
     }
   }
 
-  /** Tells a node whether an operator is draining it. */
-  public record HeartbeatReply(boolean isDraining) {}
+  /** Tells a node whether an operator is draining it, and where the coordinators are. */
+  public record HeartbeatReply(boolean isDraining, List<Address> coordinatorAddresses) {}
 
   /** Lists the registered nodes of {@code role}, or of all roles if it is null. */
   public record ListNodes(@Nullable NodeRole role) implements GroupRequest<List<NodeStatus>> {

@@ -4,6 +4,7 @@ import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.rpc.cluster.MembershipProtocol.Heartbeat;
+import io.fenceline.rpc.cluster.MembershipProtocol.HeartbeatReply;
 import io.fenceline.rpc.transport.NodeCredentials;
 import io.fenceline.rpc.transport.RequestRouter;
 import io.fenceline.rpc.transport.RpcServer;
@@ -52,12 +53,7 @@ public final class NodeContext implements AutoCloseable {
   /** Registers the node in the catalog and keeps it marked as up. */
   public void startHeartbeats() {
     heartbeats =
-        PeriodicTask.start(
-            "heartbeat",
-            MembershipProtocol.HEARTBEAT_INTERVAL,
-            () ->
-                isDraining =
-                    groupClient.call(new Heartbeat(nodeInfo, metrics.readValues())).isDraining());
+        PeriodicTask.start("heartbeat", MembershipProtocol.HEARTBEAT_INTERVAL, this::sendHeartbeat);
   }
 
   public ClusterConfig getConfig() {
@@ -117,5 +113,11 @@ public final class NodeContext implements AutoCloseable {
     }
     server.close();
     transport.close();
+  }
+
+  private void sendHeartbeat() {
+    HeartbeatReply reply = groupClient.call(new Heartbeat(nodeInfo, metrics.readValues()));
+    isDraining = reply.isDraining();
+    groupClient.addCoordinatorAddresses(reply.coordinatorAddresses());
   }
 }
