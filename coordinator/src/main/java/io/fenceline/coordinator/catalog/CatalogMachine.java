@@ -91,6 +91,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   @Override
   public void startTokenEpoch(LogTime time) {
     leases.startTokenEpoch(time);
+    // The nodes that still exist register again with their next heartbeats.
+    nodes.listNodes().forEach(registration -> nodes.unregisterNode(registration.node().nodeId()));
     for (Dataset dataset : datasets.listDatasets()) {
       datasets.startGeneration(dataset.name(), time.wallNanos());
     }

@@ -214,8 +214,8 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
     }
   }
 
-  private void haltProcess(Throwable cause) {
-    LOGGER.error("The replica of {} failed; halting the process", definition.groupId(), cause);
+  static void haltProcess(Throwable cause) {
+    LOGGER.error("A replica failed; halting the process", cause);
     Runtime.getRuntime().halt(HALT_EXIT_CODE);
   }
 }

@@ -141,6 +141,7 @@ public final class RaftHost implements AutoCloseable {
       close();
       throw e;
     }
+    resources.logDatabase().setFailureHandler(LogApplier::haltProcess);
     List<RaftMember> members = listLocalMembers();
     if (settings.trustsDisk()) {
       members.forEach(member -> member.getGate().forceOpen());

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -38,6 +39,7 @@ public final class LogDatabase implements AutoCloseable {
   private final WriteOptions writeOptions = new WriteOptions().setSync(true);
   private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final RocksDB database;
+  private volatile Consumer<Throwable> failureHandler = _ -> {};
 
   /**
    * Opens and verifies the database.
@@ -62,6 +64,11 @@ public final class LogDatabase implements AutoCloseable {
       close();
       throw RocksDatabases.describeFailure(directory, e);
     }
+  }
+
+  /** Sets what runs when a read or write fails, before the caller gets the exception. */
+  public void setFailureHandler(Consumer<Throwable> handler) {
+    failureHandler = handler;
   }
 
   Optional<byte[]> find(Key key) {
@@ -135,6 +142,7 @@ public final class LogDatabase implements AutoCloseable {
       }
       return operation.execute();
     } catch (RocksDBException e) {
+      failureHandler.accept(e);
       throw RocksDatabases.describeFailure(directory, e);
     } finally {
       closeLock.readLock().unlock();
