@@ -34,13 +34,15 @@ final class ElectionPolicy {
         || voters.stream().anyMatch(ReplicaState::hasLeader)) {
       return false;
     }
-    // If all members report, the closed gates among them are about to open.
-    List<ReplicaState> members = self.filterMembers(replicas);
+    // If all members report, a closed gate is about to open; it would refuse the first entries.
+    int memberCount = self.members().size();
+    if (voters.size() < memberCount && self.filterMembers(replicas).size() == memberCount) {
+      return false;
+    }
     List<Address> ranked = rankMembers(groupId, self.members());
-    return Collections.max(
-            members.size() == ranked.size() ? members : voters,
-            Comparator.comparing(ReplicaState::lastPosition)
-                .thenComparingInt(replica -> -ranked.indexOf(replica.address())))
-        .equals(self);
+    Comparator<ReplicaState> preference =
+        Comparator.comparing(ReplicaState::lastPosition)
+            .thenComparingInt(replica -> -ranked.indexOf(replica.address()));
+    return Collections.max(voters, preference).equals(self);
   }
 }

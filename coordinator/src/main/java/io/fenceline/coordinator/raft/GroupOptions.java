@@ -12,8 +12,9 @@ final class GroupOptions extends NodeOptions {
   /** Below the capacity of JRaft's ring buffers, so that they never fill. */
   static final int MAX_PENDING_REQUEST_COUNT = 4_096;
 
-  private static final int ELECTION_TIMEOUT_MILLIS = 1_500;
-  private static final int HEARTBEAT_INTERVAL_MILLIS = 150;
+  // These timers are only the fallback: GroupSupervisor detects a lost leader sooner and cheaper.
+  private static final int ELECTION_TIMEOUT_MILLIS = 3_000;
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 1_000;
 
   private final RaftEndpoint endpoint;
 

@@ -12,14 +12,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The periodic work on a host's replicas: it opens vote gates, starts elections, returns leadership
- * to preferred members and triggers snapshots. Confined to one thread.
+ * The periodic work on a host's replicas: it announces leadership, opens vote gates, starts
+ * elections, returns leadership to preferred members and triggers snapshots. Confined to one
+ * thread.
  */
 final class GroupSupervisor {
   static final Duration INTERVAL = Duration.ofMillis(25);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupSupervisor.class);
   private static final int ROUNDS_PER_SECOND = 40;
+  private static final int ROUNDS_PER_ANNOUNCEMENT = 8;
   private static final int ROUNDS_PER_WARNING = 10 * ROUNDS_PER_SECOND;
   private static final long MAX_ELECTION_REPORT_AGE_NANOS = 200 * Times.MILLISECOND;
   private static final long MAX_TRANSFER_REPORT_AGE_NANOS = 100 * Times.MILLISECOND;
@@ -56,9 +58,27 @@ final class GroupSupervisor {
     if (isProbeDue) {
       peers.probePeers();
     }
+    if (roundCount % ROUNDS_PER_ANNOUNCEMENT == 0) {
+      announceLeadership();
+    }
+  }
+
+  private void announceLeadership() {
+    Map<Address, List<GroupId>> groupsByFollower = new HashMap<>();
+    for (RaftMember member : members) {
+      if (member.getNode().isLeader(false)) {
+        for (Address follower : member.listMembers()) {
+          groupsByFollower
+              .computeIfAbsent(follower, _ -> new ArrayList<>())
+              .add(member.getGroupId());
+        }
+      }
+    }
+    groupsByFollower.forEach(peers::announceLeadership);
   }
 
   private void recoverGroup(RaftMember member) {
+    member.endOverdueElection();
     GroupId groupId = member.getGroupId();
     ReplicaState self = member.getState();
     List<ReplicaState> replicas = listReplicas(groupId, self, Long.MAX_VALUE);

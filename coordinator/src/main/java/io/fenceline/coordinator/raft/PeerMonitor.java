@@ -3,6 +3,7 @@ package io.fenceline.coordinator.raft;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
+import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Address;
 import io.fenceline.rpc.transport.Request;
 import java.util.HashSet;
@@ -24,6 +25,9 @@ final class PeerMonitor {
   /** A coordinator's own wall clock, and its replicas by group index. */
   record HostState(long wallNanos, long uptimeNanos, List<ReplicaState> replicas) {}
 
+  /** One heartbeat for all the groups that the sender leads. */
+  record AnnounceLeadership(List<GroupId> groupIds) implements Request<Ack> {}
+
   private record Report(HostState state, long probeNanos) {}
 
   private final HostResources host;
@@ -44,6 +48,12 @@ final class PeerMonitor {
       if (probedPeers.add(peer)) {
         probePeer(peer).thenRun(() -> probedPeers.remove(peer));
       }
+    }
+  }
+
+  void announceLeadership(Address peer, List<GroupId> groupIds) {
+    if (!peer.equals(host.address())) {
+      host.transport().send(peer, new AnnounceLeadership(groupIds));
     }
   }
 

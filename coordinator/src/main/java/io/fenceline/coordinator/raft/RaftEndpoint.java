@@ -67,12 +67,12 @@ final class RaftEndpoint {
   /** Handles appends on the calling thread, which keeps their order. Other requests can block. */
   CompletableFuture<RaftMessage> receiveRequest(RaftMessage message, Caller caller) {
     Message request = message.decode();
-    if (!isAllowed(request)) {
+    if (!node.getNodeState().isActive() || !isAllowed(request)) {
       return refuseMessage();
     }
     if (request instanceof AppendEntriesRequest
         || (request instanceof RequestVoteRequest vote && !vote.getPreVote())) {
-      leaderContact = new Contact(System.nanoTime(), caller.closeReason());
+      recordLeaderContact(caller);
     }
     if (request instanceof AppendEntriesRequest) {
       if (!replica.isLeader()) {
@@ -82,7 +82,15 @@ final class RaftEndpoint {
     }
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(this::dispatchRequest, Thread::startVirtualThread)
+        .exceptionallyCompose(failure ->
+            node.getNodeState().isActive()
+                ? CompletableFuture.failedFuture(failure)
+                : refuseMessage())
         .thenApply(this::encodeMessage);
+  }
+
+  void recordLeaderContact(Caller caller) {
+    leaderContact = new Contact(System.nanoTime(), caller.closeReason());
   }
 
   /** Returns whether a leader or a candidate was heard recently, on a connection that is open. */
@@ -153,7 +161,7 @@ final class RaftEndpoint {
     return CompletableFuture.failedFuture(
         new FencelineException(
             ErrorCode.UNAVAILABLE,
-            "The vote gate of %s refused the message in phase %s"
-                .formatted(groupId, gate.getPhase())));
+            "The replica of %s refused the message: state=%s, voteGate=%s"
+                .formatted(groupId, node.getNodeState(), gate.getPhase())));
   }
 }

@@ -14,6 +14,7 @@ import io.fenceline.rpc.cluster.MembershipProtocol.Leadership;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeMetrics;
 import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Address;
 import io.fenceline.rpc.transport.RequestRouter;
 import io.fenceline.rpc.transport.SocketTransport;
@@ -184,6 +185,15 @@ public final class RaftHost implements AutoCloseable {
                 context.getTimeSource().getWallNanos(),
                 System.nanoTime() - startNanos,
                 members.stream().map(RaftMember::getState).toList()));
+    router.registerAsync(
+        PeerMonitor.AnnounceLeadership.class,
+        (announcement, caller) -> {
+          announcement
+              .groupIds()
+              .forEach(groupId ->
+                  members.get(groupId.index()).getEndpoint().recordLeaderContact(caller));
+          return CompletableFuture.completedFuture(Ack.INSTANCE);
+        });
     router.register(GetLeadership.class, _ -> new Leadership(listLedGroupIds(), listMembers()));
   }
 

@@ -14,6 +14,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Address;
 import java.util.Collection;
@@ -26,6 +27,8 @@ public final class RaftMember {
   /** Exceeds the number of elections that lost members can have held without a survivor. */
   private static final long RECOVERY_TERM_STEP = 1_000_000;
 
+  private static final long VOTE_TIMEOUT_NANOS = Times.SECOND;
+
   private final GroupId groupId;
   private final HostResources host;
   private final LogApplier<?, ?> applier;
@@ -34,7 +37,11 @@ public final class RaftMember {
   private final VoteGate gate;
   private final NodeImpl node;
   private final RaftEndpoint endpoint;
-  private volatile long snapshotIndex;
+
+  // Confined to the thread of GroupSupervisor.
+  private long snapshotIndex;
+  private long electionTerm;
+  private long electionStartNanos;
 
   RaftMember(GroupId groupId, HostResources host, LogApplier<?, ?> applier) {
     this.groupId = groupId;
@@ -129,7 +136,10 @@ public final class RaftMember {
     LogPosition lastPosition =
         Collections.max(
             List.of(sentPosition, logStorage.getLastPosition(), applier.getSnapshotPosition()));
-    boolean hasLeader = isLeader || state == State.STATE_CANDIDATE || endpoint.hasLeaderContact();
+    boolean hasLeader =
+        state == State.STATE_LEADER
+            || state == State.STATE_CANDIDATE
+            || endpoint.hasLeaderContact();
     return new ReplicaState(
         host.address(), phase, term, lastPosition, listMembers(), isLeader, hasLeader);
   }
@@ -137,6 +147,16 @@ public final class RaftMember {
   void adoptTerm(long term) {
     if (term > metaStorage.getTerm()) {
       endpoint.injectTimeoutNow(term);
+    }
+  }
+
+  /** Makes a candidate that has not won in time a follower, so that a split vote ends early. */
+  void endOverdueElection() {
+    if (node.getNodeState() != State.STATE_CANDIDATE || metaStorage.getTerm() != electionTerm) {
+      electionTerm = metaStorage.getTerm();
+      electionStartNanos = System.nanoTime();
+    } else if (System.nanoTime() - electionStartNanos > VOTE_TIMEOUT_NANOS) {
+      adoptTerm(electionTerm + 1);
     }
   }
 
