@@ -4,6 +4,7 @@ import io.fenceline.client.cluster.NodeApi;
 import io.fenceline.client.http.Empty;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
@@ -11,6 +12,7 @@ import io.fenceline.rpc.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.rpc.admin.AdminProtocol.DrainNode;
 import io.fenceline.rpc.admin.AdminProtocol.ForgetNode;
 import io.fenceline.rpc.cluster.GroupClient;
+import io.fenceline.rpc.cluster.MembershipProtocol;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
@@ -43,6 +45,10 @@ public final class NodeRoutes implements RouteGroup {
     checkState(
         node.role() != NodeRole.COORDINATOR || context.getConfig().coordinators().size() > 1,
         "cluster.json lists one coordinator; list the new ones there and restart the nodes first");
+    if (node.role() == NodeRole.COORDINATOR) {
+      // Nodes learn its address from their heartbeats' replies, and need it before it can lead.
+      Futures.sleep(MembershipProtocol.HEARTBEAT_INTERVAL.multipliedBy(2));
+    }
     changeMembership(node, true);
     groups.call(new DrainNode(node.nodeId(), false));
     return new Empty();
