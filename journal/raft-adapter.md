@@ -1,0 +1,53 @@
+# Nine Raft groups in one process
+
+## Storage and transport
+
+These were chosen from reading JRaft's source, and not measured against its defaults.
+
+- JRaft opens one RocksDB log per group. We use one for all, so concurrent appends share an fsync.
+- The state database has no write-ahead log. Every start rebuilds it from a checkpoint and the Raft
+  log, so recovery and normal operation are one path.
+- JRaft's messages use our transport. Bolt and Hessian are not on the class path, there is one
+  authenticated port, and the vote gate sees every message.
+- JRaft's timer wheels wake every millisecond, several per group. We supply timers that sleep.
+
+## Clocks
+
+The first design continued elapsed time from the last applied entry. That is wrong: a new leader
+applies its predecessor's last entries only after the election, which would add the election to every
+lease. Taking the maximum over all entries accumulates drift instead. Now each append carries the
+leader's elapsed clock, and each vote the voter's. Time in which no voter ran is not counted.
+
+Wall time is the local clock while that is within 250 ms of the coordinators' median. Peers' clocks
+are kept as offsets from the local monotonic clock, so a local jump is ignored at once. A jump on a
+majority is followed: it looks the same as a suspended laptop.
+
+## Failure detection and idle cost
+
+Short election timeouts are unstable on loaded cores, and long ones are slow. A follower whose leader's
+connection closes, or is silent for 750 ms, probes its peers; if a quorum has no leader, the best log
+starts an election at once. JRaft's timers are the fallback.
+
+Idle coordinators then showed up as 12% of the main job's CPU time. `bin/benchmark
+CoordinatorBenchmark`, on 8 reserved cores of a virtual machine whose other cores were saturated:
+
+| Design | Idle, % of a core each | SIGKILL to next write | Restart until caught up |
+|---|---|---|---|
+| A heartbeat per group every 150 ms (`f4db304`), two runs | 11.7, 9.3 | 161 to 318 ms | 1.8 to 2.2 s |
+| One per peer every 200 ms, and JRaft's every second (`bc2c496`), one run | 6.6 | 218 to 305 ms | 3.0 to 3.1 s |
+
+The second is kept; its failover figures are from the first three trials. One run is weak evidence:
+repeats on the shared cores timed out. It costs a second at restart, probably because JRaft retries a
+lost follower once per heartbeat. The guess that heartbeats were most of the idle cost was not borne
+out. In a per-thread sample of the first design, the JIT compiler took 2.8% and virtual-thread
+carriers 6.6%, at 375 wake-ups a second. The periodic checks of the supervisor (25 ms), gate, scheduler
+and catalog are the next candidates.
+
+After SIGSTOP, the first design's next write took 1.02 to 1.05 s, which matches the client's 1 s
+silence timeout.
+
+## Distance to the roofline
+
+One write took 2.9 to 4.3 ms at the median, and a linearizable read 1.5 to 2.2 ms. From the earlier
+studies' figures, two loopback round trips and one fsync would be about 0.7 ms. A write crosses about
+14 threads, which is the suspected cost; it was not profiled.
