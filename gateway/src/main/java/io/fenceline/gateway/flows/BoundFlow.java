@@ -10,6 +10,7 @@ import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.DatasetStatistics;
 import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.rpc.gate.RunMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record BoundFlow(
     FlowDefinition definition, Plan plan, Map<String, DatasetInfo> datasets, long keyCount) {
-  private static final long SCAN_NANOS_PER_RECORD = 15;
+  private static final long BATCH_NANOS_PER_RECORD = 15;
+  private static final long REPLAY_NANOS_PER_RECORD = 300;
 
   public DatasetInfo getDataset(Input input) {
     return Objects.requireNonNull(datasets.get(input.name()));
@@ -33,18 +35,22 @@ public record BoundFlow(
     return plan.getInputs().stream().map(this::getDataset).toList();
   }
 
-  public FlowDescriptor createDescriptor() {
+  public FlowDescriptor createDescriptor(RunMode mode) {
 
     Schedule schedule = plan.getSchedule();
     long evaluationNanos = plan.estimateWindowCost(keyCount);
-    long scanNanos =
+    long recordCount =
         listInputDatasets().stream()
-            .mapToLong(dataset -> estimateScanNanos(dataset.statistics()))
+            .mapToLong(dataset -> estimateRecordsPerWindow(dataset.statistics()))
             .sum();
-    // Tasks share the bars of their lookbacks, so a task's setup only evaluates them.
+    boolean isReplay = mode == RunMode.REPLAY;
+    long scanNanos = recordCount * (isReplay ? REPLAY_NANOS_PER_RECORD : BATCH_NANOS_PER_RECORD);
+    // A replay task scans its own lookback. Other tasks share those bars, and compute no outputs
+    // for them.
+    long warmUpNanos = isReplay ? evaluationNanos + scanNanos : evaluationNanos / 3;
     long setupNanos =
         (long)
-            ((double) evaluationNanos
+            ((double) warmUpNanos
                 * plan.getLookbackBars()
                 * schedule.getBarDuration()
                 / schedule.getWindowDuration());
@@ -55,7 +61,7 @@ public record BoundFlow(
         plan.getFlowId(), definition.encode(), Plan.KERNEL_VERSION, computeInputKey(), cost);
   }
 
-  private long estimateScanNanos(DatasetStatistics statistics) {
+  private long estimateRecordsPerWindow(DatasetStatistics statistics) {
     if (statistics.rowCount() == 0) {
       return 0;
     }
@@ -64,7 +70,7 @@ public record BoundFlow(
         schedule.findWindowAtOrBefore(statistics.maxEventTime())
             - schedule.findWindowAtOrBefore(statistics.minEventTime())
             + 1;
-    return statistics.rowCount() * SCAN_NANOS_PER_RECORD / windowCount;
+    return statistics.rowCount() / windowCount;
   }
 
   /** Omits key filters, so that narrow streams of one feed share a worker. */

@@ -141,7 +141,7 @@ final class RunPlanner {
     return new RunSpec(
         runId,
         owner,
-        flow.createDescriptor(),
+        flow.createDescriptor(mode),
         snapshot == null ? null : snapshot.snapshotId(),
         mode,
         windows,
