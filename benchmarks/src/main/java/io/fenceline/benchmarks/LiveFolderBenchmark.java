@@ -1,6 +1,5 @@
 package io.fenceline.benchmarks;
 
-import io.fenceline.engine.bars.live.Sharding;
 import static io.fenceline.benchmarks.bars.AggregateSet.LOOKBACK_BARS;
 import static io.fenceline.benchmarks.bars.TickShape.START_TIME;
 import static java.util.Objects.requireNonNull;
@@ -15,6 +14,7 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.engine.bars.live.Sharding;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.ingest.market.MarketDataset;
 import io.fenceline.ingest.market.MarketGenerator;
@@ -27,9 +27,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Times the live folder over a recording of 150,000 trades a second in batches of 10
- * ms, and checks the last lookback against blocks. Arguments: the recording's length in seconds,
- * the bar duration, the thread count, then one or more {@link AggregateSet}s.
+ * Times the live folder over a recording of 150,000 trades a second in batches of 10 ms, and checks
+ * the last lookback against blocks. Arguments: the recording's length in seconds, the bar duration,
+ * the thread count, then one or more {@link AggregateSet}s.
  */
 public final class LiveFolderBenchmark {
   private static final long BATCH_INTERVAL = 10 * Times.MILLISECOND;
@@ -60,7 +60,9 @@ public final class LiveFolderBenchmark {
     var benchmark = new LiveFolderBenchmark(Long.parseLong(arguments[0]) * Times.SECOND);
     for (int index = 3; index < arguments.length; index++) {
       System.out.print(arguments[index] + ": ");
-      benchmark.replay(AggregateSet.valueOf(arguments[index]).compileFlow(arguments[1]), Integer.parseInt(arguments[2]));
+      benchmark.replay(
+          AggregateSet.valueOf(arguments[index]).compileFlow(arguments[1]),
+          Integer.parseInt(arguments[2]));
     }
   }
 
@@ -69,7 +71,11 @@ public final class LiveFolderBenchmark {
     long lastStep = plan.getSchedule().findWindowAtOrBefore(endTime);
     allocatedBytes = 0;
     var folder =
-        new LiveFolder(LiveFolder.findWarmUpTime(plan, firstStep), segments, this::allocate, new Sharding(shardCount, tasks -> tasks.parallelStream().forEach(Runnable::run)));
+        new LiveFolder(
+            LiveFolder.findWarmUpTime(plan, firstStep),
+            segments,
+            this::allocate,
+            new Sharding(shardCount, tasks -> tasks.parallelStream().forEach(Runnable::run)));
     LiveBarSource source = folder.subscribe(plan, Map.of());
     requireNonNull(segments.getManifests().get(DATASET))
         .forEach(each -> folder.append(DATASET, each));

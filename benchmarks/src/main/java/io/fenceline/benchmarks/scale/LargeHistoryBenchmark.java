@@ -32,18 +32,6 @@ public final class LargeHistoryBenchmark {
   private static final int INSTRUMENT_COUNT = 8_000;
   private static final int CHECKED_KEY_COUNT = 10;
   private static final int MAX_LOOKBACK = 30;
-  private static final String PER_KEY_FLOW =
-      """
-      flow large_history
-      input history
-      bar 1d
-      param n = %d
-      let close = last(history.price)
-      let ret = close / lag(close, 1) - 1
-      output volatility = ts_std(ret, n, min_count = 5)
-      output illiquidity = ts_mean(%d * abs(ret) / sum(history.price * history.size), n, min_count = 5)
-      output price_range = ts_mean(log(max(history.price) / min(history.price)), n, min_count = 5)
-      """;
 
   @Option(names = "--config", required = true, description = "The cluster's client.json.")
   private Path configFile;
@@ -92,8 +80,7 @@ public final class LargeHistoryBenchmark {
     List<Runnable> checks = new ArrayList<>();
     for (int index = 0; index < repeatCount; index++) {
       String flow =
-          PER_KEY_FLOW.formatted(
-              random.nextInt(10, MAX_LOOKBACK), random.nextLong(1L << 30, 1L << 31));
+          createPerKeyFlow(random.nextInt(10, MAX_LOOKBACK), random.nextLong(1L << 30, 1L << 31));
       client.getConnection().call(CacheApi.DROP_CACHES, new Empty());
       long startNanos = System.nanoTime();
       Run run =
@@ -133,5 +120,21 @@ public final class LargeHistoryBenchmark {
 
   private TradeHistory getHistory() {
     return new TradeHistory(INSTRUMENT_COUNT, dailyTradeCount);
+  }
+
+  /** A new {@code scale} gives a flow without published windows. */
+  private static String createPerKeyFlow(int lookback, long scale) {
+    return """
+    flow large_history
+    input history
+    bar 1d
+    param n = %d
+    let close = last(history.price)
+    let ret = close / lag(close, 1) - 1
+    output volatility = ts_std(ret, n, min_count = 5)
+    output illiquidity = ts_mean(%d * abs(ret) / sum(history.price * history.size), n, min_count = 5)
+    output price_range = ts_mean(log(max(history.price) / min(history.price)), n, min_count = 5)
+    """
+        .formatted(lookback, scale);
   }
 }

@@ -13,15 +13,6 @@ final class SmallRunSource {
   static final int WINDOWS_PER_RUN = 4;
 
   private static final int RUNS_PER_FLOW = 1_400 / WINDOWS_PER_RUN;
-  private static final String FLOW =
-      """
-      flow commit_rate_%d
-      input commit_trades
-      bar 1m
-      let volume = ts_sum(sum(commit_trades.size), 10, min_count = 1)
-      output scaled_volume = volume * %d
-      output rank = cs_rank(volume)
-      """;
 
   private final SplittableRandom random = new SplittableRandom();
   private final ContentHash snapshotId;
@@ -39,7 +30,7 @@ final class SmallRunSource {
     int flowIndex = (int) Math.pow(flowTexts.length + 1, random.nextDouble()) - 1;
     int runIndex = runCounts[flowIndex]++ % RUNS_PER_FLOW;
     if (runIndex == 0) {
-      flowTexts[flowIndex] = FLOW.formatted(flowIndex, random.nextLong(1, 1L << 50));
+      flowTexts[flowIndex] = createFlow(flowIndex, random.nextLong(1, 1L << 50));
     }
     Instant from =
         Times.toInstant(TradeHistory.START_TIME + runIndex * Times.MINUTE * WINDOWS_PER_RUN);
@@ -48,5 +39,18 @@ final class SmallRunSource {
         .setFrom(from)
         .setTo(from.plus(Duration.ofMinutes(WINDOWS_PER_RUN)))
         .build();
+  }
+
+  /** A new {@code scale} gives a flow without published windows. */
+  private static String createFlow(int flowIndex, long scale) {
+    return """
+    flow commit_rate_%d
+    input commit_trades
+    bar 1m
+    let volume = ts_sum(sum(commit_trades.size), 10, min_count = 1)
+    output scaled_volume = volume * %d
+    output rank = cs_rank(volume)
+    """
+        .formatted(flowIndex, scale);
   }
 }

@@ -175,8 +175,9 @@ class PublicationIT {
     cluster.runCli("import", dataset, tradesFile).requireOutput();
     client.sealSnapshot(List.of(dataset), null);
     String flow =
-        "flow volume\ninput %s as trades\nbar 1h\noutput volume = ts_sum(sum(trades.size), 5, min_count = 1)";
-    return RunRequest.builder(flow.formatted(dataset)).setTo(END).build();
+        "flow volume\ninput %s as trades\nbar 1h\noutput volume = ts_sum(sum(trades.size), 5, min_count = 1)"
+            .formatted(dataset);
+    return RunRequest.builder(flow).setTo(END).build();
   }
 
   private static String submitAndAwaitLease(RunRequest request) {
