@@ -35,8 +35,10 @@ public final class WorkerNode implements AutoCloseable {
   private static final long SMALL_SEGMENT_BYTE_COUNT = HEAP_BYTE_COUNT * 8 / 100;
   private static final long READ_AHEAD_BYTE_COUNT = HEAP_BYTE_COUNT * 16 / 100;
 
-  /** The JVM's limit on native buffers defaults to the heap's. */
-  private static final long NATIVE_VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 60 / 100;
+  /** Unlike replays' views, these count toward the JVM's limit on direct buffers. */
+  private static final long LIVE_VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 60 / 100;
+
+  private static final long REPLAY_VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 2;
 
   private final ExecutorService taskThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-", 0).factory());
@@ -49,9 +51,7 @@ public final class WorkerNode implements AutoCloseable {
     InputServices inputs = createInputServices(context, options, scratchMemory);
     barService = new BarService(context, plans, inputs.segments(), BAR_CACHE_BYTE_COUNT);
     var barLoader = new BarLoader(barService, READ_AHEAD_BYTE_COUNT / options.slotCount());
-    TaskRunner runner =
-        createRunner(
-            plans, inputs, barLoader, new ViewMemory(scratchMemory, NATIVE_VIEW_BYTE_COUNT));
+    TaskRunner runner = createRunner(plans, inputs, barLoader, scratchMemory);
     session =
         WorkerSession.start(
             context,
@@ -93,10 +93,12 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private static TaskRunner createRunner(
-      PlanCache plans, InputServices inputs, BarLoader barLoader, ViewMemory viewMemory) {
+      PlanCache plans, InputServices inputs, BarLoader barLoader, ScratchMemory scratchMemory) {
     var batchDriver = new BatchDriver(inputs.manifests(), barLoader);
-    var replayDriver = new ReplayDriver(inputs, viewMemory);
-    var liveDriver = new LiveDriver(inputs, new LiveInputs(inputs, viewMemory), batchDriver);
+    var replayDriver =
+        new ReplayDriver(inputs, new ViewMemory(scratchMemory, REPLAY_VIEW_BYTE_COUNT));
+    var liveInputs = new LiveInputs(inputs, new ViewMemory(scratchMemory, LIVE_VIEW_BYTE_COUNT));
+    var liveDriver = new LiveDriver(inputs, liveInputs, batchDriver);
     return new TaskRunner(
         plans,
         inputs.manifests(),

@@ -7,6 +7,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.engine.bars.live.Sharding;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.gate.InputState;
@@ -38,6 +39,12 @@ final class SharedFolder {
   /** A longer advance, as after a pause, would queue too many segments and steps. */
   private static final int MAX_PREFETCHED_SEGMENT_COUNT = 256;
 
+  /** Nothing else in a worker uses the common pool, so batch work cannot queue ahead in it. */
+  private static final Sharding SHARDING =
+      new Sharding(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+          tasks -> tasks.parallelStream().forEach(Runnable::run));
+
   private final InputServices inputs;
   private final LiveFolder folder;
   private final Map<String, Manifest> lastAdvances = new TreeMap<>();
@@ -61,7 +68,8 @@ final class SharedFolder {
         new LiveFolder(
             findFrontier(),
             inputs.segments(),
-            (byteCount, _) -> memory.allocate(byteCount, Arena.ofAuto()));
+            (byteCount, _) -> memory.allocate(byteCount, Arena.ofAuto()),
+            SHARDING);
     lastAdvances.forEach(
         (name, manifest) -> manifest.segments().forEach(segment -> folder.append(name, segment)));
   }
