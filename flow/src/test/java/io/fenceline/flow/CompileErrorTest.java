@@ -98,6 +98,13 @@ class CompileErrorTest {
   void refusesFlowsBeyondTheSizeLimits() {
     assertRefused("output x = " + "(".repeat(5_000) + "1" + ")".repeat(5_000), "levels deep");
     assertRefused("output x = 1" + " + 1".repeat(50_000), "levels deep");
+    assertRefused(
+        CLOSE
+            + "let list = ["
+            + "c,".repeat(64)
+            + "];"
+            + repeatLine(2_000, "let a%s = cs_slope(c, list, 1);"),
+        "more than 100000 expressions");
     assertRefused("#".repeat(300_000), "exceed 262144 characters");
     assertRefused(
         "let a0 = trades.price;" + repeatLine(40, "let a%2$s = a%1$s + a%1$s;"),
@@ -110,6 +117,13 @@ class CompileErrorTest {
             + repeatLine(6_000, "let a%2$s = a%1$s + %1$s;")
             + "output x = a6000",
         "12001 distinct expressions");
+  }
+
+  @Test
+  void errorInAFunctionNamesTheCallAndTheDefinition() {
+    assertThatThrownBy(() -> compileBody(CLOSE + "let f(n) = lag(c, n);output x = f(1) + f(-1)"))
+        .hasMessageStartingWith("flow:7:19: Error in the function 'f'")
+        .hasMessageContaining("flow:6:19: n = -1");
   }
 
   @Test

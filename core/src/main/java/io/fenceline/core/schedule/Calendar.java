@@ -26,11 +26,12 @@ public record Calendar(long[] opens, long[] closes) {
     }
     for (int session = 0; session < opens.length; session++) {
       if (closes[session] <= opens[session]
+          || Long.compareUnsigned(closes[session] - opens[session], 7 * Times.DAY) > 0
           || (session > 0 && opens[session] < closes[session - 1])) {
         throw new FencelineException(
             ErrorCode.INVALID_INPUT,
-            ("Session %d (open=%s, close=%s) must close after it opens, and must not open before"
-                    + " the previous session closes")
+            ("Session %d (open=%s, close=%s) must close within 7 days after it opens, and must"
+                    + " not open before the previous session closes")
                 .formatted(
                     session + 1, Times.format(opens[session]), Times.format(closes[session])));
       }

@@ -2,6 +2,7 @@ package io.fenceline.flow.check;
 
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Parameter;
+import io.fenceline.flow.syntax.CompileException;
 import io.fenceline.flow.syntax.Expression;
 import io.fenceline.flow.syntax.Position;
 import io.fenceline.flow.syntax.Statement;
@@ -34,7 +35,7 @@ final class ExpressionChecker {
   private final CallLowering lowering;
   private final Map<String, Definition<Value>> values = new HashMap<>();
   private final Map<String, Definition<Statement.FunctionDeclaration>> functions = new HashMap<>();
-  private int expressionCount;
+  private long expressionCount;
   private int depth;
 
   ExpressionChecker(Declarations declarations, CallLowering lowering) {
@@ -81,11 +82,7 @@ final class ExpressionChecker {
           "The expression is nested more than %s levels deep".formatted(MAX_DEPTH),
           "Split it with 'let'.");
     }
-    if (++expressionCount > MAX_EXPRESSION_COUNT) {
-      throw position.createError(
-          "The flow expands to more than %s expressions".formatted(MAX_EXPRESSION_COUNT),
-          "Keep the result of a repeated call in a 'let', or split the flow.");
-    }
+    countExpressions(1, position);
     Value value =
         switch (expression) {
           case Expression.NumberLiteral number -> lowering.lowerNumber(number.value());
@@ -105,8 +102,29 @@ final class ExpressionChecker {
               .formatted(bars.term().getLookbackBars(), Parameter.MAX_BAR_COUNT),
           "Use longer bars or smaller bar counts.");
     }
+    if (expression instanceof Expression.Name) {
+      countExpressions(getExpandedSize(value), position);
+    }
     depth--;
     return new Argument(value, position);
+  }
+
+  private void countExpressions(long count, Position position) {
+    expressionCount += count;
+    if (expressionCount > MAX_EXPRESSION_COUNT) {
+      throw position.createError(
+          "The flow expands to more than %s expressions".formatted(MAX_EXPRESSION_COUNT),
+          "Keep the result of a repeated call in a 'let', or split the flow.");
+    }
+  }
+
+  /** Returns the work that one use of a name causes, in expressions. */
+  private static long getExpandedSize(Value value) {
+    return switch (value) {
+      case Value.Elements list -> list.elements().size();
+      case Value.Records records -> records.size();
+      default -> 0;
+    };
   }
 
   // A loop needs fewer stack frames for each level of nesting than a stream.
@@ -183,13 +201,19 @@ final class ExpressionChecker {
         function.content().parameters().stream()
             .map(name -> Parameter.of(name.text(), Parameter.Kind.ANY_VALUE))
             .toList();
-    return checkExpression(
-            function.content().body(),
-            new Frame(
-                function.ordinal(),
-                ArgumentMatcher.matchArguments(
-                    parameters, call, checkExpressions(arguments, frame))))
-        .value();
+    var bodyFrame =
+        new Frame(
+            function.ordinal(),
+            ArgumentMatcher.matchArguments(parameters, call, checkExpressions(arguments, frame)));
+    try {
+      return checkExpression(function.content().body(), bodyFrame).value();
+    } catch (CompileException e) {
+      boolean isOutermostCall = frame.visibleCount() == getDefinitionCount();
+      throw isOutermostCall
+          ? call.position()
+              .createError("Error in the function '%s'".formatted(call.name()), e.getMessage())
+          : e;
+    }
   }
 
   private static <T> Optional<T> findVisible(

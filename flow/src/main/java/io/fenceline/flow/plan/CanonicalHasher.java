@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** Hashes the parts of a plan without ambiguity, as docs/formats/flow.md specifies. */
 final class CanonicalHasher {
@@ -47,9 +48,12 @@ final class CanonicalHasher {
     return this;
   }
 
-  CanonicalHasher addInput(Input input) {
-    addHash(input.datasetId());
-    return input.keys() == null ? addLong(-1) : addAll(input.keys(), CanonicalHasher::addText);
+  static ContentHash hashInput(Input input) {
+    var hasher = new CanonicalHasher("input").addHash(input.datasetId());
+    return (input.keys() == null
+            ? hasher.addLong(-1)
+            : hasher.addAll(input.keys(), CanonicalHasher::addText))
+        .finishHash();
   }
 
   CanonicalHasher addCall(OperatorDefinition operator, Options options) {
@@ -66,7 +70,8 @@ final class CanonicalHasher {
     }
   }
 
-  CanonicalHasher addExpression(RecordExpression expression) {
+  CanonicalHasher addExpression(
+      RecordExpression expression, Function<Input, ContentHash> inputIds) {
     return switch (expression) {
       case RecordExpression.Constant constant -> addText("constant").addDouble(constant.value());
       case RecordExpression.Text text -> addText("text").addText(text.value());
@@ -75,11 +80,14 @@ final class CanonicalHasher {
       case RecordExpression.InSession _ -> addText("in_session");
       case RecordExpression.Elementwise call ->
           addText(call.operator().getCanonicalName())
-              .addAll(call.arguments(), CanonicalHasher::addExpression);
+              .addAll(call.arguments(), (_, argument) -> addExpression(argument, inputIds));
       case RecordExpression.Previous previous ->
-          addText("previous").addExpression(previous.value()).addLong(previous.maxAge());
+          addText("previous").addExpression(previous.value(), inputIds).addLong(previous.maxAge());
       case RecordExpression.AsOf asOf ->
-          addText("asof").addInput(asOf.input()).addExpression(asOf.value()).addLong(asOf.maxAge());
+          addText("asof")
+              .addHash(inputIds.apply(asOf.input()))
+              .addExpression(asOf.value(), inputIds)
+              .addLong(asOf.maxAge());
     };
   }
 

@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,6 +29,7 @@ public final class PlanBuilder {
   private final Schedule schedule;
   private final ContentHash barsId;
   private final Map<ContentHash, Integer> nodeIds = new HashMap<>();
+  private final Map<String, ContentHash> inputIds = new HashMap<>();
   private final List<Term> terms = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
@@ -69,17 +69,22 @@ public final class PlanBuilder {
     ContentHash contentId =
         new CanonicalHasher("aggregate")
             .addHash(barsId)
-            .addInput(input)
+            .addHash(getInputId(input))
             .addText(operator.getCanonicalName())
             .addAll(
                 where == null ? List.of(value) : List.of(value, where),
-                CanonicalHasher::addExpression)
+                (hasher, expression) -> hasher.addExpression(expression, this::getInputId))
             .addLong(maxAge)
             .finishHash();
     return createTerm(
         new Typing(operator.getResultType(value.type()), true, false),
         List.of(),
         _ -> new Node.Aggregate(input, operator, value, where, maxAge, contentId));
+  }
+
+  /** Cached, because an input can list thousands of keys. */
+  private ContentHash getInputId(Input input) {
+    return inputIds.computeIfAbsent(input.name(), _ -> CanonicalHasher.hashInput(input));
   }
 
   public void addOutput(String name, Term term) {
@@ -129,8 +134,7 @@ public final class PlanBuilder {
             .addLong(schedule.getWindowDuration())
             .addLong(schedule.getDelay())
             .addAll(
-                inputs.stream().sorted(Comparator.comparing(Input::datasetId)).toList(),
-                CanonicalHasher::addInput)
+                inputs.stream().map(this::getInputId).sorted().toList(), CanonicalHasher::addHash)
             .addAll(
                 new TreeMap<>(parameters).entrySet(),
                 (hasher, entry) -> hasher.addText(entry.getKey()).addDouble(entry.getValue()))

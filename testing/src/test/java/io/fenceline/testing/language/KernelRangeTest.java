@@ -1,0 +1,172 @@
+package io.fenceline.testing.language;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.testing.reference.RecordVersion;
+import io.fenceline.testing.reference.ReferenceEvaluator;
+import io.fenceline.testing.reference.TestCatalog;
+import io.fenceline.testing.reference.TestDataset;
+import io.fenceline.testing.reference.WindowRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the engine with the reference at sizes and magnitudes that generated flows lack. */
+class KernelRangeTest {
+  private static final Schema SCHEMA =
+      Schema.of(
+          new Schema.Column("x", ColumnType.FLOAT64), new Schema.Column("y", ColumnType.FLOAT64));
+  private static final int SAMPLE_COUNT = 7;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 255, 257, 1_100})
+  void longLookbacks(int n) {
+    List<String> expressions =
+        new ArrayList<>(
+            List.of(
+                "lag(x, N)",
+                "diff(x, N)",
+                "ffill(if(x > 0.99, x, null), N)",
+                "ts_product(0.5 + x, N, min_count = 2)"));
+    for (String name :
+        "sum mean min max count std median rank argmin argmax decay_linear".split(" ", -1)) {
+      expressions.add("ts_" + name + "(x, N, min_count = 2)");
+    }
+    for (String call :
+        List.of(
+            "ts_corr(x, y, N",
+            "ts_quantile(x, N, 0.93",
+            "ts_ewma(x, N, 40",
+            "ts_ewma(if(x > 0.99, y, null), N, 0.05",
+            "ts_forecast(x, [x, y], N",
+            "panel_forecast(x, [x, y], N")) {
+      expressions.add(call + ", min_count = 2)");
+    }
+    expressions.replaceAll(expression -> expression.replace("N", Integer.toString(n)));
+
+    assertAgreement(5, 3 * n, random::nextDouble, expressions);
+  }
+
+  @Test
+  void wideCrossSectionsWithTiesAndNearlyEqualValues() {
+    DoubleSupplier values =
+        () -> random.nextBoolean() ? random.nextGaussian() : 1 + random.nextInt(50) * Math.ulp(1.0);
+
+    assertAgreement(
+        700,
+        2,
+        values,
+        List.of(
+            "cs_rank(x)",
+            "cs_rank(x, by = y > 1)",
+            "cs_top(x, 200)",
+            "cs_quantile(x, 0.1)",
+            "cs_zscore(x)",
+            "cs_residual(x, [y])"));
+  }
+
+  @Test
+  void momentsAreAccurateRelativeToTheSpread() {
+    assertAgreement(
+        9,
+        100,
+        () -> 1e12 + random.nextDouble(),
+        List.of(
+            "ts_var(x, 30, min_count = 5)",
+            "ts_cov(x, y, 30, min_count = 5)",
+            "ts_corr(x, y, 30, min_count = 5)",
+            "ts_beta(x, y, 30, min_count = 5)",
+            "cs_std(x)",
+            "cs_corr(x, y)"));
+  }
+
+  @Test
+  void functionsCoverTheWholeRangeOfNumbers() {
+    double[] specials = {
+      0, -0.0, 1, -1, 2, -3, 0.5, 709.7, 709.8, -745, Double.MIN_VALUE, Double.MAX_VALUE
+    };
+    DoubleSupplier values =
+        () ->
+            switch (random.nextInt(3)) {
+              case 0 -> specials[random.nextInt(specials.length)];
+              case 1 -> Math.scalb(random.nextDouble(-1, 1), random.nextInt(-12, 12));
+              default -> Math.scalb(random.nextDouble(-1, 1), random.nextInt(-1_070, 1_024));
+            };
+
+    assertAgreement(
+        500,
+        SAMPLE_COUNT,
+        values,
+        List.of(
+            "log(x)",
+            "exp(x)",
+            "tanh(x) / x",
+            "pow(x, y)",
+            "pow(x, 2)",
+            "pow(x, 0.5)",
+            "sqrt(x)",
+            "x + y",
+            "x * y",
+            "x / y",
+            "x < y",
+            "x == y",
+            "x and y",
+            "sign(x)",
+            "floor(x)"));
+  }
+
+  /** Evaluates every window incrementally, and compares evenly spaced ones with the reference. */
+  private void assertAgreement(
+      int keyCount, int barCount, DoubleSupplier values, List<String> expressions) {
+    TestCatalog catalog = generateCatalog(keyCount, barCount, values);
+    String outputs =
+        IntStream.range(0, expressions.size())
+            .mapToObj(index -> "output z" + index + " = " + expressions.get(index))
+            .collect(joining("\n"));
+    Plan plan =
+        catalog.compileFlow(
+            "input ticks\nbar 1s\nlet x = last(ticks.x)\nlet y = last(ticks.y)\n" + outputs);
+    var reference = new ReferenceEvaluator(plan, catalog.datasets());
+
+    List<WindowRows> actual =
+        Driver.BATCH.computeRows(plan, catalog, new WindowRange(0, barCount), random);
+
+    for (int window = barCount - 1; window >= 0; window -= Math.ceilDiv(barCount, SAMPLE_COUNT)) {
+      assertThat(reference.evaluateWindow(window).findDifference(actual.get(window)))
+          .as(outputs)
+          .isEmpty();
+    }
+  }
+
+  /** A tenth of the cells is empty, and a tenth is revised at any later time. */
+  private TestCatalog generateCatalog(int keyCount, int barCount, DoubleSupplier values) {
+    List<RecordVersion> versions = new ArrayList<>();
+    for (int cell = 0; cell < keyCount * barCount; cell++) {
+      long time = cell / keyCount * Times.SECOND;
+      int versionCount = (random.nextInt(10) + 7) / 8;
+      for (int version = 0; version < versionCount; version++) {
+        versions.add(
+            RecordVersion.of(
+                "K" + (cell % keyCount),
+                time,
+                time + version * random.nextLong(barCount * Times.SECOND),
+                Map.of("x", values.getAsDouble(), "y", values.getAsDouble())));
+      }
+    }
+    return TestCatalog.of(new TestDataset("ticks", SCHEMA, versions));
+  }
+}
