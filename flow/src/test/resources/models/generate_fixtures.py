@@ -41,7 +41,7 @@ def generate_features(random: np.random.Generator, row_count: int) -> Matrix:
 
 def main() -> None:
     random = np.random.default_rng(1)
-    training, features = generate_features(random, 1000), generate_features(random, 80)
+    training, features = generate_features(random, 1000), generate_features(random, 150)
     # The last feature is missing only at prediction time.
     training[:, 2] = np.nan_to_num(training[:, 2])
     labels = (np.nan_to_num(training, nan=1.5).sum(axis=1) > 0.3).astype(float)

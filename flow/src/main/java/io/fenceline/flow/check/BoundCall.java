@@ -17,7 +17,6 @@ import java.util.Optional;
 /** The arguments of one call, matched with the operator's parameters and validated. */
 final class BoundCall {
   private static final int MAX_REGRESSOR_COUNT = 64;
-  private static final int MAX_LIST_LENGTH = 1_000;
 
   private final OperatorDefinition operator;
   private final Position position;
@@ -101,7 +100,9 @@ final class BoundCall {
     List<Argument> elements =
         argument.requireKind(Value.Elements.class, "a list", "[x1, x2]").elements();
     int maxLength =
-        operator.getParameters().contains(Parameter.RIDGE) ? MAX_REGRESSOR_COUNT : MAX_LIST_LENGTH;
+        operator.getParameters().contains(Parameter.RIDGE)
+            ? MAX_REGRESSOR_COUNT
+            : Parameter.MAX_LIST_LENGTH;
     if (elements.isEmpty() || elements.size() > maxLength) {
       throw argument
           .position()

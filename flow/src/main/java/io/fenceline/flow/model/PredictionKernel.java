@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class PredictionKernel implements ElementwiseKernel {
   private final DoubleFunction<String> stringDecoder;
   private double modelCode;
-  private @Nullable TreeModel model;
+  private @Nullable TreeScorer scorer;
 
   public PredictionKernel(DoubleFunction<String> stringDecoder) {
     this.stringDecoder = stringDecoder;
@@ -22,10 +22,10 @@ public final class PredictionKernel implements ElementwiseKernel {
       Arrays.fill(result, 0, count, Double.NaN);
       return;
     }
-    if (model == null || code != modelCode) {
-      model = TreeModel.decode(stringDecoder.apply(code));
+    if (scorer == null || code != modelCode) {
+      scorer = new TreeScorer(TreeModel.decode(stringDecoder.apply(code)));
       modelCode = code;
     }
-    model.scoreRows(Arrays.copyOfRange(arguments, 1, arguments.length), result, count);
+    scorer.scoreRows(Arrays.copyOfRange(arguments, 1, arguments.length), result, count);
   }
 }

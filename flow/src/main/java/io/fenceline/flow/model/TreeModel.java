@@ -3,6 +3,7 @@ package io.fenceline.flow.model;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.flow.operator.Parameter;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +48,9 @@ public record TreeModel(
   private record Header(int formatVersion) {}
 
   public TreeModel {
+    requireSupported(
+        featureCount >= 1 && featureCount <= Parameter.MAX_LIST_LENGTH,
+        "featureCount=" + featureCount);
     for (List<TreeNode> tree : trees) {
       Objects.checkIndex(0, tree.size());
       for (int index = 0; index < tree.size(); index++) {
@@ -105,39 +109,5 @@ public record TreeModel(
     if (!supported) {
       throw new IllegalArgumentException(feature + " is not supported");
     }
-  }
-
-  /** Scores the first {@code count} elements of {@code features}, an array for each feature. */
-  public void scoreRows(double[][] features, double[] result, int count) {
-    if (features.length != featureCount) {
-      throw new FencelineException(
-          ErrorCode.OPERATOR_FAILED,
-          "predict was given %s features, but the model version has featureCount=%s"
-              .formatted(features.length, featureCount));
-    }
-    double[] row = new double[featureCount];
-    for (int index = 0; index < count; index++) {
-      for (int feature = 0; feature < featureCount; feature++) {
-        row[feature] = library.roundFeature(features[feature][index]);
-      }
-      double prediction = scoreRow(row);
-      result[index] = Double.isFinite(prediction) ? prediction : Double.NaN;
-    }
-  }
-
-  private double scoreRow(double[] row) {
-    double sum = bias;
-    for (List<TreeNode> tree : trees) {
-      TreeNode node = tree.getFirst();
-      while (!node.isLeaf()) {
-        node = tree.get(node.selectChild(row[node.feature()]));
-      }
-      sum += node.value();
-    }
-    return switch (link) {
-      case IDENTITY -> scale * sum;
-      case LOGISTIC -> 1 / (1 + StrictMath.exp(-scale * sum));
-      case EXPONENTIAL -> StrictMath.exp(scale * sum);
-    };
   }
 }

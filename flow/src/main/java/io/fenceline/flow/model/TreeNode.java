@@ -19,11 +19,4 @@ public record TreeNode(
   boolean isLeaf() {
     return feature < 0;
   }
-
-  int selectChild(double featureValue) {
-    if (Double.isNaN(featureValue) || (zeroIsMissing && featureValue == 0)) {
-      return missing;
-    }
-    return featureValue <= value ? left : right;
-  }
 }

@@ -24,6 +24,8 @@ public record Parameter(
   /** The greatest bar count, and the greatest lookback of a flow. */
   public static final int MAX_BAR_COUNT = 1_000_000;
 
+  public static final int MAX_LIST_LENGTH = 1_000;
+
   public static final Parameter N = barCount("n", 1);
   public static final Parameter MIN_COUNT =
       integer("min_count", 1, Integer.MAX_VALUE).withDefault("n");

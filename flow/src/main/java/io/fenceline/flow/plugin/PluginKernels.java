@@ -84,10 +84,12 @@ final class PluginKernels {
 
   private static double[] concatenateSeries(double[][] rows, int[] keys) {
     double[] column = new double[keys.length * rows.length];
-    Arrays.setAll(
-        column,
-        index ->
-            WindowResult.canonicalizeValue(rows[index % rows.length][keys[index / rows.length]]));
+    for (int position = 0; position < rows.length; position++) {
+      for (int index = 0; index < keys.length; index++) {
+        column[index * rows.length + position] =
+            WindowResult.canonicalizeValue(rows[position][keys[index]]);
+      }
+    }
     return column;
   }
 

@@ -34,7 +34,7 @@ class TreeModelTest {
     for (var entry : expected.predictions().entrySet()) {
       TreeModel model = TreeModel.decode(TreeModel.parseFile(readFile(entry.getKey())).encode());
       double[] actual = new double[columns[0].length];
-      model.scoreRows(columns, actual, actual.length);
+      new TreeScorer(model).scoreRows(columns, actual, actual.length);
 
       // XGBoost sums its trees in float32.
       double tolerance = model.library() == TreeModel.Library.XGBOOST ? 1e-6 : 1e-14;
@@ -71,7 +71,7 @@ class TreeModelTest {
   void refusesWrongFeatureCount() throws IOException {
     TreeModel model = TreeModel.parseFile(readFile("lightgbm_regression.txt"));
 
-    assertThatThrownBy(() -> model.scoreRows(new double[2][1], new double[1], 1))
+    assertThatThrownBy(() -> new TreeScorer(model).scoreRows(new double[2][1], new double[1], 1))
         .hasMessageContaining("featureCount=3");
   }
 

@@ -1,0 +1,120 @@
+package io.fenceline.flow.model;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.flow.kernel.Nulls;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Scores a {@link TreeModel}. A block of rows descends each tree one level at a time, without
+ * branches, because the outcome of a split is unpredictable. Not thread-safe.
+ */
+final class TreeScorer {
+  private static final int BLOCK_ROW_COUNT = 128;
+
+  // Each feature has a column for each combination of these flags. In it, a missing value is the
+  // infinity that selects the right or the left child.
+  private static final int MISSING_IS_RIGHT = 1;
+  private static final int ZERO_IS_MISSING = 2;
+  private static final int COLUMNS_PER_FEATURE = 4;
+
+  /** Node i has the children at 2i and 2i + 1. A leaf is its own child. */
+  private record FlatTree(int depth, int[] columnOffsets, double[] values, int[] children) {}
+
+  private final TreeModel model;
+  private final List<FlatTree> trees;
+  private final double[] columns;
+  private final int[] nodes = new int[BLOCK_ROW_COUNT];
+  private final double[] sums = new double[BLOCK_ROW_COUNT];
+
+  TreeScorer(TreeModel model) {
+    this.model = model;
+    trees = model.trees().stream().map(TreeScorer::flattenTree).toList();
+    columns = new double[model.featureCount() * COLUMNS_PER_FEATURE * BLOCK_ROW_COUNT];
+  }
+
+  private static FlatTree flattenTree(List<TreeNode> tree) {
+    int[] depths = new int[tree.size()];
+    int[] columnOffsets = new int[tree.size()];
+    double[] values = new double[tree.size()];
+    int[] children = new int[2 * tree.size()];
+    for (int index = tree.size() - 1; index >= 0; index--) {
+      TreeNode node = tree.get(index);
+      values[index] = clampToFinite(node.value());
+      children[2 * index] = node.isLeaf() ? index : node.left();
+      children[2 * index + 1] = node.isLeaf() ? index : node.right();
+      if (!node.isLeaf()) {
+        int flags =
+            (node.missing() == node.right() ? MISSING_IS_RIGHT : 0)
+                | (node.zeroIsMissing() ? ZERO_IS_MISSING : 0);
+        columnOffsets[index] = (node.feature() * COLUMNS_PER_FEATURE + flags) * BLOCK_ROW_COUNT;
+        depths[index] = 1 + Math.max(depths[node.left()], depths[node.right()]);
+      }
+    }
+    return new FlatTree(depths[0], columnOffsets, values, children);
+  }
+
+  /** Also maps -0 to 0, so that the sign of threshold - feature decides a split. */
+  private static double clampToFinite(double value) {
+    return Math.clamp(value, -Double.MAX_VALUE, Double.MAX_VALUE) + 0.0;
+  }
+
+  /** Scores the first {@code count} elements of {@code features}, an array for each feature. */
+  void scoreRows(double[][] features, double[] result, int count) {
+    if (features.length != model.featureCount()) {
+      throw new FencelineException(
+          ErrorCode.OPERATOR_FAILED,
+          "predict was given %s features, but the model version has featureCount=%s"
+              .formatted(features.length, model.featureCount()));
+    }
+    for (int start = 0; start < count; start += BLOCK_ROW_COUNT) {
+      int rowCount = Math.min(BLOCK_ROW_COUNT, count - start);
+      loadColumns(features, start, rowCount);
+      Arrays.fill(sums, model.bias());
+      trees.forEach(tree -> addLeafValues(tree, rowCount));
+      for (int row = 0; row < rowCount; row++) {
+        result[start + row] = Nulls.toFiniteOrNull(applyLink(model.scale() * sums[row]));
+      }
+    }
+  }
+
+  private void loadColumns(double[][] features, int start, int rowCount) {
+    for (int column = 0; column < features.length * COLUMNS_PER_FEATURE; column++) {
+      double[] feature = features[column / COLUMNS_PER_FEATURE];
+      double missing =
+          (column & MISSING_IS_RIGHT) != 0 ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+      for (int row = 0; row < rowCount; row++) {
+        double value = model.library().roundFeature(feature[start + row]);
+        boolean isMissing = Double.isNaN(value) || (value == 0 && (column & ZERO_IS_MISSING) != 0);
+        columns[column * BLOCK_ROW_COUNT + row] = isMissing ? missing : clampToFinite(value);
+      }
+    }
+  }
+
+  private void addLeafValues(FlatTree tree, int rowCount) {
+    int[] columnOffsets = tree.columnOffsets();
+    double[] values = tree.values();
+    int[] children = tree.children();
+    Arrays.fill(nodes, 0);
+    for (int level = 0; level < tree.depth(); level++) {
+      for (int row = 0; row < rowCount; row++) {
+        int node = nodes[row];
+        long isRight =
+            Double.doubleToRawLongBits(values[node] - columns[columnOffsets[node] + row]) >>> 63;
+        nodes[row] = children[2 * node + (int) isRight];
+      }
+    }
+    for (int row = 0; row < rowCount; row++) {
+      sums[row] += values[nodes[row]];
+    }
+  }
+
+  private double applyLink(double sum) {
+    return switch (model.link()) {
+      case IDENTITY -> sum;
+      case LOGISTIC -> 1 / (1 + StrictMath.exp(-sum));
+      case EXPONENTIAL -> StrictMath.exp(sum);
+    };
+  }
+}
