@@ -1,0 +1,41 @@
+# Start-up time of a command
+
+## Problem
+
+The target for a CLI call is 400 ms. `cluster status` took about 800 ms, although only the invoked
+command is given to picocli and the client uses `HttpURLConnection`. The request itself takes 9 ms.
+
+All figures are medians of 7 with their range, on 8 pinned vCPUs of a 32-vCPU machine whose other
+vCPUs were busy. Differences below 50 ms are noise.
+
+## Options
+
+| JVM alone, without the launcher script | ms |
+| --- | --- |
+| `java -version`: the floor | 41 (38-43) |
+| No cache | 792 (606-851) |
+| AppCDS. With our module options it also printed an error on stdout | 525 (436-561) |
+| Ahead-of-time cache | 467 (408-588); repeated: 445 (403-505) |
+| The same without the module options | 425 (357-493) |
+| The same with a fixed archive address | 460 (425-504) |
+| The same with picocli first on the class path | 437 (408-491) |
+| and without picocli's search for Groovy | 432 (348-478) |
+| and without class linking | 487 (387-556) |
+| and with only the client's jars on the class path | 401 (372-438) |
+| and with a fixed address and C1 only | 373 (346-439); another trial of C1 gained nothing |
+
+Commit f9fb4a1 keeps the ahead-of-time cache and the two picocli changes. The JVM runs old classes
+from a stale cache, so the cache's name includes a checksum of the jars' listing. C1 would slow
+`generate` and `feed send`, which also need the long class path.
+
+A class-loading log of a 484 ms call shows where the rest goes: 117 ms before `main`, 140 ms in
+picocli, 80 ms in Jackson and 43 ms searching the jars for a URL handler. I had expected picocli to be
+cached, but 169 of its classes were loaded from the jar, presumably because their bytecode version is
+too old. Jackson and the URL handler now load on two other threads meanwhile; that gain was not
+measured by itself.
+
+## Result
+
+Through `bin/fenceline`, three sessions gave 470, 548 and 520 ms at load averages of 45 to 49. That
+misses the target, and an idle machine has not been measured. The next step would be to repackage
+picocli with a newer class file version.

@@ -1,0 +1,43 @@
+# Result downloads and submission latency
+
+Figures are from a whole cluster pinned to 8 vCPUs of a 32-vCPU machine. "Before" ran at a load
+average of 69 and "after" at 47, not alternately, so only the Parquet gain is clearly beyond the
+noise: CSV and JSON Lines, which did not change, serve as the control.
+
+## Downloads
+
+The `intraday` result has 3.3 million rows. The target is 500 MB/s of Arrow. Seconds through curl:
+
+| Format | MB | Before | After (b37cdad) |
+| --- | --- | --- | --- |
+| Arrow, first three | 167 | 0.96, 0.47, 0.40 | 0.68, 0.60, 0.39 |
+| Arrow, next three | 167 | 0.42, 0.46, 0.40 | 0.33, 0.33, 0.36 |
+| Parquet | 81 | 3.39, 2.20, 2.56 | 0.80 to 1.02 |
+| CSV | 361 | 1.63, 0.87, 0.80 | 0.78, 0.81, 0.86 |
+| JSON Lines | 592 | 1.29, 0.86, 0.97 | 1.07, 0.96, 1.01 |
+
+Parquet was the worst gap: the library takes one value at a time. Giving each column its own write
+store lets the columns encode in parallel. Arrow's keys went through `setSafe` for each row, and now
+fill the offset and data buffers in bulk.
+
+Blobs are fetched and hashed ahead on other threads, so the bound is the one thread that converts and
+sends. A loopback socket carries about 2 GB/s for each core, four times what Arrow reaches. Each key
+is still decoded to a `String` and encoded again, and each value is copied several times; writing
+Arrow buffers straight from the blob would remove both, at the price of a second path for one format.
+
+## A tiny run
+
+A submission made five calls in sequence: read the snapshot, read the cluster's load, submit, register
+the flow's version, wait. Since 8ee3058 the first two overlap, and so do the last two. Medians of 300
+requests in ms, on one connection:
+
+| Request | Before | After |
+| --- | --- | --- |
+| Ping | 3.0 | 2.3 |
+| One catalog read | 7.5 | 6.3 |
+| A run whose window is published | 22.0 | 17.4 |
+| A new run, first 300 | 51.4 | 44.7 |
+| A new run, next 300 | 41.8 | 34.6 |
+
+The unchanged requests gained about as much, so the overlap's own gain is not established. The target
+of 30 ms is missed under this load, where one catalog read alone adds 4 ms.
