@@ -217,6 +217,10 @@ public final class LeaseTable {
 
   private void indexEntry(Entry entry) {
     Entry previous = entriesByToken.put(entry.lease().fenceToken(), entry);
+    // Only the lease and expiry of an element of entriesByExpiry are read.
+    if (previous != null && previous.expiryNanos() == entry.expiryNanos()) {
+      return;
+    }
     if (previous != null) {
       entriesByExpiry.remove(previous);
     }

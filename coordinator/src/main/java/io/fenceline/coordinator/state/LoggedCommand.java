@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.state;
 
-import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.nio.ByteBuffer;
@@ -16,7 +15,7 @@ public record LoggedCommand<C>(LogTime time, @Nullable C command) {
   private static final int HEADER_BYTE_COUNT = 1 + 2 * Long.BYTES;
 
   public byte[] encode() {
-    byte[] body = command == null ? new byte[0] : Codec.encode(command);
+    byte[] body = command == null ? new byte[0] : StateCodec.encode(command);
     return ByteBuffer.allocate(HEADER_BYTE_COUNT + body.length)
         .put(FORMAT_VERSION)
         .putLong(time.elapsedNanos())
@@ -37,6 +36,7 @@ public record LoggedCommand<C>(LogTime time, @Nullable C command) {
     var time = new LogTime(buffer.getLong(), buffer.getLong());
     byte[] body = new byte[buffer.remaining()];
     buffer.get(body);
-    return new LoggedCommand<>(time, body.length == 0 ? null : Codec.decode(body, commandType));
+    return new LoggedCommand<>(
+        time, body.length == 0 ? null : StateCodec.decode(body, commandType));
   }
 }

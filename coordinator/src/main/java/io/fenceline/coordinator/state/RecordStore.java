@@ -1,11 +1,13 @@
 package io.fenceline.coordinator.state;
 
-import io.fenceline.core.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** A view of a {@link KeyValueStore} whose values are encoded by {@link Codec}. Not thread-safe. */
+/**
+ * A view of a {@link KeyValueStore} whose values are encoded by {@link StateCodec}. Not
+ * thread-safe.
+ */
 public final class RecordStore {
   private final KeyValueStore store;
 
@@ -14,11 +16,12 @@ public final class RecordStore {
   }
 
   public <V> Optional<V> find(Key key, Class<V> type) {
-    return Optional.ofNullable(store.get(key.getBytes())).map(bytes -> Codec.decode(bytes, type));
+    return Optional.ofNullable(store.get(key.getBytes()))
+        .map(bytes -> StateCodec.decode(bytes, type));
   }
 
   public void put(Key key, Object value) {
-    store.put(key.getBytes(), Codec.encode(value));
+    store.put(key.getBytes(), StateCodec.encode(value));
   }
 
   public void delete(Key key) {
@@ -36,13 +39,13 @@ public final class RecordStore {
     store.scan(
         fromKey.getBytes(),
         toKey.getBytes(),
-        entry -> values.add(Codec.decode(entry.value(), type)) && values.size() < maxCount);
+        entry -> values.add(StateCodec.decode(entry.value(), type)) && values.size() < maxCount);
     return values;
   }
 
   /** Returns the value with the greatest key in [{@code minKey}, {@code maxKey}]. */
   public <V> Optional<V> findFloor(Key minKey, Key maxKey, Class<V> type) {
     return Optional.ofNullable(store.findFloor(minKey.getBytes(), maxKey.getBytes()))
-        .map(entry -> Codec.decode(entry.value(), type));
+        .map(entry -> StateCodec.decode(entry.value(), type));
   }
 }

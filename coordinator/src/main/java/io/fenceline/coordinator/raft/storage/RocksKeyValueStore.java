@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -22,10 +23,17 @@ import org.rocksdb.WriteOptions;
  * last checkpoint and the Raft log, so writes skip the write-ahead log. Not thread-safe.
  */
 public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
-  private static final long WRITE_BUFFER_BYTE_COUNT = 8L << 20;
+  private static final long WRITE_BUFFER_BYTE_COUNT = 24L << 20;
 
   private final Path directory;
-  private final Options options = RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT);
+
+  // Commits append to thousands of key ranges at once, so every leveled compaction would rewrite a
+  // whole level.
+  private final Options options =
+      RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT)
+          .setCompactionStyle(CompactionStyle.UNIVERSAL)
+          .setLevel0FileNumCompactionTrigger(10);
+
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final RocksDB database;
 
