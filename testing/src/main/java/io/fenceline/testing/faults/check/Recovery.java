@@ -1,0 +1,93 @@
+package io.fenceline.testing.faults.check;
+
+import io.fenceline.testing.faults.history.Event.Attempt;
+import io.fenceline.testing.faults.history.Event.Outage;
+import io.fenceline.testing.faults.history.Event.Provenance;
+import io.fenceline.testing.faults.history.Event.RunStatus;
+import io.fenceline.testing.faults.history.FlowSpec;
+import io.fenceline.testing.faults.history.History;
+import io.fenceline.testing.faults.history.Span;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The time from an attempt's loss of its lease to the task's next publication or its run's end. */
+record Recovery(Attempt attempt, long startTime, long endTime) {
+  private static final Duration DEADLINE = Duration.ofSeconds(60);
+
+  /** Nothing can be decided without a quorum, so recorded outages do not count. */
+  static void checkDeadline(History history, Consumer<String> violations) {
+    List<Outage> outages = history.listEvents(Outage.class);
+    for (Recovery recovery : listRecoveries(history)) {
+      long outageNanos =
+          outages.stream().mapToLong(outage -> recovery.computeOverlap(outage.span())).sum();
+      if (recovery.getDuration().minusNanos(outageNanos).compareTo(DEADLINE) > 0) {
+        violations.accept(
+            "%s was republished or failed after %s"
+                .formatted(recovery.attempt, recovery.getDuration()));
+      }
+    }
+  }
+
+  /** A roll-up publishes no window, so it has no deadline. */
+  static List<Recovery> listRecoveries(History history) {
+    Map<String, List<RunStatus>> statuses = history.groupEvents(RunStatus.class, RunStatus::runId);
+    Map<FlowSpec, List<Provenance>> provenances =
+        history.groupEvents(Provenance.class, Provenance::flow);
+    List<Recovery> recoveries = new ArrayList<>();
+    history
+        .groupEvents(Attempt.class, Attempt::runId)
+        .forEach((runId, attempts) -> {
+          for (Attempt attempt : attempts) {
+            if (attempt.isFenced() && !attempt.kind().equals("roll_up")) {
+              long startTime = Objects.requireNonNull(attempt.endTime());
+              Stream<Long> finishTimes =
+                  statuses.getOrDefault(runId, List.of()).stream()
+                      .flatMap(status -> Stream.ofNullable(status.finishTime()))
+                      .filter(time -> time >= startTime);
+              Stream<Long> publicationTimes =
+                  attempts.stream()
+                      .filter(next ->
+                          next.taskId() == attempt.taskId()
+                              && next.fenceToken() > attempt.fenceToken())
+                      .flatMap(next ->
+                          listPublicationTimes(
+                              next, provenances.getOrDefault(next.flow(), List.of())));
+              long endTime =
+                  Stream.concat(finishTimes, publicationTimes)
+                      .min(Long::compare)
+                      .orElse(Long.MAX_VALUE);
+              recoveries.add(new Recovery(attempt, startTime, Math.max(startTime, endTime)));
+            }
+          }
+        });
+    return recoveries;
+  }
+
+  Duration getDuration() {
+    return Duration.ofNanos(endTime - startTime);
+  }
+
+  /** Returns when the attempt's first window was published, and when the attempt completed. */
+  private static Stream<Long> listPublicationTimes(Attempt attempt, List<Provenance> provenances) {
+    return Stream.concat(
+        provenances.stream()
+            .filter(provenance ->
+                Objects.equals(provenance.windowEnd(), attempt.firstWindowEnd())
+                    && (attempt.kind().equals("stream")
+                        || provenance.fenceToken() >= attempt.fenceToken()))
+            .map(Provenance::commitTime),
+        attempt.outcome().equals("completed")
+            ? Stream.ofNullable(attempt.endTime())
+            : Stream.empty());
+  }
+
+  private long computeOverlap(Span span) {
+    return Math.max(
+        0, Math.min(endTime, span.receiveTime()) - Math.max(startTime, span.sendTime()));
+  }
+}

@@ -1,0 +1,33 @@
+package io.fenceline.testing.faults.history;
+
+import java.util.concurrent.TimeUnit;
+
+/** The parameters of the workload's flow. Its values are small integers, so sums are exact. */
+public record FlowSpec(String dataset, long barMillis, long delayMillis, int lookback, int offset) {
+  public long getBarNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(barMillis);
+  }
+
+  public long getDelayNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(delayMillis);
+  }
+
+  /** Returns the last window end at or before {@code time}. */
+  public long alignTime(long time) {
+    return time - Math.floorMod(time, getBarNanos());
+  }
+
+  public String formatSource() {
+    return """
+    flow fault_load_%d
+    input "%s" as d
+    bar %dms
+    delay %dms
+    output total = ts_sum(sum(d.value), %d, min_count = 1)
+    output record_count = count(d.value)
+    output last_value = last(d.value)
+    output excess = total - cs_max(total) + %d
+    """
+        .formatted(offset, dataset, barMillis, delayMillis, lookback, offset);
+  }
+}

@@ -1,0 +1,75 @@
+package io.fenceline.testing.faults.load;
+
+import static io.fenceline.testing.faults.load.JsonFields.getLong;
+import static io.fenceline.testing.faults.load.JsonFields.getText;
+import static io.fenceline.testing.faults.load.JsonFields.getTime;
+
+import io.fenceline.core.Times;
+import io.fenceline.testing.faults.history.Event.Export;
+import io.fenceline.testing.faults.history.Event.Import;
+import io.fenceline.testing.faults.history.Event.Seal;
+import io.fenceline.testing.faults.history.HistoryWriter;
+import io.fenceline.testing.faults.history.Version;
+import io.fenceline.testing.faults.load.HttpApi.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Records the imports, seals and exports of one dataset. Thread-safe. */
+record DatasetClient(HttpApi api, HistoryWriter history, String name) {
+  static final long IMPORT_PERIOD_NANOS = Times.MINUTE;
+  private static final int IMPORT_ROW_COUNT = 600;
+
+  /** Imports versions that became known in the period that ends at {@code endTime}. */
+  void importPeriod(VersionGenerator generator, long endTime) {
+    List<Version> versions = new ArrayList<>();
+    for (int age = IMPORT_ROW_COUNT - 1; age >= 0; age--) {
+      versions.add(
+          generator.createVersion(endTime - age * (IMPORT_PERIOD_NANOS / IMPORT_ROW_COUNT)));
+    }
+    Response response = api.upload(getPath("import"), VersionGenerator.formatCsv(versions));
+    response.requireBody();
+    history.writeEvent(new Import(response.span(), name, versions));
+  }
+
+  Seal sealSnapshot() {
+    Response response = api.post("snapshots", Map.of("datasets", List.of(name)));
+    JsonNode snapshot = response.parseJson();
+    JsonNode dataset = snapshot.required("datasets").required(0);
+    return history.writeEvent(
+        new Seal(
+            response.span(),
+            name,
+            getText(snapshot, "snapshot_id"),
+            getTime(dataset, "frontier"),
+            getLong(dataset, "row_count")));
+  }
+
+  /** A refusal is allowed, because a background compaction may hold the lease. */
+  void requestCompaction() {
+    api.post(getPath("compact"), Map.of());
+  }
+
+  void exportVersions() {
+    Response response =
+        api.get(getPath("export?format=jsonl&snapshot_id=" + sealSnapshot().snapshotId()));
+    history.writeEvent(
+        new Export(name, response.parseJsonLines().map(DatasetClient::parseVersion).toList()));
+  }
+
+  String getPath(String suffix) {
+    return "datasets/" + name + "/" + suffix;
+  }
+
+  private static Version parseVersion(JsonNode row) {
+    boolean deleted = row.required("deleted").asBoolean();
+    return new Version(
+        getText(row, "symbol"),
+        getTime(row, "event_time"),
+        getLong(row, "record_id"),
+        getTime(row, "known_time"),
+        deleted,
+        deleted ? 0 : getLong(row, "value"));
+  }
+}

@@ -1,0 +1,102 @@
+package io.fenceline.testing.faults.load;
+
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.testing.faults.history.Event.Delivery;
+import io.fenceline.testing.faults.history.Event.RunStatus;
+import io.fenceline.testing.faults.history.Event.ServerError;
+import io.fenceline.testing.faults.history.Event.SubscriptionEnd;
+import io.fenceline.testing.faults.history.HistoryWriter;
+import io.fenceline.testing.faults.history.ResultRow;
+import io.fenceline.testing.faults.history.Span;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** Follows a run to its end, resuming on any gateway after the last window. Not thread-safe. */
+final class Subscriber {
+  private final HttpApi api;
+  private final HistoryWriter history;
+  private final RunStatus run;
+  private long lastWindowEnd;
+  private long lastDeliveryTime;
+
+  Subscriber(DatasetClient dataset, RunStatus run) {
+    api = dataset.api();
+    history = dataset.history();
+    this.run = run;
+    lastWindowEnd = run.from();
+    lastDeliveryTime = history.getTime();
+  }
+
+  void followRun() {
+    while (!readConnection()) {
+      checkProgress();
+      Futures.sleep(HttpApi.RETRY_INTERVAL);
+    }
+    history.writeEvent(new SubscriptionEnd(run.runId()));
+  }
+
+  /** Returns true after the run's end, and false if the subscription must be resumed. */
+  private boolean readConnection() {
+    String path = "results/" + run.runId() + "/subscription?after=" + Times.format(lastWindowEnd);
+    try (var reader =
+        new BufferedReader(
+            new InputStreamReader(
+                api.openConnection(path).getInputStream(), StandardCharsets.UTF_8))) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        JsonNode event = JsonFields.parseJson(line);
+        if (event.has("end")) {
+          return true;
+        } else if (event.has("window")) {
+          recordWindow(event.required("window"));
+        } else if (event.has("error")
+            && !event.required("error").required("retryable").asBoolean()) {
+          history.writeEvent(new ServerError(path, line));
+        }
+        checkProgress();
+      }
+      return false;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void checkProgress() {
+    if (history.getTime() - lastDeliveryTime > HttpApi.RETRY_TIMEOUT.toNanos()) {
+      throw new IllegalStateException(
+          "Run %s delivered no window after %s within %s"
+              .formatted(run.runId(), Times.format(lastWindowEnd), HttpApi.RETRY_TIMEOUT));
+    }
+  }
+
+  private void recordWindow(JsonNode window) {
+    lastWindowEnd = JsonFields.getTime(window, "window_end");
+    lastDeliveryTime = history.getTime();
+    List<ResultRow> rows = new ArrayList<>();
+    for (JsonNode key : window.required("keys")) {
+      int rowIndex = rows.size();
+      rows.add(
+          new ResultRow(
+              lastWindowEnd,
+              key.asString(),
+              ResultRow.COLUMNS.stream()
+                  .map(column ->
+                      JsonFields.toDouble(
+                          window.required("values").required(column).required(rowIndex)))
+                  .toList()));
+    }
+    history.writeEvent(
+        new Delivery(
+            new Span(lastDeliveryTime, lastDeliveryTime),
+            run.runId(),
+            run.flow(),
+            lastWindowEnd,
+            JsonFields.getText(window, "content_hash"),
+            rows));
+  }
+}

@@ -1,0 +1,78 @@
+package io.fenceline.testing.faults.load;
+
+import io.fenceline.core.Times;
+import io.fenceline.testing.faults.history.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/** Generates one writer's records, a quarter of them revisions or deletions. Not thread-safe. */
+final class VersionGenerator {
+  static final List<String> KEYS = List.of("A", "B", "C", "D", "E", "F");
+  private static final int REVISABLE_RECORD_COUNT = 200;
+
+  private final SplittableRandom random;
+  private final AtomicLong lastRecordId;
+  private final List<Version> recentRecords = new ArrayList<>();
+
+  VersionGenerator(SplittableRandom random, AtomicLong lastRecordId) {
+    this.random = random;
+    this.lastRecordId = lastRecordId;
+  }
+
+  /** Keys are skewed. Some records are late, early, or exactly at the end of a bar. */
+  Version createRecord(long knownTime) {
+    long eventTime =
+        knownTime
+            - switch (random.nextInt(10)) {
+              case 0 -> random.nextLong(5 * Times.SECOND);
+              case 1 -> -random.nextLong(Times.SECOND);
+              case 2 -> knownTime % (500 * Times.MILLISECOND);
+              default -> random.nextLong(50 * Times.MILLISECOND);
+            };
+    String key = KEYS.get(random.nextInt(1 + random.nextInt(KEYS.size())));
+    var version =
+        new Version(key, eventTime, lastRecordId.incrementAndGet(), knownTime, false, drawValue());
+    recentRecords.add(version);
+    if (recentRecords.size() > REVISABLE_RECORD_COUNT) {
+      recentRecords.removeFirst();
+    }
+    return version;
+  }
+
+  Version createVersion(long knownTime) {
+    if (recentRecords.isEmpty() || random.nextInt(4) > 0) {
+      return createRecord(knownTime);
+    }
+    Version original = recentRecords.get(random.nextInt(recentRecords.size()));
+    boolean deleted = random.nextInt(4) == 0;
+    return new Version(
+        original.key(),
+        original.eventTime(),
+        original.recordId(),
+        knownTime,
+        deleted,
+        deleted ? 0 : drawValue());
+  }
+
+  static String formatCsv(List<Version> versions) {
+    return versions.stream()
+        .map(version ->
+            "%s,%s,%s,%s,%s,%s\n"
+                .formatted(
+                    version.key(),
+                    Times.format(version.eventTime()),
+                    version.recordId(),
+                    Times.format(version.knownTime()),
+                    version.deleted(),
+                    version.value()))
+        .collect(
+            Collectors.joining("", "symbol,event_time,record_id,known_time,deleted,value\n", ""));
+  }
+
+  private long drawValue() {
+    return random.nextLong(1, 1_000_000_000);
+  }
+}
