@@ -47,7 +47,7 @@ public final class LatencyLog {
         .filter(sample -> sample.startTime() >= fromTime && sample.startTime() < toTime);
   }
 
-  private static double getPercentile(double[] sorted, int percent) {
+  public static double getPercentile(double[] sorted, int percent) {
     return sorted[(int) Math.ceilDiv((long) sorted.length * percent, 100) - 1];
   }
 }

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -114,7 +113,13 @@ public final class LiveBenchmark implements Runnable {
     try (feed) {
       feed.awaitFirstRows(MarketDataset.TRADES);
       feed.awaitFirstRows(MarketDataset.QUOTES);
-      startStreams(client);
+      streams.addAll(
+          MeasuredStream.startStreams(
+              client,
+              market,
+              lags,
+              fullStreamCount + narrowStreamCount,
+              index -> index < fullStreamCount ? 0 : narrowKeyCount));
       measurePhase("WARM-UP", () -> Futures.sleep(Duration.ofSeconds(warmUpSeconds)));
       for (Phase phase : phases) {
         runPhase(phase, feed, cluster);
@@ -125,21 +130,6 @@ public final class LiveBenchmark implements Runnable {
       reports.forEach(Runnable::run);
     }
     verifyResults(client, feed.getGeneratedRowCount());
-  }
-
-  private void startStreams(FencelineClient client) {
-    var random = new SplittableRandom(seed);
-    for (int index = 0; index < fullStreamCount + narrowStreamCount; index++) {
-      int keyCount = index < fullStreamCount ? 0 : Math.min(narrowKeyCount, instrumentCount);
-      List<String> keys =
-          random
-              .ints(0, instrumentCount)
-              .distinct()
-              .limit(keyCount)
-              .mapToObj(MarketOptions::getSymbol)
-              .toList();
-      streams.add(new MeasuredStream(client, index, keys, lags));
-    }
   }
 
   private void runPhase(Phase phase, MarketFeed feed, @Nullable TestCluster cluster) {

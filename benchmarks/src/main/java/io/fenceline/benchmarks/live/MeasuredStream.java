@@ -10,15 +10,19 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.ingest.market.MarketOptions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntUnaryOperator;
 
 /** A live run of one-second windows, and a subscriber that times and keeps every window's hash. */
-final class MeasuredStream {
+public final class MeasuredStream {
   private static final String FLOW =
       """
       flow live_signals
@@ -55,6 +59,31 @@ final class MeasuredStream {
         CompletableFuture.runAsync(() -> receiveWindows(lags), Thread.ofPlatform().daemon()::start);
   }
 
+  /**
+   * Starts streams over random keys. {@code keyCounts} maps an index to their number, or to 0 for
+   * all.
+   */
+  public static List<MeasuredStream> startStreams(
+      FencelineClient client,
+      MarketOptions market,
+      LatencyLog lags,
+      int streamCount,
+      IntUnaryOperator keyCounts) {
+    var random = new SplittableRandom(market.seed());
+    List<MeasuredStream> streams = new ArrayList<>();
+    for (int index = 0; index < streamCount; index++) {
+      List<String> keys =
+          random
+              .ints(0, market.instrumentCount())
+              .distinct()
+              .limit(Math.min(keyCounts.applyAsInt(index), market.instrumentCount()))
+              .mapToObj(MarketOptions::getSymbol)
+              .toList();
+      streams.add(new MeasuredStream(client, index, keys, lags));
+    }
+    return streams;
+  }
+
   String findOwner() {
     return client.listAttempts(runId).stream()
         .filter(attempt -> attempt.kind().equals("stream") && attempt.outcome().equals("running"))
@@ -64,7 +93,7 @@ final class MeasuredStream {
   }
 
   /** Waits for the window that ends at or after {@code time}, so that no slow one is left out. */
-  void stopAfter(long time) {
+  public void stopAfter(long time) {
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     while (hashes.ceilingKey(Times.toInstant(time)) == null && !subscriber.isDone()) {
       if (System.nanoTime() - deadlineNanos > 0) {
@@ -81,7 +110,7 @@ final class MeasuredStream {
   }
 
   /** Recomputes the delivered windows, compares their hashes, and returns the run's seconds. */
-  double verifyWindows(Run.Mode mode, ContentHash snapshotId) {
+  public double verifyWindows(Run.Mode mode, ContentHash snapshotId) {
     RunRequest request =
         RunRequest.builder(flow)
             .setMode(mode)

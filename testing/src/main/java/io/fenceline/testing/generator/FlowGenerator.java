@@ -65,7 +65,7 @@ public final class FlowGenerator {
                 : ""));
     addLine("input quotes" + (random.nextInt(8) == 0 ? " keys [\"AAA\", \"NA\", \"0700\"]" : ""));
     addLine("input listing\ninput splits" + (hasCalendar ? "\ncalendar TEST" : ""));
-    addLine("bar %ss\nwindow %ss".formatted(barSeconds, barSeconds * choose(1, 1, 2, 5)));
+    addLine("bar %ss\nwindow %ss".formatted(barSeconds, barSeconds * choose(1, 1, 2, 5, 9)));
     addLine("delay " + choose("0s", "0s", "500ms", "1m", "200s"));
   }
 
@@ -111,14 +111,17 @@ public final class FlowGenerator {
   }
 
   private String generateBarExpression() {
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(14)) {
       case 0 -> generateAggregate();
       case 1, 2 -> generateCall(Family.ELEMENTWISE, this::generateOperand);
       case 3, 4, 5, 6, 7 -> generateCall(Family.TIME_SERIES, this::generateOperand);
       case 8, 9, 10 ->
           generateCall(
               random.nextInt(12) == 0 ? Family.PANEL : Family.CROSS_SECTION, this::chooseName);
-      default -> "first_release(%s)".formatted(generateOperand());
+      // The window then visits steps that only the first release needs.
+      default ->
+          choose("%s", "lag(%s, 3)", "ts_sum(%s, 12, min_count = 1)")
+              .replace("%s", "first_release(" + generateOperand() + ")");
     };
   }
 

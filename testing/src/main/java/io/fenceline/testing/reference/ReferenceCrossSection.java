@@ -3,51 +3,76 @@ package io.fenceline.testing.reference;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Node;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** The cross-sectional operators, evaluated separately for each key. */
+/** The cross-sectional operators. */
 final class ReferenceCrossSection {
   private ReferenceCrossSection() {}
 
   /** {@code arguments} holds each key's arguments in key order, with the group last. */
-  static double evaluateCall(Node.CrossSection call, List<double[]> arguments, int keyIndex) {
-    double[] own = arguments.get(keyIndex);
-    List<double[]> members = listMembers(call, arguments, own);
-    if (members.isEmpty()) {
-      return Double.NaN;
-    }
-    Options options = call.options();
-    double[] x = ReferenceStatistics.getColumn(members, 0);
-    String name = call.operator().getName().replaceFirst("^cs_", "");
-    return switch (name) {
-      case "demean" -> own[0] - ReferenceStatistics.computeMean(x);
-      case "zscore" ->
-          (own[0] - ReferenceStatistics.computeMean(x))
-              / ReferenceStatistics.reduceValues("std", x);
-      case "rank" -> ReferenceStatistics.computeRank(x, own[0]);
-      case "top" -> {
-        long greaterCount = Arrays.stream(x).filter(value -> value > own[0]).count();
-        long earlierTieCount =
-            listMembers(call, arguments.subList(0, keyIndex), own).stream()
-                .filter(row -> row[0] == own[0])
-                .count();
-        double isTop = greaterCount + earlierTieCount < options.getInt("n") ? 1 : 0;
-        yield Double.isNaN(own[0]) ? Double.NaN : isTop;
+  static double[] evaluateCall(Node.CrossSection call, List<double[]> arguments) {
+    int valueCount = call.values().size();
+    Map<Double, List<Integer>> groups =
+        IntStream.range(0, arguments.size())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    key -> call.by().isEmpty() ? 0.0 : arguments.get(key)[valueCount] + 0.0));
+    double[] result = new double[arguments.size()];
+    groups.forEach((group, keys) -> {
+      List<double[]> rows =
+          keys.stream().map(key -> Arrays.copyOf(arguments.get(key), valueCount)).toList();
+      List<double[]> members = rows.stream().filter(ReferenceElementwise::isComplete).toList();
+      ToDoubleFunction<double[]> valueOfRow =
+          group.isNaN() || members.isEmpty() ? _ -> Double.NaN : evaluateGroup(call, members);
+      for (int index = 0; index < keys.size(); index++) {
+        result[keys.get(index)] = valueOfRow.applyAsDouble(rows.get(index));
       }
-      case "residual" -> own[0] - ReferenceRegression.fitRows(members, options).predictValue(own);
-      case "slope" -> ReferenceRegression.fitRows(members, options).getSlope(options.getInt("i"));
-      default -> ReferenceStatistics.reduceRows(name, members, options);
-    };
+    });
+    return result;
   }
 
-  /** Lists the complete rows in the group of {@code own}, without their group values. */
-  private static List<double[]> listMembers(
-      Node.CrossSection call, List<double[]> arguments, double[] own) {
-    int valueCount = call.values().size();
-    return arguments.stream()
-        .filter(ReferenceElementwise::isComplete)
-        .filter(row -> call.by().isEmpty() || row[valueCount] == own[valueCount])
-        .map(row -> Arrays.copyOf(row, valueCount))
-        .toList();
+  private static ToDoubleFunction<double[]> evaluateGroup(
+      Node.CrossSection call, List<double[]> members) {
+    Options options = call.options();
+    double[] x = ReferenceStatistics.getColumn(members, 0);
+    double mean = ReferenceStatistics.computeMean(x);
+    double deviation = ReferenceStatistics.reduceValues("std", x);
+    String name = call.operator().getName().replaceFirst("^cs_", "");
+    return switch (name) {
+      case "demean" -> row -> row[0] - mean;
+      case "zscore" -> row -> (row[0] - mean) / deviation;
+      case "rank" -> {
+        // Sorted values only make the counting loop predictable, and so faster.
+        double[] sorted = Arrays.stream(x).sorted().toArray();
+        yield row -> ReferenceStatistics.computeRank(sorted, row[0]);
+      }
+      case "top" -> {
+        // The sort is stable, so ties stay in key order. Rows are compared by identity.
+        List<double[]> top =
+            members.stream()
+                .sorted(Comparator.comparingDouble(row -> 0.0 - row[0]))
+                .limit(options.getInt("n"))
+                .toList();
+        yield row -> Double.isNaN(row[0]) ? Double.NaN : Collections.frequency(top, row);
+      }
+      case "residual" -> {
+        ReferenceRegression fit = ReferenceRegression.fitRows(members, options);
+        yield row -> row[0] - fit.predictValue(row);
+      }
+      default -> {
+        double value =
+            name.equals("slope")
+                ? ReferenceRegression.fitRows(members, options).getSlope(options.getInt("i"))
+                : ReferenceStatistics.reduceRows(name, members, options);
+        yield _ -> value;
+      }
+    };
   }
 }

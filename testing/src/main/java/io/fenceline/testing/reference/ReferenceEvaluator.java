@@ -127,7 +127,8 @@ public final class ReferenceEvaluator {
               IntStream.range(0, keys.size())
                   .mapToObj(key -> getArguments(node, key, bar))
                   .toList();
-          yield mapKeys(key -> ReferenceCrossSection.evaluateCall(call, arguments, key));
+          double[] values = ReferenceCrossSection.evaluateCall(call, arguments);
+          yield mapKeys(key -> values[key]);
         }
         case Node.AtKey(int argument, String key) -> {
           int index = keys.indexOf(key);

@@ -71,8 +71,12 @@ final class ReferenceStatistics {
   }
 
   static double computeRank(double[] x, double value) {
-    long lessCount = Arrays.stream(x).filter(other -> other < value).count();
-    long equalCount = Arrays.stream(x).filter(other -> other == value).count();
+    int lessCount = 0;
+    int equalCount = 0;
+    for (double other : x) {
+      lessCount += other < value ? 1 : 0;
+      equalCount += other == value ? 1 : 0;
+    }
     return Double.isNaN(value) ? value : (lessCount + (equalCount + 1) / 2.0) / x.length;
   }
 }
