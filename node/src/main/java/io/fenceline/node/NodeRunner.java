@@ -9,6 +9,7 @@ import io.fenceline.node.config.NodeSpec;
 import io.fenceline.rpc.cluster.ClusterConfig;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.transport.Address;
 import io.fenceline.rpc.transport.NodeCredentials;
 import io.fenceline.rpc.transport.RpcServer;
@@ -32,9 +33,20 @@ public record NodeRunner(
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(4);
 
+  /**
+   * Virtual threads are not preempted, and they hash, encrypt and write bulk data. With one carrier
+   * a core, that work delays pings and progress reports until healthy nodes are taken for dead.
+   */
+  private static final int MAX_CARRIER_THREAD_COUNT = 128;
+
   /** Runs the role until the process is signalled, or the process {@code ownerPid} ends. */
   public void runNode(Function<NodeContext, AutoCloseable> roleStarter, @Nullable Long ownerPid)
       throws IOException {
+    if (spec.role() != NodeRole.COORDINATOR) {
+      System.getProperties()
+          .putIfAbsent(
+              "jdk.virtualThreadScheduler.parallelism", Integer.toString(MAX_CARRIER_THREAD_COUNT));
+    }
     if (ownerPid != null) {
       exitWithProcess(ownerPid);
     }

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  */
 public final class BlobClient {
   private static final Duration READ_HEDGE_DELAY = Duration.ofSeconds(2);
+  private static final int MIN_READ_BYTES_PER_SECOND = 8 << 20;
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_BACKOFF = Duration.ofMillis(200);
 
@@ -105,7 +106,7 @@ public final class BlobClient {
             context.getTransport(),
             new ReadBlob(blobRef.blobId(), blobRef.byteCount()),
             ranked,
-            READ_HEDGE_DELAY)) {
+            READ_HEDGE_DELAY.plusSeconds(blobRef.byteCount() / MIN_READ_BYTES_PER_SECOND))) {
       while (ensurePendingRead(call)) {
         var reply = call.pollReply();
         if (reply.isPresent() && verifyCopy(blobRef, call, reply.get())) {

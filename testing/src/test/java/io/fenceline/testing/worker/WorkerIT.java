@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 class WorkerIT {
   private static final Instant START_TIME = Instant.parse("2024-01-02T00:00:00Z");
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private static TestCluster cluster;
   private static FencelineClient client;

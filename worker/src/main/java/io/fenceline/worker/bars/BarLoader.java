@@ -84,7 +84,7 @@ public final class BarLoader {
   }
 
   private BarBlock awaitBlock(TaskContext task, CompletableFuture<BarBlock> pendingBlock) {
-    BarBlock block = task.awaitWork(pendingBlock, service::getFinishedBlockCount);
+    BarBlock block = task.awaitWork(pendingBlock, service::getProgressCount);
     task.addProgress(block.getByteCount());
     return block;
   }

@@ -11,17 +11,15 @@ import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.cluster.Rendezvous;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.worker.WorkerProtocol.DropBarCache;
 import io.fenceline.worker.bars.BarCache.Origin;
 import io.fenceline.worker.bars.GetBarBlocks.GroupDefinition;
+import io.fenceline.worker.bars.GetBarBlocks.Reply;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
 import java.util.List;
@@ -30,27 +28,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Stage 1 as a cache that is distributed over the workers.
  *
  * <p>Rendezvous hashing gives each time range of a dataset an owner, which holds its segments and
- * computes its blocks for everyone. Ownership is only a preference: if the owner fails or is slow,
- * the requester computes the blocks itself. Thread-safe.
+ * computes its blocks for everyone. Ownership is only a preference: if the owners fail, the
+ * requester computes the blocks itself. Thread-safe.
  */
 public final class BarService implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BarService.class);
-
   /** Scanning fewer rows costs less than two round trips. */
   private static final long MIN_SHARED_ROW_COUNT = 50_000;
 
-  private final NodeContext context;
   private final PlanCache plans;
   private final SegmentCache segments;
   private final BarCache cache;
+  private final BlockOwners owners;
   private final ExecutorService scanThreads;
   private final Semaphore scanPermits;
   private final LongAdder computedBlockCount;
@@ -58,10 +53,14 @@ public final class BarService implements AutoCloseable {
 
   public BarService(
       NodeContext context, PlanCache plans, SegmentCache segments, long maxByteCount) {
-    this.context = context;
     this.plans = plans;
     this.segments = segments;
     cache = new BarCache(maxByteCount);
+    owners =
+        new BlockOwners(
+            context.getNodeId(),
+            context.getTransport(),
+            () -> context.getNodeDirectory().getNodes(NodeRole.WORKER));
     int threadCount = Runtime.getRuntime().availableProcessors();
     scanThreads =
         Executors.newFixedThreadPool(
@@ -84,8 +83,8 @@ public final class BarService implements AutoCloseable {
   }
 
   /** Returns a count that grows while this worker's stage 1 advances for any task. */
-  long getFinishedBlockCount() {
-    return computedBlockCount.sum() + fetchedBlockCount.sum();
+  long getProgressCount() {
+    return getLocalProgressCount() + fetchedBlockCount.sum() + owners.getProgressCount();
   }
 
   @Override
@@ -93,12 +92,12 @@ public final class BarService implements AutoCloseable {
     scanThreads.shutdownNow();
   }
 
-  private List<CompletableFuture<BarBlock>> getLocalBlocks(BarBlockGroup group) {
-    return cache.getBlocks(group, Origin.COMPUTATION, this::computeBlocks);
+  private long getLocalProgressCount() {
+    return computedBlockCount.sum() + segments.getDownloadCount();
   }
 
-  private List<BarBlock> awaitLocalBlocks(BarBlockGroup group) {
-    return getLocalBlocks(group).stream().map(Futures::await).toList();
+  private List<CompletableFuture<BarBlock>> getLocalBlocks(BarBlockGroup group) {
+    return cache.getBlocks(group, Origin.COMPUTATION, this::computeBlocks);
   }
 
   /** The permits let downloads run ahead of the scans, but not far. */
@@ -116,66 +115,49 @@ public final class BarService implements AutoCloseable {
   }
 
   private List<BarBlock> fetchOrComputeBlocks(FlowDescriptor flow, BarBlockGroup group) {
-    try {
-      Optional<NodeInfo> owner = findRemoteOwner(group);
-      if (owner.isPresent()) {
-        List<Payload> payloads = requestBlocks(owner.get(), flow, group);
-        fetchedBlockCount.add(payloads.size());
-        return payloads.stream().map(payload -> BarBlock.fromBytes(payload.getBytes())).toList();
-      }
-    } catch (FencelineException e) {
-      LOGGER.debug("Computing bar blocks locally, because their owner failed: {}", e.getMessage());
-    }
-    return awaitLocalBlocks(group);
-  }
-
-  private Optional<NodeInfo> findRemoteOwner(BarBlockGroup group) {
-    List<NodeInfo> workers =
-        context.getNodeDirectory().getNodes(NodeRole.WORKER).stream()
-            .filter(worker -> worker.isUp() && !worker.isDraining())
-            .map(NodeStatus::node)
-            .toList();
-    return Rendezvous.rankNodes(group.getPlacementKey(), workers).stream()
-        .filter(worker -> context.getTransport().isResponsive(worker.address()))
-        .findFirst()
-        .filter(worker -> !worker.nodeId().equals(context.getNodeId()));
-  }
-
-  /** The definition can hold a calendar and operator jars, so it is sent only after a miss. */
-  private List<Payload> requestBlocks(NodeInfo owner, FlowDescriptor flow, BarBlockGroup group) {
-    List<ContentHash> blockIds = listBlockIds(group);
-    try {
-      return context.getTransport().call(owner.address(), new GetBarBlocks(blockIds, null));
-    } catch (FencelineException e) {
-      if (e.getErrorCode() != ErrorCode.NOT_FOUND) {
-        throw e;
-      }
-    }
     List<Node.Aggregate> aggregates = plans.getPlan(flow).getAggregates();
     List<Integer> indexes = group.aggregates().stream().map(aggregates::indexOf).toList();
-    var definition = new GroupDefinition(flow, indexes, group.extent());
-    return context.getTransport().call(owner.address(), new GetBarBlocks(blockIds, definition));
+    Optional<List<Payload>> payloads =
+        owners.fetchBlocks(
+            group.getPlacementKey(),
+            listBlockIds(group),
+            new GroupDefinition(flow, indexes, group.extent()));
+    if (payloads.isEmpty()) {
+      return getLocalBlocks(group).stream().map(Futures::await).toList();
+    }
+    fetchedBlockCount.add(payloads.get().size());
+    return payloads.get().stream().map(payload -> BarBlock.fromBytes(payload.getBytes())).toList();
   }
 
-  private List<Payload> serveBlocks(GetBarBlocks request) {
-    return cache
-        .findBlocks(request.blockIds())
-        .orElseGet(() -> awaitLocalBlocks(rebuildGroup(request)))
-        .stream()
-        .map(block -> Payload.of(block.toBytes()))
-        .toList();
+  private Reply serveBlocks(GetBarBlocks request) {
+    List<BarBlock> blocks =
+        cache.findBlocks(request.blockIds()).orElseGet(() -> pollLocalBlocks(request));
+    return new Reply(
+        blocks.stream().map(block -> Payload.of(block.toBytes())).toList(),
+        getLocalProgressCount());
   }
 
-  private BarBlockGroup rebuildGroup(GetBarBlocks request) {
+  /** Returns no blocks if they are not ready in time. Their computation continues. */
+  private List<BarBlock> pollLocalBlocks(GetBarBlocks request) {
     GroupDefinition definition = request.definition();
     if (definition == null) {
-      throw new FencelineException(ErrorCode.NOT_FOUND, "The bar blocks are not cached");
+      return List.of();
     }
+    List<CompletableFuture<BarBlock>> blocks =
+        getLocalBlocks(rebuildGroup(definition, request.blockIds()));
+    return Futures.await(
+        CompletableFuture.allOf(blocks.toArray(CompletableFuture<?>[]::new))
+            .thenApply(_ -> blocks.stream().map(CompletableFuture::resultNow).toList())
+            .completeOnTimeout(
+                List.of(), GetBarBlocks.POLL_WAIT.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  private BarBlockGroup rebuildGroup(GroupDefinition definition, List<ContentHash> blockIds) {
     Plan plan = plans.getPlan(definition.flow());
     List<Node.Aggregate> aggregates =
         definition.aggregateIndexes().stream().map(plan.getAggregates()::get).toList();
     var group = new BarBlockGroup(aggregates, plan.getSchedule(), definition.extent());
-    if (!listBlockIds(group).equals(request.blockIds())) {
+    if (!listBlockIds(group).equals(blockIds)) {
       throw new FencelineException(
           ErrorCode.UNSUPPORTED_FORMAT, "This release defines other ids for the bar blocks");
     }

@@ -10,19 +10,25 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks another worker for the blocks of one group.
+ * Polls another worker for the blocks of one group.
  *
- * @param definition null asks only for cached blocks, and fails with {@code NOT_FOUND} otherwise
+ * @param definition null asks only for cached blocks
  */
 record GetBarBlocks(List<ContentHash> blockIds, @Nullable GroupDefinition definition)
-    implements Request<List<Payload>> {
+    implements Request<GetBarBlocks.Reply> {
+  static final Duration POLL_WAIT = Duration.ofSeconds(1);
+
+  /** The blocks, or none if they are not ready, and the owner's count of downloads and scans. */
+  record Reply(List<Payload> blocks, long progressCount) {}
+
   /** All that a worker needs to compute a group. */
   record GroupDefinition(
       FlowDescriptor flow, List<Integer> aggregateIndexes, BarBlockGroup.Extent extent) {}
 
+  /** An owner that has accepted a computation is busy, and costly to replace. */
   @Override
-  public Duration getTimeout() {
-    return Duration.ofSeconds(definition == null ? 3 : 8);
+  public Duration getSilenceTimeout() {
+    return Duration.ofSeconds(definition == null ? 1 : 3);
   }
 
   @Override

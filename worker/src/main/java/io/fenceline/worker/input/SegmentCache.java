@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ public final class SegmentCache implements SegmentLoader {
   private final SingleFlightCache<BlobRef, MemorySegment> mappedSegments;
   private final Semaphore downloadBudget = new Semaphore(MAX_DOWNLOAD_BYTE_COUNT, true);
   private final Semaphore smallDownloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
+  private final LongAdder downloadCount = new LongAdder();
   private final AtomicLong evictedByteCount = new AtomicLong();
 
   public SegmentCache(
@@ -99,6 +101,10 @@ public final class SegmentCache implements SegmentLoader {
         .thenApply(memory -> Segment.open(memory, segment.statistics()));
   }
 
+  public long getDownloadCount() {
+    return downloadCount.sum();
+  }
+
   /** A copy that is on the heap because the disk failed must not stay cached. */
   private static Duration getIdleTimeout(BlobRef blob, MemorySegment memory) {
     return memory.isMapped() ? Duration.ofHours(6) : Duration.ZERO;
@@ -107,20 +113,27 @@ public final class SegmentCache implements SegmentLoader {
   private MemorySegment downloadToHeap(BlobRef blob) {
     smallDownloadSlots.acquireUninterruptibly();
     try {
-      return MemorySegment.ofArray(blobReader.apply(blob));
+      return MemorySegment.ofArray(readBlob(blob));
     } finally {
       smallDownloadSlots.release();
     }
   }
 
   private MemorySegment downloadToFile(BlobRef blob) {
-    int permitCount = Math.min(blob.byteCount(), MAX_DOWNLOAD_BYTE_COUNT);
+    int permitCount =
+        Math.clamp(blob.byteCount(), MAX_DOWNLOAD_BYTE_COUNT / 16, MAX_DOWNLOAD_BYTE_COUNT);
     downloadBudget.acquireUninterruptibly(permitCount);
     try {
-      return mapContent(blobReader.apply(blob));
+      return mapContent(readBlob(blob));
     } finally {
       downloadBudget.release(permitCount);
     }
+  }
+
+  private byte[] readBlob(BlobRef blob) {
+    byte[] content = blobReader.apply(blob);
+    downloadCount.increment();
+    return content;
   }
 
   private MemorySegment mapContent(byte[] content) {

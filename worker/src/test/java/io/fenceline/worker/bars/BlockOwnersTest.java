@@ -1,0 +1,109 @@
+package io.fenceline.worker.bars;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.NodeId;
+import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.cluster.Rendezvous;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.Payload;
+import io.fenceline.rpc.transport.Request;
+import io.fenceline.rpc.transport.Transport;
+import io.fenceline.worker.bars.GetBarBlocks.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BlockOwnersTest {
+  private static final long PLACEMENT_KEY = 7;
+  private static final List<Payload> BLOCKS = List.of(Payload.of(new byte[1]));
+  private static final List<NodeInfo> RANKED_WORKERS =
+      Rendezvous.rankNodes(
+          PLACEMENT_KEY, IntStream.range(0, 5).mapToObj(BlockOwnersTest::createWorker).toList());
+
+  private final List<Integer> askedRanks = new ArrayList<>();
+
+  @Test
+  void waitsForBusyOwnerThatMakesProgress() {
+    BlockOwners owners =
+        createOwners(
+            4, _ -> new Reply(askedRanks.size() < 50 ? List.of() : BLOCKS, askedRanks.size() / 3));
+
+    assertThat(fetchBlocks(owners)).contains(BLOCKS);
+    assertThat(askedRanks).containsOnly(0);
+    assertThat(owners.getProgressCount()).isPositive();
+  }
+
+  @Test
+  void replacesStalledOwnerWithTheNextAndThenSkipsIt() {
+    BlockOwners owners = createOwners(4, rank -> new Reply(rank == 0 ? List.of() : BLOCKS, 0));
+    assertThat(fetchBlocks(owners)).contains(BLOCKS);
+    askedRanks.clear();
+
+    assertThat(fetchBlocks(owners)).contains(BLOCKS);
+    assertThat(askedRanks).containsExactly(1);
+  }
+
+  @Test
+  void computesLocallyWhenItIsTheNextOwner() {
+    assertThat(fetchBlocks(createFailingOwners(1, ErrorCode.TIMEOUT))).isEmpty();
+    assertThat(askedRanks).containsExactly(0);
+  }
+
+  @Test
+  void reportsRetiredSegmentWithoutAskingAnotherOwner() {
+    assertThatThrownBy(() -> fetchBlocks(createFailingOwners(4, ErrorCode.BLOB_NOT_FOUND)))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.BLOB_NOT_FOUND);
+    assertThat(askedRanks).containsExactly(0);
+  }
+
+  private static Optional<List<Payload>> fetchBlocks(BlockOwners owners) {
+    return owners.fetchBlocks(PLACEMENT_KEY, List.of(), null);
+  }
+
+  private BlockOwners createFailingOwners(int localRank, ErrorCode errorCode) {
+    return createOwners(
+        localRank,
+        _ -> {
+          throw new FencelineException(errorCode, "injected");
+        });
+  }
+
+  private BlockOwners createOwners(int localRank, IntFunction<Reply> replyByRank) {
+    var transport =
+        new Transport() {
+          @Override
+          @SuppressWarnings("unchecked")
+          public <R> CompletableFuture<R> send(Address address, Request<R> request) {
+            askedRanks.add(
+                RANKED_WORKERS.stream().map(NodeInfo::address).toList().indexOf(address));
+            return CompletableFuture.completedFuture((R) replyByRank.apply(askedRanks.getLast()));
+          }
+
+          @Override
+          public boolean isResponsive(Address address) {
+            return false;
+          }
+        };
+    List<NodeStatus> workers =
+        RANKED_WORKERS.stream()
+            .map(node -> new NodeStatus(node, true, false, 0, Map.of()))
+            .toList();
+    return new BlockOwners(RANKED_WORKERS.get(localRank).nodeId(), transport, () -> workers);
+  }
+
+  private static NodeInfo createWorker(int index) {
+    return new NodeInfo(
+        new NodeId("worker-" + index), NodeRole.WORKER, new Address("mock", index), "", "", 0, 0);
+  }
+}
