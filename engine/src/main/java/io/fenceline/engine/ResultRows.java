@@ -3,6 +3,7 @@ package io.fenceline.engine;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.flow.kernel.Nulls;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -50,20 +51,19 @@ final class ResultRows {
     for (int slot : sortedSlots) {
       result[count] = slot;
       count +=
-          !Double.isNaN(getValue(rows[0], slot)) || (rows.length > 1 && hasValue(rows, slot))
-              ? 1
-              : 0;
+          rows.length == 1 ? Nulls.countValueAsInt(getValue(rows[0], slot)) : countRow(rows, slot);
     }
     return count;
   }
 
-  private static boolean hasValue(double[][] rows, int slot) {
+  /** Returns 1 if any of {@code rows} has a value for {@code slot}, and otherwise 0. */
+  private static int countRow(double[][] rows, int slot) {
     for (double[] row : rows) {
       if (!Double.isNaN(getValue(row, slot))) {
-        return true;
+        return 1;
       }
     }
-    return false;
+    return 0;
   }
 
   private static int applyFilter(double[] filter, int[] candidates, int candidateCount) {
@@ -121,10 +121,13 @@ final class ResultRows {
     return keys;
   }
 
+  /**
+   * Returns the rows' values as {@link WindowResult#canonicalizeValue} would, without its branch.
+   */
   double[] gatherColumn(double[] row) {
     double[] column = new double[keys.getCount()];
     for (int index = 0; index < column.length; index++) {
-      column[index] = WindowResult.canonicalizeValue(getValue(row, slots[index]));
+      column[index] = Nulls.replaceIfNull(getValue(row, slots[index]) + 0.0, Double.NaN);
     }
     return column;
   }

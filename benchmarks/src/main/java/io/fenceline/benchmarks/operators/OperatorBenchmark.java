@@ -9,6 +9,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.OperatorCases;
 import io.fenceline.testing.generator.SyntheticBars;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -28,7 +29,7 @@ public final class OperatorBenchmark {
   private static final int MIN_WINDOW_COUNT = 16;
   private static final int MAX_WINDOW_COUNT = 512;
   private static final int WARM_UP_INTERVAL_COUNT = 3;
-  private static final int MAX_BLOB_BYTE_COUNT = 2 << 20;
+  static final int MAX_BLOB_BYTE_COUNT = 2 << 20;
   private static final long INTERVAL_NANOS = 50 * Times.MILLISECOND;
 
   private final Evaluator evaluator;
@@ -44,8 +45,12 @@ public final class OperatorBenchmark {
 
   public static void main(String[] arguments) {
     System.out.println(
-        "| expression | 0% revised | 2% | 20% | 2%, encoded and hashed | estimate |");
-    System.out.println("|---|---|---|---|---|---|");
+        "| expression | 0% revised | 2% | 20% | 2%, encoded and hashed | planned | MB | planned MB |");
+    System.out.println("|---|---|---|---|---|---|---|---|");
+    // Without this, the first cases would pay for compiling the code that all cases share.
+    for (int repeat = 0; repeat < 4; repeat++) {
+      measureMedian(OperatorCases.compileCase("ts_sum(x + y, 8)", 1), 0.02, true);
+    }
     OperatorCases.listCases()
         .filter(Pattern.compile(arguments.length == 0 ? "" : arguments[0]).asPredicate())
         .forEach(OperatorBenchmark::printCase);
@@ -57,13 +62,32 @@ public final class OperatorBenchmark {
     double encodedNanos = measureMedian(plan, 0.02, true);
     System.out.printf(
         Locale.ROOT,
-        "| `%s` | %.1f | %.1f | %.1f | %.1f | %d |%n",
+        "| `%s` | %.1f | %.1f | %.1f | %.1f | %d | %.1f | %.1f |%n",
         name,
         measureMedian(plan, 0, false),
         measureMedian(plan, 0.02, false),
         measureMedian(plan, 0.2, false),
         encodedNanos,
-        plan.estimateWindowCost(KEY_COUNT) / KEY_COUNT / plan.getOutputs().size());
+        plan.estimateWindowCost(KEY_COUNT) / KEY_COUNT / plan.getOutputs().size(),
+        measureMemoryBytes(plan) / 1e6,
+        plan.estimateMemoryBytes(KEY_COUNT) / 1e6);
+  }
+
+  private static long measureMemoryBytes(Plan plan) {
+    var source = new SyntheticBars(plan, KEY_COUNT, 0.02, NULL_FRACTION);
+    long initialBytes = measureLiveHeapBytes();
+    var benchmark = new OperatorBenchmark(plan, source, false);
+    for (int index = 0; index < plan.getLookbackBars(); index++) {
+      benchmark.evaluateNextWindow();
+    }
+    long byteCount = measureLiveHeapBytes() - initialBytes;
+    Reference.reachabilityFence(benchmark);
+    return byteCount;
+  }
+
+  private static long measureLiveHeapBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   private static double measureMedian(Plan plan, double revisedFraction, boolean isEncoding) {
@@ -108,7 +132,7 @@ public final class OperatorBenchmark {
     }
   }
 
-  private static long getCpuNanos() {
+  static long getCpuNanos() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 }

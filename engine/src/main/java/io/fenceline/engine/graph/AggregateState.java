@@ -5,7 +5,16 @@ import java.util.stream.LongStream;
 
 /** Copies an aggregate's bars and revisions from stage 1. */
 final class AggregateState extends NodeState {
+  private static final int MAX_PENDING_COUNT = 128;
+
   private final int aggregateIndex;
+
+  // Revisions are applied in batches, so that their cache misses overlap.
+  private final long[] pendingBars = new long[MAX_PENDING_COUNT];
+  private final int[] pendingSlots = new int[MAX_PENDING_COUNT];
+  private final double[] pendingValues = new double[MAX_PENDING_COUNT];
+  private final double[] prefetchedValues = new double[MAX_PENDING_COUNT];
+  private int pendingCount;
 
   AggregateState(NodeSpec spec, int aggregateIndex) {
     super(spec);
@@ -17,12 +26,39 @@ final class AggregateState extends NodeState {
     BarSource.RevisionSink sink =
         (bar, slot, value) -> {
           if (bar <= previousStep) {
-            reviseCell(bar, slot, value);
+            addRevision(bar, slot, value);
           }
         };
     for (long revisionStep = previousStep + 1; revisionStep <= step; revisionStep++) {
       context.source.readRevisions(aggregateIndex, revisionStep, firstBar, sink);
     }
+    applyPendingRevisions();
+  }
+
+  private void addRevision(long bar, int slot, double value) {
+    if (pendingCount == MAX_PENDING_COUNT) {
+      applyPendingRevisions();
+    }
+    pendingBars[pendingCount] = bar;
+    pendingSlots[pendingCount] = slot;
+    pendingValues[pendingCount++] = value;
+  }
+
+  private void applyPendingRevisions() {
+    // This loop only loads the cells into the cache: a batch can revise one cell twice.
+    for (int index = 0; index < pendingCount; index++) {
+      prefetchedValues[index] = getRow(pendingBars[index])[pendingSlots[index]];
+    }
+    for (int index = 0; index < pendingCount; index++) {
+      double[] row = getRow(pendingBars[index]);
+      int slot = pendingSlots[index];
+      if (Double.doubleToRawLongBits(row[slot])
+          != Double.doubleToRawLongBits(pendingValues[index])) {
+        row[slot] = pendingValues[index];
+        changes.openBar(pendingBars[index]).addSlot(slot);
+      }
+    }
+    pendingCount = 0;
   }
 
   @Override

@@ -26,14 +26,14 @@ final class CrossSectionState extends DerivedState {
   @Override
   void computeRow(long bar, double[] result) {
     double[][] rows = getKeyRows(bar, 0);
-    double[][] valueRows = Arrays.copyOf(rows, valueCount);
+    context.members.setArguments(Arrays.copyOf(rows, valueCount));
     int[] sortedSlots = context.keys.getSortedSlots();
     Arrays.fill(result, Double.NaN);
     for (int[] group :
         isGrouped()
             ? partition.partitionSlots(rows[valueCount], sortedSlots)
             : List.of(sortedSlots)) {
-      int count = context.members.collectMembers(valueRows, group);
+      int count = context.members.collectMembers(group);
       if (count > 0) {
         switch (kernel) {
           case CrossSectionKernel.Transform transform -> transformMembers(transform, count, result);

@@ -16,6 +16,7 @@ final class GraphContext {
   final Selection globalSelection = new Selection(1);
 
   final Members members = new Members(keySelection);
+  final BarStates barStates = new BarStates();
 
   GraphContext(Schedule schedule, BarSource source) {
     this.schedule = schedule;

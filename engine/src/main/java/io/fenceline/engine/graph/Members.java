@@ -1,5 +1,7 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.flow.kernel.ArithmeticKernels;
+import io.fenceline.flow.kernel.Nulls;
 import java.util.Arrays;
 
 /** The keys of a group whose arguments are all non-null, and those arguments. Not thread-safe. */
@@ -7,40 +9,43 @@ final class Members {
   private final Selection selection;
   private double[][] buffers = {};
   private int[] slots = {};
-  private int argumentCount;
+  private double[][] rows = {};
+  private double[] tested = {};
 
   Members(Selection selection) {
     this.selection = selection;
   }
 
-  /** Collects the members among {@code groupSlots}, in that order, and returns their number. */
-  int collectMembers(double[][] rows, int[] groupSlots) {
-    argumentCount = rows.length;
-    if (slots.length < selection.getWidth() || buffers.length <= argumentCount) {
+  void setArguments(double[][] rows) {
+    int argumentCount = rows.length;
+    if (slots.length < selection.getWidth() || buffers.length < argumentCount + 2) {
       slots = new int[selection.getWidth()];
-      buffers = new double[Math.max(buffers.length, argumentCount + 1)][slots.length];
+      buffers = new double[Math.max(buffers.length, argumentCount + 2)][slots.length];
     }
-    int count = removeNulls(rows[0], groupSlots, groupSlots.length, buffers[0]);
-    int outdatedCount = 0;
+    tested = rows[0];
     for (int argument = 1; argument < argumentCount; argument++) {
-      int candidateCount = count;
-      count = removeNulls(rows[argument], slots, candidateCount, buffers[argument]);
-      outdatedCount = count < candidateCount ? argument : outdatedCount;
+      // The least of the arguments is null if any of them is.
+      ArithmeticKernels.selectLeast(
+          new double[][] {tested, rows[argument]}, buffers[argumentCount + 1], slots.length);
+      tested = buffers[argumentCount + 1];
     }
-    for (int argument = 0; argument < outdatedCount; argument++) {
-      removeNulls(rows[argument], slots, count, buffers[argument]);
+    this.rows = rows;
+  }
+
+  /** Collects the members among {@code groupSlots}, in that order, and returns their number. */
+  int collectMembers(int[] groupSlots) {
+    int count = removeNulls(tested, groupSlots, slots);
+    for (int argument = 0; argument < rows.length; argument++) {
+      Selection.gatherValues(rows[argument], slots, buffers[argument], count);
     }
     return count;
   }
 
-  private int removeNulls(double[] row, int[] candidates, int candidateCount, double[] values) {
+  private static int removeNulls(double[] row, int[] candidates, int[] result) {
     int count = 0;
-    for (int index = 0; index < candidateCount; index++) {
-      int slot = candidates[index];
-      double value = row[slot];
-      slots[count] = slot;
-      values[count] = value;
-      count += value > Double.NEGATIVE_INFINITY ? 1 : 0;
+    for (int slot : candidates) {
+      result[count] = slot;
+      count += Nulls.countValueAsInt(row[slot]);
     }
     return count;
   }
@@ -51,11 +56,11 @@ final class Members {
 
   /** Returns the members' values of each argument. */
   double[][] getValues() {
-    return Arrays.copyOf(buffers, argumentCount);
+    return Arrays.copyOf(buffers, rows.length);
   }
 
   /** Returns a row with room for a value for each member. */
   double[] getScratchRow() {
-    return buffers[argumentCount];
+    return buffers[rows.length];
   }
 }

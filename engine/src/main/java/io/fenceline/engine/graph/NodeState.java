@@ -21,6 +21,12 @@ abstract class NodeState {
   private final double[][] rows;
   private long lastBar = Long.MIN_VALUE;
 
+  /**
+   * The newest bar that maps to element 0 of the ring of rows, which saves a division for each
+   * access.
+   */
+  private long barOfFirstRow;
+
   NodeState(NodeSpec spec) {
     context = spec.context();
     selection = spec.isGlobal() ? context.globalSelection : context.keySelection;
@@ -35,6 +41,7 @@ abstract class NodeState {
   /** Moves to {@code step}, keeping only the bars that windows from {@code windowBar} on need. */
   final void advanceTo(long step, long windowBar) {
     long firstBar = Math.max(calendarFirstBar, Math.max(windowBar - history, step - retention));
+    barOfFirstRow = step - Math.floorMod(step, rows.length);
     changes.startStep(step);
     // An argument can change at a step at which this node has no bar to compute.
     invalidateCaches();
@@ -77,7 +84,8 @@ abstract class NodeState {
     if (bar < calendarFirstBar) {
       return selection.getNullRow();
     }
-    int index = Math.floorMod(bar, rows.length);
+    int distance = (int) (bar - barOfFirstRow);
+    int index = distance + (rows.length & (distance >> 31));
     if (rows[index] == null) {
       rows[index] = selection.getNullRow().clone();
     }
@@ -91,10 +99,11 @@ abstract class NodeState {
     if (selection.isDense()) {
       findDifferences(row, values, changed);
     } else {
+      // A separate loop overlaps the cache misses.
+      double[] oldValues = selection.gatherRow(row);
       for (int index = 0; index < selection.getCount(); index++) {
-        int slot = selection.getSlot(index);
-        if (Double.compare(row[slot], values[index]) != 0) {
-          changed.addSlot(slot);
+        if (Double.doubleToLongBits(oldValues[index]) != Double.doubleToLongBits(values[index])) {
+          changed.addSlot(selection.getSlot(index));
         }
       }
     }
@@ -113,14 +122,6 @@ abstract class NodeState {
       if (changed.getCount() > 32 + slot / 8) {
         changed.addAllSlots();
       }
-    }
-  }
-
-  final void reviseCell(long bar, int slot, double value) {
-    double[] row = getRow(bar);
-    if (Double.doubleToRawLongBits(row[slot]) != Double.doubleToRawLongBits(value)) {
-      row[slot] = value;
-      changes.openBar(bar).addSlot(slot);
     }
   }
 }

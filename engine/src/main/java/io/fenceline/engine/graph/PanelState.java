@@ -53,8 +53,8 @@ final class PanelState extends DerivedState {
 
   private double[][] summarizeBar(long bar) {
     Members members = context.members;
-    int count =
-        members.collectMembers(getKeyRows(bar, lookback.horizon()), context.keys.getSortedSlots());
+    members.setArguments(getKeyRows(bar, lookback.horizon()));
+    int count = members.collectMembers(context.keys.getSortedSlots());
     return moments.summarizeSample(members.getValues(), members.getScratchRow(), count);
   }
 }

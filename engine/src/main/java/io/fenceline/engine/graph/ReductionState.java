@@ -35,6 +35,10 @@ final class ReductionState extends DerivedState {
   private final ReductionKernel kernel;
   private final Lookback lookback;
   private final int componentCount;
+
+  /** Unless nulls are skipped, a block's count is its number of bars and is not cached. */
+  private final int firstCachedComponent;
+
   private final @Nullable Block[][] blocksByLevel;
   private List<Part> preparedParts = List.of();
 
@@ -43,6 +47,7 @@ final class ReductionState extends DerivedState {
     this.kernel = kernel;
     this.lookback = lookback;
     componentCount = kernel.getComponentCount(arguments.length);
+    firstCachedComponent = lookback.skipsNulls() ? 0 : 1;
     blocksByLevel = new Block[lookback.getBlockLevelCount()][];
     Arrays.setAll(
         blocksByLevel, level -> new Block[lookback.getCachedBlockCount(level, retention)]);
@@ -131,7 +136,7 @@ final class ReductionState extends DerivedState {
     int blockIndex = getBlockIndex(level, start);
     Block block = blocksByLevel[level][blockIndex];
     if (block == null) {
-      block = new Block(componentCount, selection);
+      block = new Block(componentCount - firstCachedComponent, selection);
       blocksByLevel[level][blockIndex] = block;
     }
     if (block.start != start) {
@@ -147,20 +152,11 @@ final class ReductionState extends DerivedState {
   private void refreshBlock(Block block, List<Part> parts) {
     selection.selectSlots(block.staleSlots);
     block.staleSlots.clear();
-    if (selection.isDense()) {
-      mergeParts(parts, block.state);
-      return;
-    }
     double[][] state = selection.allocateRows(componentCount);
     mergeParts(parts, state);
-    for (int component = getFirstVaryingComponent(); component < componentCount; component++) {
-      selection.scatterRow(state[component], block.state[component]);
+    for (int index = 0; index < block.state.length; index++) {
+      selection.scatterRow(state[firstCachedComponent + index], block.state[index]);
     }
-  }
-
-  /** Unless nulls are skipped, the counts of all slots are equal and are never revised. */
-  private int getFirstVaryingComponent() {
-    return lookback.skipsNulls() ? 0 : 1;
   }
 
   private void mergeParts(List<Part> parts, double[][] state) {
@@ -182,12 +178,14 @@ final class ReductionState extends DerivedState {
     Block block = part.block();
     if (block == null) {
       double[][] observations = getHistory(part.start(), Scope.ALL).getRows(lookback.horizon());
-      return BarStates.createState(kernel, observations, lookback.skipsNulls(), selection);
+      return context.barStates.createState(kernel, observations, lookback.skipsNulls(), selection);
     }
     double[][] state = new double[componentCount][];
-    state[0] = block.state[0];
-    for (int component = getFirstVaryingComponent(); component < componentCount; component++) {
-      state[component] = selection.gatherRow(block.state[component]);
+    if (firstCachedComponent > 0) {
+      state[0] = selection.getPowerOfTwoRow(Integer.numberOfTrailingZeros(part.barCount()));
+    }
+    for (int index = 0; index < block.state.length; index++) {
+      state[firstCachedComponent + index] = selection.gatherRow(block.state[index]);
     }
     return state;
   }

@@ -17,7 +17,7 @@ final class Selection implements Workspace {
   private int count;
   private double[] nullRow = {};
   private double[] zeroRow = {};
-  private double[] oneRow = {};
+  private final List<double[]> powerOfTwoRows = new ArrayList<>();
 
   Selection(int width) {
     setWidth(width);
@@ -31,7 +31,7 @@ final class Selection implements Workspace {
     sparseRows.clear();
     nullRow = createRow(width, Double.NaN);
     zeroRow = createRow(width, 0);
-    oneRow = createRow(width, 1);
+    powerOfTwoRows.clear();
   }
 
   static double[] createRow(int width, double value) {
@@ -57,8 +57,11 @@ final class Selection implements Workspace {
     return zeroRow;
   }
 
-  double[] getOneRow() {
-    return oneRow;
+  double[] getPowerOfTwoRow(int exponent) {
+    while (powerOfTwoRows.size() <= exponent) {
+      powerOfTwoRows.add(createRow(getWidth(), 1 << powerOfTwoRows.size()));
+    }
+    return powerOfTwoRows.get(exponent);
   }
 
   void selectAll() {
@@ -118,12 +121,16 @@ final class Selection implements Workspace {
     double[] values = allocateRow();
     if (row.length == 1) {
       Arrays.fill(values, 0, count, row[0]);
-      return values;
+    } else {
+      gatherValues(row, slots, values, count);
     }
+    return values;
+  }
+
+  static void gatherValues(double[] row, int[] slots, double[] values, int count) {
     for (int index = 0; index < count; index++) {
       values[index] = row[slots[index]];
     }
-    return values;
   }
 
   void scatterRow(double[] values, double[] row) {

@@ -12,8 +12,10 @@ public final class ExponentialKernels {
   private static final double TANH_LIMIT = 20;
 
   private static final double INVERSE_LOG_2 = 1 / StrictMath.log(2);
+  private static final double MAX_POWER_ERROR = 1e-12;
   private static final int MAX_MULTIPLIED_EXPONENT = 8;
 
+  private final LogarithmKernel logarithm = new LogarithmKernel();
   private double[] exponents = {};
 
   public void computeExp(double[][] arguments, double[] result, int count) {
@@ -37,11 +39,19 @@ public final class ExponentialKernels {
     }
   }
 
-  public static void computePower(double[][] arguments, double[] result, int count) {
+  /** Computes exp(y * log(x)), unless y is an integer or the exact power may be representable. */
+  public void computePower(double[][] arguments, double[] result, int count) {
     double[] x = arguments[0];
     double[] y = arguments[1];
+    logarithm.apply(arguments, result, count);
+    ArithmeticKernels.multiply(new double[][] {result, y}, result, count);
+    computeExp(new double[][] {result}, result, count);
     for (int index = 0; index < count; index++) {
-      result[index] = Nulls.toFiniteOrNull(raiseToPower(x[index], y[index]));
+      double power = result[index];
+      boolean isInexact = Math.abs(power - (float) power) > MAX_POWER_ERROR * power;
+      if (!isInexact || y[index] == Math.rint(y[index])) {
+        result[index] = Nulls.toFiniteOrNull(raiseToPower(x[index], y[index]));
+      }
     }
   }
 

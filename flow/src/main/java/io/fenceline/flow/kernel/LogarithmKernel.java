@@ -34,8 +34,8 @@ public final class LogarithmKernel implements ElementwiseKernel {
   private static void splitValues(double[] x, double[] exponents, double[] fractions, int count) {
     for (int index = 0; index < count; index++) {
       double value = x[index];
-      double exponentOffset = 0;
-      if (!(value >= Double.MIN_NORMAL)) {
+      double exponentOffset = value * 0.0;
+      if (value < Double.MIN_NORMAL) {
         exponentOffset = value > 0 ? -64 : Double.NaN;
         value *= 0x1p64;
       }

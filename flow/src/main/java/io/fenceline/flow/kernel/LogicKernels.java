@@ -85,9 +85,7 @@ public final class LogicKernels {
     for (int argument = 1; argument < arguments.length; argument++) {
       double[] replacements = arguments[argument];
       for (int index = 0; index < count; index++) {
-        if (Double.isNaN(result[index])) {
-          result[index] = replacements[index];
-        }
+        result[index] = Nulls.replaceIfNull(result[index], replacements[index]);
       }
     }
   }

@@ -1,10 +1,12 @@
 package io.fenceline.flow.kernel;
 
 /**
- * Tests and conversions of null, which is NaN. They use only arithmetic and casts, because the JIT
- * vectorizes neither a conditional expression nor a conversion to raw bits.
+ * Tests and conversions of null, which is NaN. None has a branch, because nulls are unpredictable.
+ * The JIT vectorizes those that do not convert between a double and its bits.
  */
 public final class Nulls {
+  private static final long INFINITY_BITS = 0x7ff0_0000_0000_0000L;
+
   private Nulls() {}
 
   /** Maps an infinity to null, and -0 to 0. */
@@ -20,5 +22,27 @@ public final class Nulls {
   /** Returns {@code value} if {@code tested} is positive, and null otherwise. */
   public static double keepIfPositive(double tested, double value) {
     return value + 0.0 / Math.max(tested, 0);
+  }
+
+  /** Equals {@link #countValue}, and is faster in a loop that is not vectorized. */
+  public static int countValueAsInt(double value) {
+    return (int) -getPresenceMask(Double.doubleToRawLongBits(value));
+  }
+
+  /** Returns {@code value} if it is finite, and otherwise {@code replacement}. */
+  public static double replaceIfNull(double value, double replacement) {
+    return Double.longBitsToDouble(
+        replaceNullBits(
+            Double.doubleToRawLongBits(value), Double.doubleToRawLongBits(replacement)));
+  }
+
+  /** Equals {@link #replaceIfNull} on the bits of its arguments. */
+  public static long replaceNullBits(long bits, long replacementBits) {
+    return ((bits ^ replacementBits) & getPresenceMask(bits)) ^ replacementBits;
+  }
+
+  /** Returns -1 for the bits of a finite number, and otherwise 0. */
+  public static long getPresenceMask(long bits) {
+    return ((bits & Long.MAX_VALUE) - INFINITY_BITS) >> 63;
   }
 }

@@ -54,7 +54,7 @@ final class ElementwiseOperators {
           defineUnary("tanh", "The hyperbolic tangent.")
               .kernel(_ -> (ElementwiseKernel) new ExponentialKernels()::computeTanh),
           defineBinary("pow", "x to the power y.")
-              .kernel(_ -> (ElementwiseKernel) ExponentialKernels::computePower),
+              .kernel(_ -> (ElementwiseKernel) new ExponentialKernels()::computePower),
           defineBinary("least", "The smaller of x and y.")
               .kernel(_ -> (ElementwiseKernel) ArithmeticKernels::selectLeast),
           defineBinary("greatest", "The greater of x and y.")

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  */
 final class PlanEstimates {
   /** Assembling, encoding and hashing. */
-  private static final int OUTPUT_VALUE_NANOS = 12;
+  private static final int OUTPUT_VALUE_NANOS = 14;
 
   /** The scratch rows, key order and result rows that every evaluator has. */
   private static final int FIXED_ROW_COUNT = 24;
@@ -84,7 +84,9 @@ final class PlanEstimates {
                 .sum();
         long mergeCount = isConsecutive ? lookback.getBlockLevelCount() : n;
         yield new Demand(
-            blockCount * componentCount, 3 * componentCount, mergeCount * componentCount / 2);
+            blockCount * (lookback.skipsNulls() ? componentCount : componentCount - 1),
+            3 * componentCount,
+            mergeCount * componentCount / 2);
       }
       case QuantileKernel _ -> new Demand(2 * n + 2, 2, 5 + (isConsecutive ? n : 20 * n));
       case WindowKernel kernel -> {

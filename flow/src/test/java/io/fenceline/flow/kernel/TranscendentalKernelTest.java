@@ -27,13 +27,25 @@ class TranscendentalKernelTest {
   }
 
   @Test
+  void fractionalPowerHasRelativeErrorBelowOneInTrillion() {
+    assertAccuracy(
+        (arguments, result, count) -> {
+          double[] exponents = DoubleStream.generate(() -> 0.9).limit(count).toArray();
+          new ExponentialKernels()
+              .computePower(new double[][] {arguments[0], exponents}, result, count);
+        },
+        x -> StrictMath.pow(x, 0.9),
+        4000);
+  }
+
+  @Test
   void powerPropagatesNullAndIsExactForSmallIntegers() {
     double[][] arguments = {
       {Double.NaN, 1, -2, 0, -8, 1e200, 4}, {0, Double.NaN, 3, -1, 0.5, 2, 1.5}
     };
     double[] result = new double[7];
 
-    ExponentialKernels.computePower(arguments, result, result.length);
+    new ExponentialKernels().computePower(arguments, result, result.length);
 
     assertThat(result)
         .isEqualTo(

@@ -26,11 +26,11 @@ public record Lookback(int barCount, int minCount, int horizon, Scope scope) {
   }
 
   /**
-   * Returns the binary logarithm of the bar count of a reduction's smallest cached blocks. A long
-   * lookback spends more merges to save memory.
+   * Returns the binary logarithm of the bar count of a reduction's smallest cached blocks. Larger
+   * ones halve the memory, and leave more single bars, whose nulls must be replaced at each merge.
    */
   public int getMinBlockLevel() {
-    return barCount <= 256 ? 2 : 3;
+    return skipsNulls() && barCount <= 64 ? 2 : 3;
   }
 
   /** Returns the least level whose blocks are longer than the lookback. */

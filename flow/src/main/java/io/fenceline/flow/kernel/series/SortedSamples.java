@@ -97,6 +97,6 @@ public final class SortedSamples {
   }
 
   private static double toSortable(double value) {
-    return value < NULL_VALUE ? value + 0.0 : NULL_VALUE;
+    return Nulls.replaceIfNull(value + 0.0, NULL_VALUE);
   }
 }
