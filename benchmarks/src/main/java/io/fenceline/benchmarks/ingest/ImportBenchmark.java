@@ -14,6 +14,7 @@ import io.fenceline.ingest.mapping.SchemaResolver;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
+import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.DatasetInfo;
@@ -21,8 +22,10 @@ import io.fenceline.testing.cluster.TestCluster;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -50,18 +53,39 @@ public final class ImportBenchmark implements Runnable {
   public void run() {
     try (TestCluster cluster = TestCluster.builder().forBenchmark().workers(0).start()) {
       for (int index = 0; index < repeatCount; index++) {
+        Map<String, Double> startCpuSeconds = readCpuSeconds(cluster);
         long startNanos = System.nanoTime();
         var request = ImportApi.ImportRequest.of("ticks" + index);
         long rowCount = cluster.getClient().importFiles(request, List.of(file)).rowCount();
         double seconds = (System.nanoTime() - startNanos) / 1e9;
+        Map<String, Long> cpuSeconds = new TreeMap<>();
+        readCpuSeconds(cluster)
+            .forEach((role, total) ->
+                cpuSeconds.put(role, Math.round(total - startCpuSeconds.getOrDefault(role, 0.0))));
         System.out.printf(
-            "%d rows in %.2f s: %.2f million rows/s%n",
-            rowCount, seconds, rowCount / seconds / 1e6);
+            "%d rows in %.2f s: %.2f million rows/s; CPU seconds %s%n",
+            rowCount, seconds, rowCount / seconds / 1e6, cpuSeconds);
       }
       if (!isUnchecked && hashStoredRows(cluster, "ticks0") != hashFileRows()) {
         throw new IllegalStateException("The stored rows differ from those of " + file);
       }
     }
+  }
+
+  private static Map<String, Double> readCpuSeconds(TestCluster cluster) {
+    Map<String, Double> secondsByRole =
+        new HashMap<>(Map.of("client", readCpuSeconds(ProcessHandle.current())));
+    for (NodeProcess node : cluster.listNodes()) {
+      secondsByRole.merge(
+          node.getSpec().role().toString(),
+          readCpuSeconds(node.findProcess().orElseThrow()),
+          Double::sum);
+    }
+    return secondsByRole;
+  }
+
+  private static double readCpuSeconds(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
   }
 
   private static long hashStoredRows(TestCluster cluster, String dataset) {

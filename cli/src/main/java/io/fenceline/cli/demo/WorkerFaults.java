@@ -4,7 +4,6 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.TaskAttempt;
 import io.fenceline.core.Futures;
-import io.fenceline.rpc.lease.Lease;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import java.util.function.Predicate;
 
 /** Kills and pauses the workers of one run, and reports what the gate recorded about it. */
 record WorkerFaults(DemoCluster cluster, FencelineClient client, String runId, PrintStream output) {
+  private static final Duration LEASE_DURATION = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration TIME_INTO_TASK = Duration.ofMillis(200);
   private static final Duration REJECTION_TIMEOUT = Duration.ofSeconds(5);
@@ -30,11 +30,11 @@ record WorkerFaults(DemoCluster cluster, FencelineClient client, String runId, P
     if (zombie.isEmpty()) {
       return false;
     }
-    Futures.sleep(Lease.DURATION.plusSeconds(1).minusNanos(System.nanoTime() - pauseNanos));
+    Futures.sleep(LEASE_DURATION.plusSeconds(1).minusNanos(System.nanoTime() - pauseNanos));
     cluster.getWorker(zombie.get()).resume();
     output.printf(
         "  Resumed %s past its %s s lease: it is a zombie%n",
-        zombie.get().workerId(), Lease.DURATION.toSeconds());
+        zombie.get().workerId(), LEASE_DURATION.toSeconds());
     return awaitRejection(zombie.get().workerId());
   }
 

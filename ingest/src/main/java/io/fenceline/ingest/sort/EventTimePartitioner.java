@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -29,6 +30,7 @@ import java.util.stream.LongStream;
 public final class EventTimePartitioner implements AutoCloseable {
   public static final int DEFAULT_PARTITION_ROW_COUNT = 1 << 20;
 
+  private static final int SAMPLES_PER_PARTITION = 2048;
   private static final long MAX_HEAP_BYTE_COUNT = 32 << 20;
   private static final long PARTITION_BYTE_COUNT = 64 << 20;
   private static final long MAX_PARTITION_BYTE_COUNT = 4 * PARTITION_BYTE_COUNT;
@@ -68,19 +70,13 @@ public final class EventTimePartitioner implements AutoCloseable {
     long rowByteCount =
         (long) Long.BYTES * (SortedRun.FIRST_VALUE + schema.columns().size())
             + runs.stream().mapToLong(SortedRun::getDictionaryByteCount).sum() / rowCount;
-    long rowLimit = Math.clamp(PARTITION_BYTE_COUNT / rowByteCount, 1, maxRowCount);
+    int rowLimit = Math.clamp(PARTITION_BYTE_COUNT / rowByteCount, 1, maxRowCount);
 
     List<Supplier<RecordBatch>> partitions = new ArrayList<>();
     long previousTime = Long.MIN_VALUE;
     long previousCount = 0;
-    while (previousCount < rowCount) {
+    for (long throughTime : chooseEndTimes(runs, rowLimit)) {
       long afterTime = previousTime;
-      long throughTime =
-          rowCount - previousCount <= rowLimit
-              ? findTimeOfRow(runs, rowCount)
-              : findRoundTime(
-                  findTimeOfRow(runs, previousCount + Math.ceilDiv(rowLimit, 3)),
-                  findTimeOfRow(runs, previousCount + rowLimit));
       long count = countRowsThrough(runs, throughTime);
       checkPartitionSize(count - previousCount, rowByteCount, throughTime);
       partitions.add(() -> new Partition(runs, afterTime, throughTime).readBatch(schema));
@@ -118,19 +114,39 @@ public final class EventTimePartitioner implements AutoCloseable {
         .orElse(high);
   }
 
-  /** Returns the least event time with {@code rowCount} or more rows at or before it. */
-  private static long findTimeOfRow(List<SortedRun> runs, long rowCount) {
-    long low = Long.MIN_VALUE;
-    long high = Long.MAX_VALUE;
-    while (low < high) {
-      long middle = low + ((high - low) >>> 1);
-      if (countRowsThrough(runs, middle) >= rowCount) {
-        high = middle;
-      } else {
-        low = middle + 1;
+  /** Returns each partition's last event time. Every partition holds at least one sampled row. */
+  private static long[] chooseEndTimes(List<SortedRun> runs, int rowLimit) {
+    int stride = Math.ceilDiv(rowLimit, SAMPLES_PER_PARTITION);
+    int sampleLimit = rowLimit / stride;
+    long[] samples = sampleEventTimes(runs, stride);
+    LongStream.Builder endTimes = LongStream.builder();
+    int index = 0;
+    while (index < samples.length) {
+      long endTime =
+          samples.length - index <= sampleLimit
+              ? samples[samples.length - 1]
+              : findRoundTime(samples[index + sampleLimit / 3], samples[index + sampleLimit - 1]);
+      endTimes.add(endTime);
+      while (index < samples.length && samples[index] <= endTime) {
+        index++;
       }
     }
-    return low;
+    return endTimes.build().toArray();
+  }
+
+  /** Returns one time for about every {@code stride} rows, and the greatest time, ascending. */
+  private static long[] sampleEventTimes(List<SortedRun> runs, int stride) {
+    // Equal offsets would sample equal quantiles of the runs of shuffled input.
+    var offsets = new SplittableRandom(0);
+    LongStream.Builder samples = LongStream.builder();
+    long maxTime = Long.MIN_VALUE;
+    for (SortedRun run : runs) {
+      for (int row = offsets.nextInt(stride); row < run.getRowCount(); row += stride) {
+        samples.add(run.getEventTime(row));
+      }
+      maxTime = Math.max(maxTime, run.getEventTime(run.getRowCount() - 1));
+    }
+    return samples.add(maxTime).build().sorted().toArray();
   }
 
   private static long countRowsThrough(List<SortedRun> runs, long time) {

@@ -49,8 +49,8 @@ final class SortedRun {
               nulls.byteSize() == 0 ? null : new PackedLongs(nulls),
               new StringTable(sections.next())));
     }
-    minEventTime = fields.get(EVENT_TIME).values().get(0);
-    maxEventTime = fields.get(EVENT_TIME).values().get(rowCount - 1);
+    minEventTime = getEventTime(0);
+    maxEventTime = getEventTime(rowCount - 1);
   }
 
   static byte[] encode(RecordBatch batch) {
@@ -75,6 +75,10 @@ final class SortedRun {
 
   Field getField(int fieldIndex) {
     return fields.get(fieldIndex);
+  }
+
+  long getEventTime(int row) {
+    return fields.get(EVENT_TIME).values().get(row);
   }
 
   /** Returns the number of rows with an event time at or before {@code time}. */

@@ -40,7 +40,7 @@ class EventTimePartitionerTest {
         RecordBatch batch = partition.get();
         var times = Arrays.stream(batch.eventTimes()).summaryStatistics();
         assertThat(times.getMin()).isGreaterThan(previousMaxTime);
-        assertThat(batch.rowCount()).isLessThan(151_000);
+        assertThat(batch.rowCount()).isLessThan(165_000);
         assertThat(IntStream.range(0, batch.rowCount()).filter(row -> !isIntact(batch, row)))
             .isEmpty();
         Map<Long, Long> lastOrdinals = new HashMap<>();

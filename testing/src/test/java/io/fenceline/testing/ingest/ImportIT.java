@@ -1,19 +1,36 @@
 package io.fenceline.testing.ingest;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.datasets.Dataset;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.StagingSession;
+import io.fenceline.ingest.market.MarketDataset;
+import io.fenceline.ingest.market.MarketFiles;
+import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -121,6 +138,58 @@ class ImportIT {
     assertThat(Recordings.exportColumn(cluster, "numbered", "record_id"))
         .hasSize(12)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void recordsAnImportOnceWhenAStoreRestartsAndItsGatewayDies() throws IOException {
+    var market = new MarketOptions(1, 100, 100, 0, 0, Times.HOUR);
+    Path file =
+        MarketFiles.writeFiles(market, cluster.getDirectory().path().resolve("market"))
+            .get(MarketDataset.TRADES);
+    var result =
+        CompletableFuture.supplyAsync(
+            () -> cluster.runCli("import", "faulted", file), Thread::startVirtualThread);
+    Predicate<NodeProcess> isImporting =
+        node ->
+            requireNonNullElse(
+                        node.getDataDirectory().resolve("ingest").toFile().list(), new String[0])
+                    .length
+                > 1;
+    List<NodeProcess> gateways = cluster.listNodes(NodeRole.GATEWAY);
+    Recordings.waitUntil(() -> gateways.stream().anyMatch(isImporting));
+
+    NodeProcess gateway = gateways.stream().filter(isImporting).findFirst().orElseThrow();
+    gateway.kill();
+    cluster.restartNode(cluster.getNode("store-1"));
+    Futures.await(result).requireOutput();
+    cluster.startNode(gateway);
+
+    assertThat(cluster.getClient().getDataset("faulted").rowCount())
+        .isEqualTo(Files.readAllLines(file).size() - 1);
+    assertThat(isImporting).as("temporary files after a restart").rejects(gateway);
+  }
+
+  @Test
+  void renewsReceiptsOfAStoreThatRestartedBeforeTheCommit() {
+    RecordBatch row = new RecordBatchBuilder(Schema.of()).addRow("A", 0, 0, 0, false).build();
+    try (var context = IngestContext.open(cluster.getContext());
+        var session = new StagingSession(context, context.catalog().acquireImportLease())) {
+      StagingSession.encodeSegments(row, session::stageSegment);
+      cluster.restartNode(cluster.getNode("store-2"));
+
+      session.commitSegments(segments ->
+          new CatalogCommand.CommitImport(
+              session.getLease(),
+              "renewed",
+              Schema.of(),
+              segments,
+              List.of(ContentHash.ZERO),
+              false,
+              null,
+              null));
+    }
+
+    assertThat(Recordings.exportColumn(cluster, "renewed", "symbol")).containsExactly("A");
   }
 
   @Test
