@@ -76,6 +76,9 @@ public final class FeedSendCommand extends ClientCommand {
       var decoder = new FeedDecoder(feed.readDatasetSchema(), options);
       Consumer<RecordBatch> consumer = rate == null ? feed : new RatePacer(rate, feed);
       readInput(options, source -> decoder.decodeFile(source, consumer));
+      if (decoder.lacksRecordIds()) {
+        printStatus("Note: without --record-id, a repeated key and event time is a revision");
+      }
     } finally {
       printStatus(String.format(Locale.ROOT, "Sent %,d rows to %s", feed.getRowCount(), dataset));
     }

@@ -44,7 +44,7 @@ final class Compaction {
         var partitioner = new EventTimePartitioner(dataset.schema(), directory.path())) {
       readSegments(originals, partitioner);
       for (Supplier<RecordBatch> partition :
-          partitioner.listPartitions(EventTimePartitioner.DEFAULT_PARTITION_ROW_COUNT)) {
+          partitioner.listPartitions(EventTimePartitioner.DEFAULT_PARTITION_ROW_COUNT, true)) {
         StagingSession.encodeSegments(partition.get(), this::stageSegment);
       }
     }

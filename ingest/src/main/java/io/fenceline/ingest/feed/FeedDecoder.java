@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 public final class FeedDecoder {
   private final ReadOptions options;
   private final Set<Schema.Column> knownColumns;
+  private boolean lacksRecordIds;
 
   public FeedDecoder(Schema datasetSchema, ReadOptions options) {
     this.options = options;
@@ -38,6 +39,7 @@ public final class FeedDecoder {
   public void decodeFile(SourceFile file, Consumer<RecordBatch> consumer) {
     try (TableReader table = TableReader.open(file, options)) {
       ColumnMapping mapping = ColumnMapping.resolve(table, options);
+      lacksRecordIds |= mapping.recordIdIndex() < 0;
       var resolver = new SchemaResolver(new Schema(List.copyOf(knownColumns)), options);
       Map<String, Integer> valueIndexes = resolver.addFile(file, mapping);
       List<Integer> selectedIndexes = mapping.listSelectedIndexes();
@@ -53,6 +55,11 @@ public final class FeedDecoder {
         knownColumns.addAll(schema.columns());
       }
     }
+  }
+
+  /** Tells whether a file so far had no record id column. */
+  public boolean lacksRecordIds() {
+    return lacksRecordIds;
   }
 
   /** Decodes all of {@code file} as one batch, which must have rows and fit the batch limit. */

@@ -111,7 +111,8 @@ final class ImportAttempt {
       long rowCount = sources.readRows(tasks, partitioner::addBatch);
       long readNanos = System.nanoTime();
       for (Supplier<RecordBatch> partition :
-          partitioner.listPartitions(EventTimePartitioner.DEFAULT_PARTITION_ROW_COUNT)) {
+          partitioner.listPartitions(
+              EventTimePartitioner.DEFAULT_PARTITION_ROW_COUNT, repeats.acceptsAllRows())) {
         tasks.submitTask(() -> {
           RecordBatch batch = partition.get();
           repeats.resolveRepeats(batch);

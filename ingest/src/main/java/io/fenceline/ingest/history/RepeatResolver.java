@@ -62,6 +62,10 @@ final class RepeatResolver {
     this.locator = locator;
   }
 
+  boolean acceptsAllRows() {
+    return policy == Policy.ACCEPT_AS_REVISION;
+  }
+
   /** Refuses a repeat, or assigns record ids in place. Equal event times are in append order. */
   void resolveRepeats(RecordBatch partition) {
     switch (policy) {

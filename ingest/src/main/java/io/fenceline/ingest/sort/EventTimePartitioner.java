@@ -60,8 +60,11 @@ public final class EventTimePartitioner implements AutoCloseable {
   /**
    * Returns readers of partitions of up to about {@code maxRowCount} rows, in event time order. In
    * a partition, rows with one event time keep the order of their batches' ordinals and rows.
+   *
+   * @param canSplitEventTime whether more rows of one event time than fit in memory become several
+   *     overlapping partitions, or are refused
    */
-  public List<Supplier<RecordBatch>> listPartitions(int maxRowCount) {
+  public List<Supplier<RecordBatch>> listPartitions(int maxRowCount, boolean canSplitEventTime) {
     List<SortedRun> runs = List.copyOf(runsByFirstOrdinal.values());
     long rowCount = countRowsThrough(runs, Long.MAX_VALUE);
     if (rowCount == 0) {
@@ -78,8 +81,16 @@ public final class EventTimePartitioner implements AutoCloseable {
     for (long throughTime : chooseEndTimes(runs, rowLimit)) {
       long afterTime = previousTime;
       long count = countRowsThrough(runs, throughTime);
-      checkPartitionSize(count - previousCount, rowByteCount, throughTime);
-      partitions.add(() -> new Partition(runs, afterTime, throughTime).readBatch(schema));
+      if ((count - previousCount) * rowByteCount <= MAX_PARTITION_BYTE_COUNT) {
+        partitions.add(() -> new Partition(runs, afterTime, throughTime).readBatch(schema));
+      } else if (canSplitEventTime) {
+        runs.stream()
+            .filter(run -> run.countRowsThrough(throughTime) > run.countRowsThrough(afterTime))
+            .map(run -> new Partition(List.of(run), afterTime, throughTime))
+            .forEachOrdered(partition -> partitions.add(() -> partition.readBatch(schema)));
+      } else {
+        throw createSizeError(rowByteCount, throughTime);
+      }
       previousTime = throughTime;
       previousCount = count;
     }
@@ -91,15 +102,13 @@ public final class EventTimePartitioner implements AutoCloseable {
     mappings.close();
   }
 
-  private static void checkPartitionSize(long rowCount, long rowByteCount, long eventTime) {
-    if (rowCount * rowByteCount > MAX_PARTITION_BYTE_COUNT) {
-      throw new FencelineException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "More than %d rows share event_time %s; import them in several parts"
-              .formatted(
-                  (MAX_PARTITION_BYTE_COUNT - PARTITION_BYTE_COUNT) / rowByteCount,
-                  Times.format(eventTime)));
-    }
+  private static FencelineException createSizeError(long rowByteCount, long eventTime) {
+    return new FencelineException(
+        ErrorCode.LIMIT_EXCEEDED,
+        "More than %d rows share event_time %s; import them in several parts"
+            .formatted(
+                (MAX_PARTITION_BYTE_COUNT - PARTITION_BYTE_COUNT) / rowByteCount,
+                Times.format(eventTime)));
   }
 
   /** Returns the roundest time in [low, high], so that bar blocks seldom divide a segment. */

@@ -90,7 +90,7 @@ final class ImportFixture {
     try (var partitioner = new EventTimePartitioner(sources.getSchema(), Path.of("unused"));
         var tasks = new TaskGroup(new Semaphore(2))) {
       sources.readRows(tasks, partitioner::addBatch);
-      for (Supplier<RecordBatch> partition : partitioner.listPartitions(5_000)) {
+      for (Supplier<RecordBatch> partition : partitioner.listPartitions(5_000, false)) {
         RecordBatch batch = partition.get();
         resolver.resolveRepeats(batch);
         RecordBatch stored = storeSegment(SegmentWriter.write(batch)).readBatch();

@@ -1,6 +1,7 @@
 package io.fenceline.ingest.sort;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
@@ -11,11 +12,13 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,7 +39,7 @@ class EventTimePartitionerTest {
       var seenOrdinals = new BitSet();
       long previousMaxTime = Long.MIN_VALUE;
 
-      for (Supplier<RecordBatch> partition : partitioner.listPartitions(150_000)) {
+      for (Supplier<RecordBatch> partition : partitioner.listPartitions(150_000, false)) {
         RecordBatch batch = partition.get();
         var times = Arrays.stream(batch.eventTimes()).summaryStatistics();
         assertThat(times.getMin()).isGreaterThan(previousMaxTime);
@@ -56,6 +59,36 @@ class EventTimePartitionerTest {
           .as("rows in append order")
           .isEqualTo(BATCH_COUNT * BATCH_ROW_COUNT);
       assertThat(directory).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void splitsOrRefusesAnEventTimeWithTooManyRows(@TempDir Path directory) {
+    int rowCount = 1_000_000;
+    long[] zeros = new long[rowCount];
+    try (var partitioner = new EventTimePartitioner(Schema.of(), directory)) {
+      for (long index = 0; index < 6; index++) {
+        long[] ordinals = LongStream.range(index * rowCount, (index + 1) * rowCount).toArray();
+        partitioner.addBatch(
+            new RecordBatch(
+                Schema.of(),
+                rowCount,
+                new String[] {"A"},
+                new int[rowCount],
+                zeros,
+                zeros,
+                zeros,
+                ordinals,
+                new boolean[rowCount],
+                List.of()));
+      }
+
+      assertThat(partitioner.listPartitions(rowCount, true))
+          .map(partition -> partition.get().rowCount())
+          .hasSize(6)
+          .containsOnly(rowCount);
+      assertThatThrownBy(() -> partitioner.listPartitions(rowCount, false))
+          .hasMessageContaining("rows share event_time 1970-01-01T00:00:00Z");
     }
   }
 
