@@ -20,7 +20,7 @@ final class AggregateScenario {
   final TestCatalog catalog;
 
   AggregateScenario(long seed, Precision precision) {
-    this(seed, precision, DataGenerator.KEYS.subList(0, 5));
+    this(seed, precision, List.of("SPY", "AAA", "NA", "7 bytes", "_8 bytes", "=8 bytes"));
   }
 
   private AggregateScenario(long seed, Precision precision, List<String> keys) {

@@ -60,7 +60,7 @@ class VersionedBarsTest {
       long last = findWindowAfter(plan, 70);
       TestSegments segments = scenario.partitionRandomly();
       LiveFolder folder = scenario.createFolder(segments, LiveFolder.findWarmUpTime(plan, first));
-      LiveBarSource source = folder.subscribe(plan, segments.getManifests());
+      LiveBarSource source = folder.subscribeForReplay(plan, segments.getManifests());
       var actual = new BarFollower(plan, source);
       var expected = new BarFollower(plan, scenario.computeBlocks(plan, first, last));
 

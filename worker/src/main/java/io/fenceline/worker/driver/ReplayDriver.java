@@ -56,7 +56,7 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
             LiveFolder.findWarmUpTime(plan, firstWindow),
             new ReadAheadLoader(task, inputs.segments(), segments, lastAsOfTime),
             (byteCount, _) -> memory.allocate(byteCount, arena));
-    LiveBarSource source = folder.subscribe(plan, segments);
+    LiveBarSource source = folder.subscribeForReplay(plan, segments);
     segments.forEach((name, list) -> list.forEach(segment -> folder.append(name, segment)));
     return new StepEvaluator(
         plan,

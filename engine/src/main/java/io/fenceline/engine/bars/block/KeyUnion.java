@@ -3,6 +3,7 @@ package io.fenceline.engine.bars.block;
 import io.fenceline.core.record.KeyOrder;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.StringTable;
+import io.fenceline.engine.bars.fold.KeyInterner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,10 +37,11 @@ record KeyUnion(StringTable keys, List<int[]> slots) {
       return new KeyUnion(table, List.of(IntStream.range(0, table.size()).toArray()));
     }
     var dictionary = new StringDictionary();
+    var interner = new KeyInterner(dictionary);
     List<int[]> slots = new ArrayList<>();
     for (StringTable table : tables) {
       int[] codes = new int[table.size()];
-      Arrays.setAll(codes, index -> dictionary.intern(table.getString(index)));
+      Arrays.setAll(codes, index -> interner.internKey(table, index));
       slots.add(codes);
     }
     String[] keys = dictionary.toArray();

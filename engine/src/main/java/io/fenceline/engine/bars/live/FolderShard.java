@@ -16,12 +16,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 
 /** The views and scans of a {@link LiveFolder} for a share of its keys. Not thread-safe. */
 final class FolderShard {
   /** Routes the aggregate {@code scanIndex} of a scan to a subscriber. */
-  private record Route(int scanIndex, LiveBarSource source, int aggregateIndex, int lookbackBars) {}
+  private record Route(int scanIndex, LiveBarSource source, int aggregateIndex, int lookbackBars) {
+    long findOldestBar(long step) {
+      return source.findOldestBar(step, lookbackBars);
+    }
+  }
 
   private final SegmentLoader loader;
   private final SegmentAllocator allocator;
@@ -50,7 +53,7 @@ final class FolderShard {
   void subscribe(LiveBarSource source, Plan plan, Map<String, List<SegmentRef>> manifests) {
     Schedule schedule = plan.getSchedule();
     long firstStep = source.getFirstStep();
-    extendViews(plan, firstStep, manifests);
+    extendViews(plan, source, manifests);
     List<Node.Aggregate> aggregates = plan.getAggregates();
     List<Node.Aggregate> missing =
         aggregates.stream().filter(each -> findScan(each, schedule).isEmpty()).toList();
@@ -108,11 +111,14 @@ final class FolderShard {
     }
   }
 
-  private void extendViews(Plan plan, long firstStep, Map<String, List<SegmentRef>> manifests) {
+  private void extendViews(
+      Plan plan, LiveBarSource source, Map<String, List<SegmentRef>> manifests) {
     Map<String, DatasetView.Coverage> coverages = new HashMap<>();
     for (Node.Aggregate aggregate : plan.getAggregates()) {
       var usage = new InputUsage(List.of(aggregate));
-      long firstBar = firstStep - InputUsage.findLookbackBars(plan, List.of(aggregate));
+      long firstBar =
+          source.findOldestBar(
+              source.getFirstStep(), InputUsage.findLookbackBars(plan, List.of(aggregate)));
       for (Map.Entry<Input, Long> reach : usage.getReaches().entrySet()) {
         Input input = reach.getKey();
         long expiryTime = LiveScan.findExpiryTime(plan.getSchedule(), firstBar, reach.getValue());
@@ -136,10 +142,13 @@ final class FolderShard {
   /** Gives each scan the longest lookback of its subscribers, and stops a scan that has none. */
   private void updateScans() {
     routesByScan.forEach((scan, routes) -> {
-      OptionalInt lookbackBars = routes.stream().mapToInt(Route::lookbackBars).max();
-      lookbackBars.ifPresentOrElse(
-          scan::setLookbackBars,
-          () -> scan.getInputs().forEach(dataset -> dataset.removeReader(scan)));
+      if (routes.isEmpty()) {
+        scan.getInputs().forEach(dataset -> dataset.removeReader(scan));
+      } else {
+        List<Route> current = List.copyOf(routes);
+        scan.setOldestBar(step ->
+            current.stream().mapToLong(route -> route.findOldestBar(step)).min().orElseThrow());
+      }
     });
     routesByScan.values().removeIf(List::isEmpty);
   }

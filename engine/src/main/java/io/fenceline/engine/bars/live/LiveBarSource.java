@@ -37,6 +37,7 @@ public final class LiveBarSource implements BarSource {
   private final Plan plan;
   private final List<Node.Aggregate> aggregates;
   private final long firstStep;
+  private final boolean hasHistory;
   private final Queue<Publication> publications = new ConcurrentLinkedQueue<>();
   private final List<NavigableMap<Long, List<AcceptedUpdate>>> updatesByAggregate =
       new ArrayList<>();
@@ -46,7 +47,8 @@ public final class LiveBarSource implements BarSource {
   /** For each slot of each shard, this source's slot plus 1, or 0. */
   private final Map<Integer, IntArrayList> slotsByShard = new HashMap<>();
 
-  LiveBarSource(Plan plan, long firstStep) {
+  LiveBarSource(Plan plan, long firstStep, boolean hasHistory) {
+    this.hasHistory = hasHistory;
     this.plan = plan;
     this.aggregates = plan.getAggregates();
     this.firstStep = firstStep;
@@ -66,6 +68,9 @@ public final class LiveBarSource implements BarSource {
    *     first step, over manifests that are complete up to the subscription's time
    */
   public void copyHistory(BarSource history, long firstWindow) {
+    if (!hasHistory) {
+      throw new IllegalStateException("A replay subscription gets no revisions of earlier bars");
+    }
     int[] slots = new int[history.getKeyCount()];
     Arrays.setAll(slots, slot -> keys.intern(history.getKey(slot)));
     double[] row = new double[slots.length];
@@ -83,6 +88,11 @@ public final class LiveBarSource implements BarSource {
         acceptUpdate(index, update, slot -> slots[slot], history::getString);
       }
     }
+  }
+
+  /** Returns the oldest bar whose revisions this source needs at {@code step}. */
+  long findOldestBar(long step, int lookbackBars) {
+    return hasHistory ? step - lookbackBars : Math.max(firstStep, step - lookbackBars);
   }
 
   void publish(Publication publication) {

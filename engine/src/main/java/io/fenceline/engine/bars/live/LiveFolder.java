@@ -77,12 +77,22 @@ public final class LiveFolder {
    *     They are read only if a view lacks something. Their later rows must still be appended
    */
   public LiveBarSource subscribe(Plan plan, Map<String, List<SegmentRef>> manifests) {
+    return addSubscriber(plan, manifests, true);
+  }
+
+  /** As {@link #subscribe}, but neither loads nor revises the bars before the first step. */
+  public LiveBarSource subscribeForReplay(Plan plan, Map<String, List<SegmentRef>> manifests) {
+    return addSubscriber(plan, manifests, false);
+  }
+
+  private LiveBarSource addSubscriber(
+      Plan plan, Map<String, List<SegmentRef>> manifests, boolean hasHistory) {
     Schedule schedule = plan.getSchedule();
     long firstStep =
         Math.max(
             schedule.getFirstBar(),
             schedule.findBar(Schedule.subtractSaturating(time, schedule.getDelay()) + 1));
-    var source = new LiveBarSource(plan, firstStep);
+    var source = new LiveBarSource(plan, firstStep, hasHistory);
     try {
       runOnShards(shard -> shard.subscribe(source, plan, manifests));
     } catch (RuntimeException e) {

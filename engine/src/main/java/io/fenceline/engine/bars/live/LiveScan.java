@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -39,9 +40,10 @@ final class LiveScan {
   private final Int2ObjectOpenHashMap<LongOpenHashSet> changedTimesBySlot =
       new Int2ObjectOpenHashMap<>();
   private int changeCount;
-  private int lookbackBars;
+  private LongUnaryOperator oldestBarOfStep = step -> step;
   private int lastCellCount;
   private long nextStep;
+  private long oldestBar;
   private long releasedTime;
 
   LiveScan(
@@ -79,8 +81,7 @@ final class LiveScan {
   }
 
   long findExpiryTime(String datasetName) {
-    return findExpiryTime(
-        schedule, nextStep - lookbackBars, requireNonNull(reaches.get(datasetName)));
+    return findExpiryTime(schedule, oldestBar, requireNonNull(reaches.get(datasetName)));
   }
 
   List<LiveDataset> getInputs() {
@@ -94,13 +95,13 @@ final class LiveScan {
         : -1;
   }
 
-  /** Sets the greatest age of the bars whose revisions are reported. */
-  void setLookbackBars(int lookbackBars) {
-    if (lookbackBars > this.lookbackBars) {
+  /** Sets the oldest bar whose revisions each step reports. */
+  void setOldestBar(LongUnaryOperator newOldestBarOfStep) {
+    if (newOldestBarOfStep.applyAsLong(nextStep) < oldestBar) {
       markChangesSinceLastStep();
     }
-    this.lookbackBars = lookbackBars;
-    summaries.discardBefore(nextStep - lookbackBars);
+    oldestBarOfStep = newOldestBarOfStep;
+    moveToStep(nextStep);
   }
 
   /** Finds the changes that arrived before this scan existed, or outside its earlier lookback. */
@@ -170,7 +171,7 @@ final class LiveScan {
     for (long time : changedTimes) {
       summaries.applyRecords(slot, time, true);
     }
-    long bar = Math.max(schedule.getFirstBar(), nextStep - lookbackBars);
+    long bar = Math.max(schedule.getFirstBar(), oldestBar);
     while (changeCount == MAX_CHANGE_COUNT && bar < nextStep) {
       reviseCell(slot, bar++, updates);
     }
@@ -204,7 +205,8 @@ final class LiveScan {
 
   private void moveToStep(long step) {
     nextStep = step;
-    summaries.discardBefore(step - lookbackBars);
+    oldestBar = oldestBarOfStep.applyAsLong(step);
+    summaries.discardBefore(oldestBar);
     boolean canRevise = step > schedule.getFirstBar() && step <= schedule.getLastBar();
     releasedTime = canRevise ? schedule.getBarEnd(step - 1) : Long.MIN_VALUE;
   }

@@ -2,8 +2,8 @@ package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.StringTable;
+import io.fenceline.engine.bars.fold.KeyInterner;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.function.IntPredicate;
@@ -12,10 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Assigns a shard's slots to keys in order of first use. Not thread-safe. */
 final class ShardKeys {
   private final StringDictionary keys = new StringDictionary();
-
-  /** Resolves a short key without creating a string or following a pointer. */
-  private final Long2IntOpenHashMap slotsByPackedKey = new Long2IntOpenHashMap();
-
+  private final KeyInterner interner = new KeyInterner(keys);
   private final int shardIndex;
   private final int shardCount;
 
@@ -35,23 +32,10 @@ final class ShardKeys {
   /** Returns the slot of a table's key, or -1 if the key belongs to another shard. */
   int resolveSlot(StringTable table, int index) {
     long packedKey = table.packString(index);
-    if (packedKey == StringTable.TOO_LONG_TO_PACK) {
-      String key = table.getString(index);
-      return isOwned(key.hashCode()) ? keys.intern(key) : -1;
-    }
-    if (!isOwned(packedKey)) {
-      return -1;
-    }
-    int slot = slotsByPackedKey.getOrDefault(packedKey, -1);
-    if (slot < 0) {
-      slot = keys.intern(table.getString(index));
-      slotsByPackedKey.put(packedKey, slot);
-    }
-    return slot;
-  }
-
-  private boolean isOwned(long keyBits) {
-    return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(keyBits), shardCount) == shardIndex;
+    long keyBits =
+        packedKey == StringTable.TOO_LONG_TO_PACK ? table.getString(index).hashCode() : packedKey;
+    long owner = Math.unsignedMultiplyHigh(HashCommon.murmurHash3(keyBits), shardCount);
+    return owner == shardIndex ? interner.internKey(table, index) : -1;
   }
 
   /** Returns a test for the slots of {@code includedKeys}, which is null for all keys. */
