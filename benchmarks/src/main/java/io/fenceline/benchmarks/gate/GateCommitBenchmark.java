@@ -62,7 +62,9 @@ public final class GateCommitBenchmark implements Runnable {
     try (TestCluster cluster = builder.start();
         var keeper = new LeaseKeeper(cluster.getContext().getGroupClient())) {
       List<CommitStream> streams =
-          CommitStream.openStreams(cluster.getContext(), keeper, shardCount, streamCount);
+          LeasedStream.openStreams(cluster.getContext(), keeper, shardCount, streamCount).stream()
+              .map(stream -> new CommitStream(cluster.getContext(), stream))
+              .toList();
       long warmUpEndNanos = System.nanoTime() + WARM_UP_SECONDS * Times.SECOND;
       forEachStream(
           streams,

@@ -13,11 +13,11 @@ import io.fenceline.rpc.transport.NodeCredentials;
 import io.fenceline.rpc.transport.RpcServer;
 
 /** Gives a command the internal protocol's clients, for work that needs no gateway. */
-final class OperatorContext {
+public final class OperatorContext {
   private OperatorContext() {}
 
   /** Opens the context of a node that never registers. */
-  static NodeContext open(ClusterDirectory directory) {
+  public static NodeContext open(ClusterDirectory directory) {
     var nodeId = new NodeId("operator");
     ClusterConfig config = directory.readConfig();
     NodeCredentials credentials = directory.loadCredentials(nodeId);

@@ -5,8 +5,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.core.Directories;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
-import io.fenceline.core.NodeId;
-import io.fenceline.core.TimeSource;
+import io.fenceline.node.command.OperatorContext;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.NodeSpec;
@@ -17,11 +16,7 @@ import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.transport.Address;
-import io.fenceline.rpc.transport.NodeCredentials;
-import io.fenceline.rpc.transport.RpcServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -48,7 +43,7 @@ public final class TestCluster implements AutoCloseable {
 
   private TestCluster(LocalCluster cluster) {
     this.cluster = cluster;
-    context = openContext(cluster.getDirectory());
+    context = OperatorContext.open(cluster.getDirectory());
     client = new FencelineClient(ClientConfig.read(cluster.getDirectory().getClientConfigFile()));
   }
 
@@ -188,15 +183,6 @@ public final class TestCluster implements AutoCloseable {
         Files.copy(node.getLogFile(), logDirectory.resolve(node + ".log"));
       }
     }
-  }
-
-  private static NodeContext openContext(ClusterDirectory directory) {
-    var nodeId = new NodeId("test");
-    NodeCredentials credentials = directory.loadCredentials(nodeId);
-    RpcServer server = RpcServer.start(new Address(LocalCluster.LOOPBACK_HOST, 0), credentials);
-    var address = new Address(LocalCluster.LOOPBACK_HOST, server.getPort());
-    NodeInfo node = NodeInfo.create(nodeId, NodeRole.GATEWAY, address, "test", directory.path());
-    return new NodeContext(directory.readConfig(), node, credentials, server, TimeSource.SYSTEM);
   }
 
   /** The shape of a cluster. */
