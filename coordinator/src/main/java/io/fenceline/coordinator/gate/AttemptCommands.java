@@ -90,6 +90,11 @@ final class AttemptCommands {
     return state.leases.hasExpiredLease(time) || findTaskPastDeadline(time).isPresent();
   }
 
+  /** Returns whether a lease or a recovery deadline depends on the logged clock. */
+  boolean hasRunningTimeout() {
+    return !state.leases.isEmpty() || state.tasks.findOldestRecoveringTask().isPresent();
+  }
+
   /** Expires leases and enforces deadlines. Runs before the command of every entry. */
   void settleOverdueTasks(LogTime time) {
     state.leases.expireLeases(

@@ -7,6 +7,7 @@ import io.fenceline.coordinator.state.KeyValueStore;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.StateMachine;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.GateCommand;
@@ -35,11 +36,16 @@ import java.util.List;
  * the log alone. Not thread-safe: its group serializes all calls.
  */
 public final class GateMachine implements StateMachine<GateEntry> {
+  private static final long MAX_ENTRY_INTERVAL_NANOS = 500 * Times.MILLISECOND;
+
   private final GateState state;
   private final RunCommands runCommands;
   private final AttemptCommands attemptCommands;
   private final RollUpCommands rollUpCommands;
   private final CommitCommands commitCommands;
+
+  /** Not replicated: it only decides when to propose a tick. */
+  private long lastEntryNanos;
 
   public GateMachine(GroupId groupId, KeyValueStore store, ReceiptPolicy receiptPolicy) {
     state = new GateState(groupId, store, receiptPolicy);
@@ -52,6 +58,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
 
   @Override
   public Object applyCommand(GateEntry entry, LogTime time) {
+    lastEntryNanos = time.elapsedNanos();
     attemptCommands.settleOverdueTasks(time);
     return switch (entry) {
       case GateEntry.Command(GateCommand command) -> applyRequest(command, time);
@@ -83,8 +90,15 @@ public final class GateMachine implements StateMachine<GateEntry> {
     return state.blobs;
   }
 
-  boolean hasOverdueTask(LogTime time) {
-    return attemptCommands.hasOverdueTask(time);
+  /**
+   * Returns whether the leader should log a tick. After all replicas have restarted, the clock
+   * resumes from the last entry, so a quiet shard must log its time or its deadlines would be
+   * extended.
+   */
+  boolean isTickDue(LogTime now) {
+    return attemptCommands.hasOverdueTask(now)
+        || (attemptCommands.hasRunningTimeout()
+            && now.elapsedNanos() - lastEntryNanos >= MAX_ENTRY_INTERVAL_NANOS);
   }
 
   GateState getState() {

@@ -124,9 +124,7 @@ public final class GateShard implements FencedGroup {
     return group.read((machine, _) -> machine.getBlobLedger().getVerdicts(request.blobIds()));
   }
 
-  /**
-   * Ends expired long polls, and logs an entry if a lease or deadline is due. Call it periodically.
-   */
+  /** Ends expired long polls, and logs a tick if one is due. Call it periodically. */
   public void checkTimeouts() {
     boolean isTickDue =
         group.isLeader()
@@ -134,7 +132,7 @@ public final class GateShard implements FencedGroup {
               if (longPolls != null) {
                 longPolls.answerExpiredRequests(now);
               }
-              return machine.hasOverdueTask(now);
+              return machine.isTickDue(now);
             });
     if (isTickDue && isTickInFlight.compareAndSet(false, true)) {
       group.propose(new GateEntry.Tick()).whenComplete((_, _) -> isTickInFlight.set(false));

@@ -123,6 +123,10 @@ public final class LeaseTable {
         && entriesByExpiry.first().expiryNanos() <= time.elapsedNanos();
   }
 
+  public boolean isEmpty() {
+    return entriesByToken.isEmpty();
+  }
+
   /** Returns the resource's lease if it has not been ended; it can be past its expiry. */
   public Optional<Lease> findLease(String resource) {
     return Optional.ofNullable(leasesByResource.get(resource));

@@ -5,9 +5,12 @@ import static io.fenceline.coordinator.gate.GateFixture.WORKER_A;
 import static io.fenceline.coordinator.gate.GateFixture.WORKER_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.coordinator.state.GroupListener;
+import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.GateCommand.CancelRun;
 import io.fenceline.rpc.gate.GateCommand.FailAttempt;
 import io.fenceline.rpc.gate.GateCommand.RetryRun;
 import io.fenceline.rpc.gate.GateQuery.ListEvents;
@@ -18,6 +21,7 @@ import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.lease.RenewLeases;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,6 +73,26 @@ class RecoveryTest {
     assertThat(gate.getRun(runId).failure().errorCode())
         .isEqualTo(ErrorCode.TASK_DEADLINE_EXCEEDED);
     assertThat(gate.getStatistics().maxRecoveryNanos()).isBetween(50 * Times.SECOND, Times.MINUTE);
+  }
+
+  @Test
+  void quietShardLogsItsTimeOnlyWhileDeadlineIsRunning() {
+    List<LogTime> entryTimes = new ArrayList<>();
+    gate.revokeLease(lease);
+    gate.group.addListener(
+        new GroupListener<>() {
+          @Override
+          public void onEntriesApplied(GateMachine machine, LogTime now) {
+            entryTimes.add(now);
+          }
+        });
+
+    gate.advanceTime(Duration.ofSeconds(1));
+    assertThat(entryTimes).hasSize(1);
+    gate.call(new CancelRun(runId));
+    gate.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(entryTimes).hasSize(2);
   }
 
   @Test

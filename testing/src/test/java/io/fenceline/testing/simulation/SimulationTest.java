@@ -14,7 +14,7 @@ class SimulationTest {
 
     assertThat(
             sweep.failures().stream()
-                .limit(3)
+                .limit(10)
                 .map(report -> "seed " + report.seed() + ": " + report.violations()))
         .isEmpty();
     List<String> situations =
