@@ -162,11 +162,15 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED</argLine>
+          <!-- Ends a test that ignores the interrupt of its JUnit timeout. -->
+          <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
           <includes>
             <include>**/*Test.java</include>
             <include>**/*IT.java</include>
           </includes>
           <systemPropertyVariables>
+            <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
+            <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
             <fenceline.root>${maven.multiModuleProjectDirectory}</fenceline.root>
             <fenceline.shared>${maven.multiModuleProjectDirectory}/../shared</fenceline.shared>
           </systemPropertyVariables>
