@@ -21,10 +21,6 @@ final class JvmOptions {
           "-XX:MetaspaceSize=256m",
           "-XX:MaxHeapFreeRatio=100");
 
-  /**
-   * A coordinator's work is spread thinly over much code, so the optimizing compiler costs more CPU
-   * time than it saves, until the commit rate is one that only a large cluster reaches.
-   */
   private static final List<String> QUICK_COMPILER_OPTIONS =
       List.of(
           "-XX:TieredStopAtLevel=1",
@@ -32,6 +28,8 @@ final class JvmOptions {
           "-XX:CompileThresholdScaling=0.05");
 
   private static final int MIN_LARGE_CLUSTER_WORKER_COUNT = 32;
+
+  private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 4;
 
   private JvmOptions() {}
 
@@ -47,15 +45,28 @@ final class JvmOptions {
           case GATEWAY -> List.of("-XX:+UseParallelGC", "-Xms192m", "-Xmx3g");
           case WORKER -> listWorkerOptions(processorCount, topology.workerHeapMegabytes());
         });
-    int workerCount = topology.listNodes(NodeRole.WORKER).size();
-    if (node.role() == NodeRole.COORDINATOR
-        && workerCount > 0
-        && workerCount < MIN_LARGE_CLUSTER_WORKER_COUNT) {
+    if (usesQuickCompiler(node, topology)) {
       options.addAll(QUICK_COMPILER_OPTIONS);
     }
     options.addAll(readUserOptions("NODE"));
     options.addAll(readUserOptions(node.role().name()));
     return options;
+  }
+
+  /**
+   * Returns whether the optimizing compiler would cost more CPU time than it saves: in a small
+   * cluster's coordinator, whose work is spread thinly over much code, and in workers that far
+   * outnumber their host's cores.
+   */
+  private static boolean usesQuickCompiler(NodeSpec node, Topology topology) {
+    int workerCount = topology.listNodes(NodeRole.WORKER).size();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return switch (node.role()) {
+      case COORDINATOR -> workerCount > 0 && workerCount < MIN_LARGE_CLUSTER_WORKER_COUNT;
+      case WORKER ->
+          countHostPeers(node, topology) > (long) MAX_OPTIMIZED_WORKERS_PER_CORE * coreCount;
+      case STORE, GATEWAY -> false;
+    };
   }
 
   /** G1 never copies large arrays, such as bar blocks. The serial collector is the smallest. */
@@ -81,12 +92,16 @@ final class JvmOptions {
   /** Thread pools get twice the node's share of the cores, because load is never even. */
   private static int computeProcessorCount(NodeSpec node, Topology topology) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    long peerCount =
-        topology.listNodes(node.role()).stream()
-            .filter(peer -> peer.address().host().equals(node.address().host()))
-            .count();
+    long peerCount = countHostPeers(node, topology);
     int limit = node.role() == NodeRole.STORE || node.role() == NodeRole.COORDINATOR ? 8 : 64;
     return (int) Math.max(2, Math.min(Math.min(coreCount, limit), 2L * coreCount / peerCount));
+  }
+
+  /** Counts the nodes with the role and the host of {@code node}. */
+  private static long countHostPeers(NodeSpec node, Topology topology) {
+    return topology.listNodes(node.role()).stream()
+        .filter(peer -> peer.address().host().equals(node.address().host()))
+        .count();
   }
 
   private static List<String> readUserOptions(String scope) {

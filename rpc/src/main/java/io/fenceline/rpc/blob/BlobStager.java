@@ -17,6 +17,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,13 +42,10 @@ final class BlobStager {
 
   StagedBlob stageBlob(List<NodeStatus> stores) {
     List<NodeInfo> candidates =
-        stores.stream().filter(store -> !store.isDraining()).map(NodeStatus::node).toList();
+        rankCandidates(stores.stream().filter(store -> !store.isDraining()).toList());
     try (var call =
         new HedgedCall<>(
-            context.getTransport(),
-            new StageBlob(blobId, content),
-            BlobPlacement.rankStores(blobId, candidates),
-            HEDGE_DELAY)) {
+            context.getTransport(), new StageBlob(blobId, content), candidates, HEDGE_DELAY)) {
       startAttempts(call);
       var expected = new StagedBlob(blobId, computeHash(), content.getByteCount(), List.of());
       while (isReceiptExpected(call)) {
@@ -75,6 +73,16 @@ final class BlobStager {
     }
   }
 
+  /** Puts the best store that is up in each failure domain first. */
+  private List<NodeInfo> rankCandidates(List<NodeStatus> stores) {
+    List<NodeInfo> upStores =
+        stores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
+    Set<NodeInfo> ranked =
+        new LinkedHashSet<>(BlobPlacement.selectStores(blobId, upStores, upStores.size()));
+    stores.forEach(store -> ranked.add(store.node()));
+    return List.copyOf(ranked);
+  }
+
   private void startAttempts(HedgedCall<Receipt> call) {
     boolean hasStarted;
     do {
@@ -92,8 +100,9 @@ final class BlobStager {
   /** Fewer than {@code copyCount} receipts suffice only if the other stores are unreachable. */
   private boolean isReceiptExpected(HedgedCall<Receipt> call) {
     return receiptsByDomain.size() < context.getConfig().copyCount()
-        && call.listPendingStores().stream()
-            .anyMatch(store -> !hasMinCopyCount() || call.isResponsive(store));
+        && (call.countDeferredStores() > 0
+            || call.listPendingStores().stream()
+                .anyMatch(store -> !hasMinCopyCount() || call.isResponsive(store)));
   }
 
   private boolean hasMinCopyCount() {

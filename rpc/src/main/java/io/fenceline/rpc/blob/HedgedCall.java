@@ -28,6 +28,11 @@ import java.util.stream.Collectors;
 final class HedgedCall<R> implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
 
+  /** To an overloaded caller every store looks slow, so the set that it contacts grows slowly. */
+  private static final int INITIAL_CANDIDATE_COUNT = 4;
+
+  private static final Duration CANDIDATE_INTERVAL = Duration.ofSeconds(1);
+
   /** A store's successful reply. */
   record Reply<R>(NodeInfo store, R value) {}
 
@@ -36,6 +41,8 @@ final class HedgedCall<R> implements AutoCloseable {
   private final Transport transport;
   private final Request<R> request;
   private final long hedgeDelayNanos;
+  private final long callStartNanos = System.nanoTime();
+  private final int storeCount;
   private final List<NodeInfo> untriedStores;
   private final List<Attempt<R>> pendingAttempts = new ArrayList<>();
   private final BlockingQueue<Attempt<R>> finishedAttempts = new LinkedBlockingQueue<>();
@@ -45,12 +52,17 @@ final class HedgedCall<R> implements AutoCloseable {
     this.transport = transport;
     this.request = request;
     hedgeDelayNanos = hedgeDelay.toNanos();
+    storeCount = stores.size();
     untriedStores = new ArrayList<>(stores);
   }
 
-  /** Sends to the first untried store that matches. Returns false if there is none. */
+  /** Sends to the first untried candidate that matches. Returns false if there is none. */
   boolean startAttempt(Predicate<NodeInfo> filter) {
-    Optional<NodeInfo> next = untriedStores.stream().filter(filter).findFirst();
+    Optional<NodeInfo> next =
+        untriedStores.stream()
+            .limit(untriedStores.size() - countDeferredStores())
+            .filter(filter)
+            .findFirst();
     next.ifPresent(store -> {
       untriedStores.remove(store);
       var attempt =
@@ -59,6 +71,12 @@ final class HedgedCall<R> implements AutoCloseable {
       attempt.reply().whenComplete((_, _) -> finishedAttempts.add(attempt));
     });
     return next.isPresent();
+  }
+
+  /** Returns how many of the last stores are not candidates yet. */
+  long countDeferredStores() {
+    long intervalCount = (System.nanoTime() - callStartNanos) / CANDIDATE_INTERVAL.toNanos();
+    return Math.max(0, storeCount - INITIAL_CANDIDATE_COUNT - intervalCount - failures.size());
   }
 
   boolean isResponsive(NodeInfo store) {

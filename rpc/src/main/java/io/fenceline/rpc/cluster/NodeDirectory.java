@@ -14,7 +14,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * blobs stay reachable without the catalog. Thread-safe.
  */
 public final class NodeDirectory {
-  private static final long MAX_AGE_NANOS = 2 * Times.SECOND;
+  private static final long MIN_RELOAD_INTERVAL_NANOS = 2 * Times.SECOND;
+
+  /** Keeps the cost linear when each of n workers lists all n. */
+  private static final long RELOAD_INTERVAL_NANOS_PER_NODE = 50 * Times.MILLISECOND;
 
   private record Listing(List<NodeStatus> nodes, long loadNanos) {}
 
@@ -32,7 +35,10 @@ public final class NodeDirectory {
     if (listing == null) {
       return reloadNodes(role);
     }
-    if (System.nanoTime() - listing.loadNanos() > MAX_AGE_NANOS && reloadingRoles.add(role)) {
+    long intervalNanos =
+        Math.max(
+            MIN_RELOAD_INTERVAL_NANOS, listing.nodes().size() * RELOAD_INTERVAL_NANOS_PER_NODE);
+    if (System.nanoTime() - listing.loadNanos() > intervalNanos && reloadingRoles.add(role)) {
       CompletableFuture.runAsync(() -> reloadNodes(role), Thread::startVirtualThread)
           .whenComplete((_, _) -> reloadingRoles.remove(role));
     }

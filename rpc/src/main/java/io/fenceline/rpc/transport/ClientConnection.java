@@ -70,6 +70,10 @@ final class ClientConnection {
     return reply;
   }
 
+  boolean isConnecting() {
+    return !wasOpened && !isClosed();
+  }
+
   boolean isClosed() {
     return connection.getCloseReason().isDone();
   }

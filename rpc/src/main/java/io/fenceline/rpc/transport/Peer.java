@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Peer {
   private static final long LATE_PING_NANOS = 250 * Times.MILLISECOND;
+  private static final long LATE_FIRST_PING_NANOS = 500 * Times.MILLISECOND;
   private static final long MIN_PING_INTERVAL_NANOS = 50 * Times.MILLISECOND;
 
   private final Address address;
@@ -19,6 +20,7 @@ final class Peer {
   private @Nullable ClientConnection controlConnection;
   private @Nullable ClientConnection bulkConnection;
   private volatile long lastActivityNanos = System.nanoTime();
+  private volatile boolean hasAnswered;
   private volatile boolean isUnreachable;
   private volatile boolean isPingPending;
   private volatile long pingStartNanos = lastActivityNanos - MIN_PING_INTERVAL_NANOS;
@@ -43,7 +45,8 @@ final class Peer {
     if (isUnreachable || getSilenceNanos() > MIN_PING_INTERVAL_NANOS) {
       sendPing();
     }
-    return !isUnreachable && getPingDelayNanos() < LATE_PING_NANOS;
+    return !isUnreachable
+        && getPingDelayNanos() < (hasAnswered ? LATE_PING_NANOS : LATE_FIRST_PING_NANOS);
   }
 
   long getSilenceNanos() {
@@ -68,9 +71,7 @@ final class Peer {
         .whenComplete((_, failure) -> {
           if (failure != null) {
             isUnreachable = true;
-            // After a partition heals, a new connection is faster than TCP's retransmission
-            // backoff.
-            closeConnections("no reply to a ping");
+            closeSilentConnections();
           }
           isPingPending = false;
         });
@@ -84,6 +85,16 @@ final class Peer {
 
   Address getAddress() {
     return address;
+  }
+
+  /**
+   * After a partition, a new connection is faster than TCP's retransmission backoff. A handshake
+   * continues, because repeating it would add to the overload that delays it.
+   */
+  private synchronized void closeSilentConnections() {
+    if (controlConnection != null && !controlConnection.isConnecting()) {
+      closeConnections("no reply to a ping");
+    }
   }
 
   private synchronized boolean isControlConnectionClosed() {
@@ -107,6 +118,7 @@ final class Peer {
 
   private void recordActivity() {
     lastActivityNanos = System.nanoTime();
+    hasAnswered = true;
     isUnreachable = false;
   }
 }
