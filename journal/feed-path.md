@@ -1,0 +1,27 @@
+# The feed path and compaction
+
+## Problem
+A feed of 150,000 events/s, ten times that in bursts, must be recorded exactly once through gateways that can die at any moment. Every batch is a blob and a catalog entry, so their number must stay bounded too.
+
+## Stateless gateways
+The producer's position lives in the catalog and in the client, and a gateway encodes a batch deterministically. Any gateway can therefore take any attempt, and the catalog recognizes a repeat by its hash.
+
+The first client skipped a batch if, after resuming, `next_sequence` had passed it. That is unsafe: a delayed `open` can give a producer id back to an old session after another session has appended. The client now sends the batch again and lets the hash decide.
+
+| Option | Outcome |
+|---|---|
+| Several batches in flight | Not built. The catalog takes only the next sequence, so gateways would have to reorder. With one in flight, batches grow with the load, and two producers carried 1.5M events/s |
+| The client writes segments | Not built. Segment bytes are trusted by readers, so the gateway would decode and encode them again |
+| Arrow in the Java client | Not built. It needs `--add-opens` in the user's JVM. The native batch is plain CBOR, and its decoding was 5% of the gateway's samples |
+| At least 10 ms between batches (5f2bb9b) | Event to acknowledgement p50 36.1 ms |
+| At least 20 ms (6295558) | p50 36.7 ms, with half the greatest possible rate of blobs and log entries. One run each, on a busy host |
+
+## Compaction
+Small runs merge only with their neighbors in the append order, eight or more at a time. Merging by size alone would chain overlapping ordinal ranges, and replay and export would have to hold them all. `CompactionPolicyTest` bounds the rewrites at 4 a row, and the small segments at 40, from 1 to 3 million rows a pass.
+
+Compaction reuses the importer's partitioner on one thread, which took 13% of a core at 150,000 events/s. It leaves the last 2 seconds alone, because live workers are fetching them. Before the commit, an order-independent checksum of the decoded new segments must equal that of the originals.
+
+The property `fenceline.compaction.manual` exists because a test cannot otherwise know that it has read a recording before its compaction.
+
+## Kafka
+A source is an ordinary producer whose batches carry its offsets as a checkpoint. There is no consumer group: rendezvous hashing picks a gateway, and the fence token makes a wrong pick harmless. One gateway reads all of a topic's partitions, which bounds a source's rate by one core's JSON parsing.
