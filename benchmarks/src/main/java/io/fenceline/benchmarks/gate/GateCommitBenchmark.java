@@ -4,31 +4,36 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.lease.LeaseKeeper;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
-/**
- * Measures fenced commits through three coordinator processes, and then a coordinator's restart.
- */
+/** Measures fenced commits through coordinator processes, and then a coordinator's restart. */
 @CommandLine.Command(
     name = "GateCommitBenchmark",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class GateCommitBenchmark implements Runnable {
   private static final int WARM_UP_SECONDS = 20;
+
+  @Option(names = "--coordinators", description = "The number of replicas of each shard.")
+  private int coordinatorCount = 3;
 
   @Option(names = "--shards", description = "The number of the 8 shards that receive commits.")
   private int shardCount = 1;
@@ -54,7 +59,7 @@ public final class GateCommitBenchmark implements Runnable {
     TestCluster.Builder builder =
         TestCluster.builder()
             .forBenchmark()
-            .coordinators(3)
+            .coordinators(coordinatorCount)
             .gateShards(8)
             .stores(1)
             .gateways(1)
@@ -74,7 +79,7 @@ public final class GateCommitBenchmark implements Runnable {
             }
           });
       System.out.println(
-          "publications  commits/s  p50 ms  p99 ms  max ms  coordinator CPU us/commit  least heap MB");
+          "publications  commits/s  p50 ms  p99 ms  max ms  coordinator CPU us/commit   live heap MB");
       for (int index = 0; index < intervalCount; index++) {
         measureInterval(cluster, streams);
       }
@@ -84,22 +89,12 @@ public final class GateCommitBenchmark implements Runnable {
     }
   }
 
-  /** The least heap use during an interval approximates the live heap. */
   private void measureInterval(TestCluster cluster, List<CommitStream> streams) {
     var latencies = new ConcurrentHistogram(3);
-    var leastHeapBytes = new AtomicLong(Long.MAX_VALUE);
-    NodeProcess leader = cluster.awaitLeader(GroupId.ofGateShard(0));
+
     long startCpuNanos = readCoordinatorCpuNanos(cluster);
     long startNanos = System.nanoTime();
-    try (var _ =
-        PeriodicTask.start(
-            "heap-sample",
-            Duration.ofMillis(20),
-            () ->
-                leastHeapBytes.accumulateAndGet(
-                    cluster.readMetric(leader, "heap_used_bytes"), Math::min))) {
-      forEachStream(streams, stream -> sendCommits(stream, startNanos, latencies));
-    }
+    forEachStream(streams, stream -> sendCommits(stream, startNanos, latencies));
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
         "%12d %10.0f %7.1f %7.1f %7.0f %26.1f %14d%n",
@@ -109,7 +104,7 @@ public final class GateCommitBenchmark implements Runnable {
         latencies.getValueAtPercentile(99) / 1e6,
         latencies.getMaxValue() / 1e6,
         (readCoordinatorCpuNanos(cluster) - startCpuNanos) / 1e3 / latencies.getTotalCount(),
-        leastHeapBytes.get() >> 20);
+        measureLiveHeapBytes(cluster) >> 20);
   }
 
   private void sendCommits(CommitStream stream, long startNanos, Histogram latencies) {
@@ -126,6 +121,29 @@ public final class GateCommitBenchmark implements Runnable {
     }
   }
 
+  private static long measureLiveHeapBytes(TestCluster cluster) {
+    NodeProcess leader = cluster.awaitLeader(GroupId.ofGateShard(0));
+    long pid =
+        streamCoordinators(cluster)
+            .filter(node -> node.address().equals(leader.getSpec().address()))
+            .findFirst()
+            .orElseThrow()
+            .pid();
+    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+    try {
+      Futures.await(
+          new ProcessBuilder(jcmd.toString(), Long.toString(pid), "GC.run").start().onExit());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return cluster.readMetric(leader, "heap_used_bytes");
+  }
+
+  private static Stream<NodeInfo> streamCoordinators(TestCluster cluster) {
+    return cluster.getContext().getNodeDirectory().getNodes(NodeRole.COORDINATOR).stream()
+        .map(NodeStatus::node);
+  }
+
   private static void measureRestart(TestCluster cluster) {
     NodeProcess leader = cluster.awaitLeader(GroupId.ofGateShard(0));
     long startNanos = System.nanoTime();
@@ -140,9 +158,9 @@ public final class GateCommitBenchmark implements Runnable {
   }
 
   private static long readCoordinatorCpuNanos(TestCluster cluster) {
-    return cluster.getContext().getNodeDirectory().getNodes(NodeRole.COORDINATOR).stream()
-        .mapToLong(status ->
-            ProcessHandle.of(status.node().pid())
+    return streamCoordinators(cluster)
+        .mapToLong(node ->
+            ProcessHandle.of(node.pid())
                 .orElseThrow()
                 .info()
                 .totalCpuDuration()

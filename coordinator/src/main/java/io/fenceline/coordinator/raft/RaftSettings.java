@@ -9,5 +9,5 @@ package io.fenceline.coordinator.raft;
  *     can be lost; use it only to regain a quorum while a member is down (journal/vote-gate.md)
  */
 public record RaftSettings(int snapshotEntryCount, boolean trustsDisk) {
-  public static final RaftSettings DEFAULT = new RaftSettings(50_000, false);
+  public static final RaftSettings DEFAULT = new RaftSettings(100_000, false);
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -16,6 +17,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -35,6 +37,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
           .setLevel0FileNumCompactionTrigger(10);
 
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final WritePipeline pipeline = new WritePipeline(this::writeBatch);
   private final RocksDB database;
 
   /** Replaces {@code directory} with a verified copy of {@code checkpoint}, or an empty store. */
@@ -62,6 +65,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   /** Writes a durable copy into the new directory {@code checkpoint}, sharing immutable files. */
   public void createCheckpoint(Path checkpoint) {
+    pipeline.drainWrites();
     try (Checkpoint writer = Checkpoint.create(getDatabase())) {
       writer.createCheckpoint(checkpoint.toString());
     } catch (RocksDBException e) {
@@ -71,6 +75,10 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    WritePipeline.Write write = pipeline.findWrite(key);
+    if (write != null) {
+      return write.value();
+    }
     try {
       return getDatabase().get(key);
     } catch (RocksDBException e) {
@@ -80,24 +88,17 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void put(byte[] key, byte[] value) {
-    try {
-      getDatabase().put(writeOptions, key, value);
-    } catch (RocksDBException e) {
-      throw RocksDatabases.describeFailure(directory, e);
-    }
+    pipeline.addWrite(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
-    try {
-      getDatabase().delete(writeOptions, key);
-    } catch (RocksDBException e) {
-      throw RocksDatabases.describeFailure(directory, e);
-    }
+    pipeline.addWrite(key, null);
   }
 
   @Override
   public void scan(byte[] fromKey, byte[] toKey, Predicate<Entry> visitor) {
+    pipeline.drainWrites();
     // The bound keeps the iterator from stepping over deleted keys beyond the range.
     try (var bound = new Slice(toKey);
         ReadOptions readOptions = new ReadOptions().setIterateUpperBound(bound);
@@ -114,6 +115,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public @Nullable Entry findFloor(byte[] minKey, byte[] maxKey) {
+    pipeline.drainWrites();
     try (var bound = new Slice(minKey);
         ReadOptions readOptions = new ReadOptions().setIterateLowerBound(bound);
         RocksIterator iterator = getDatabase().newIterator(readOptions)) {
@@ -127,9 +129,25 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void close() {
+    pipeline.awaitIdle();
     database.close();
     writeOptions.close();
     options.close();
+  }
+
+  private void writeBatch(Collection<WritePipeline.Write> writes) {
+    try (var batch = new WriteBatch()) {
+      for (WritePipeline.Write write : writes) {
+        if (write.value() == null) {
+          batch.delete(write.key());
+        } else {
+          batch.put(write.key(), write.value());
+        }
+      }
+      getDatabase().write(writeOptions, batch);
+    } catch (RocksDBException e) {
+      throw RocksDatabases.describeFailure(directory, e);
+    }
   }
 
   /** A native call on a closed database would crash the JVM. */

@@ -37,6 +37,28 @@ class RocksKeyValueStoreTest {
   }
 
   @Test
+  void readsItsWritesWhileBatchesAreWrittenInBackground() {
+    var expected = new RecordStore(new InMemoryKeyValueStore());
+    try (var store =
+        new RocksKeyValueStore(
+            new RaftDirectory(directory).getStateDirectory(GroupId.CATALOG), null)) {
+      var actual = new RecordStore(store);
+      for (int step = 0; step < 50_000; step++) {
+        List<Key> keys = random.longs(3, 0, 1_000).mapToObj(Key.of(1)::add).toList();
+        for (RecordStore records : List.of(actual, expected)) {
+          records.put(keys.get(0), step);
+          records.delete(keys.get(1));
+        }
+        assertThat(actual.find(keys.get(2), Integer.class))
+            .as("seed %d, step %d", SEED, step)
+            .isEqualTo(expected.find(keys.get(2), Integer.class));
+      }
+      assertThat(actual.listPrefix(Key.of(1), Integer.class))
+          .isEqualTo(expected.listPrefix(Key.of(1), Integer.class));
+    }
+  }
+
+  @Test
   void refusesDirectoryOfUnknownFormatVersion() throws IOException {
     Files.writeString(
         Files.createDirectory(directory.resolve("raft")).resolve("format_version"), "9");

@@ -1,0 +1,51 @@
+# One scheduler for eight shards
+
+## Problem
+Leases live in 8 gate shards whose leaders sit on different coordinators, but slots, memory and fair
+shares belong to the whole cluster. Four things had to hold together: cluster-wide fairness, no
+overcommitted worker, about three log entries for a tiny run, and 1,000 workers that cost almost
+nothing while idle.
+
+## Options
+Only the last was built. The others were rejected on these counts, not on measurements.
+
+| design | idle worker | entries for a tiny run | fairness | overcommit |
+|---|---|---|---|---|
+| each shard owns 1/8 of the slots | 8 polls | 3 | per shard; one run gets 1/8 of the cluster | none |
+| each shard schedules on all workers, which refuse when full | 8 polls; each freed slot is told to 8 leaders | 3, and 2 more for each refusal | per shard: a sweep over 8 shards gets 8 shares | races |
+| workers queue offers and pull the lease | 8 polls | 3, and a further round trip | per worker; no one can size tasks by the free slots | none |
+| slots in the catalog's log | 1 poll | 5 | exact | none |
+| one soft-state scheduler | 1 poll | 3 | exact | none |
+
+The cost is a single point of delay: while `gate-0` has no leader, nothing new is granted. Running
+tasks and streams are unaffected, because commits and renewals go straight to their shards.
+
+## Decisions inside it
+- **Assignments come from the shard's event journal, not from the grant's reply.** A grant whose reply
+  is lost is delivered anyway, and failover uses the same path. The first sketch would have sent a
+  restarted worker its predecessor's token, and so two contents under one blob id. A lease therefore
+  records the worker's incarnation.
+- **Tasks are cut at the grant.** A run's pending windows are derived: its range, less what is
+  published or in a task. Sharing between 20 identical runs, and handing over after a cancellation,
+  then need no state of their own.
+- **The reserved slot is one more than `--slots`.** Holding a slot back would cost a third of a small
+  cluster all the time. An extra one costs only during a retry.
+- **Rejected renewals count as stale writes**, separately from commits and blobs. A woken zombie
+  usually renews first and stops, so the other two counts alone miss most zombies.
+
+## Hot standbys
+Early revocation was meant to give a stream gap under 1 s. It did not: a new owner has to rebuild the
+lookback from the feed first. A standby that computes the stream without a lease (e77c2b7) removes
+that, and doubles the CPU time of live streams where there is room.
+
+| gap at 150,000 events/s | killed owner | paused owner |
+|---|---|---|
+| cold successor, measured just after a burst | 14 to 24 s over both faults | |
+| hot standby, one trial on a saturated machine | 0.50 s | 1.59 s |
+
+The conditions differ, so the ratio is only indicative. The floor is the detection time: 0.1 s and
+1.5 s.
+
+## Limits
+Each placement scans all workers, and each cycle all running runs, on one thread. For 10,000 workers
+the scan needs an index by load.
