@@ -20,7 +20,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -37,6 +39,7 @@ import tools.jackson.databind.JsonNode;
 final class HttpApi {
   static final Duration RETRY_TIMEOUT = Duration.ofMinutes(4);
   static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration GATEWAY_BACKOFF = Duration.ofSeconds(2);
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final int READ_TIMEOUT_MILLIS = 4_000;
   private static final int MAX_READ_TIMEOUT_MILLIS = 30_000;
@@ -71,6 +74,7 @@ final class HttpApi {
   private final ClientConfig config;
   private final HistoryWriter history;
   private final SSLContext tlsContext;
+  private final Map<String, Long> failureTimes = new ConcurrentHashMap<>();
 
   HttpApi(ClientConfig config, HistoryWriter history) throws IOException {
     this.config = config;
@@ -95,10 +99,19 @@ final class HttpApi {
     return sendUntilAnswered(path, content);
   }
 
-  /** Prepares a request to a random gateway. */
-  HttpURLConnection openConnection(String path) throws IOException {
-    String gateway =
-        config.gateways().get(ThreadLocalRandom.current().nextInt(config.gateways().size()));
+  /** Prefers gateways without a recent failure, so that the load continues while one is paused. */
+  String selectGateway() {
+    long now = history.getTime();
+    List<String> healthy =
+        config.gateways().stream()
+            .filter(
+                gateway -> now - failureTimes.getOrDefault(gateway, 0L) > GATEWAY_BACKOFF.toNanos())
+            .toList();
+    List<String> candidates = healthy.isEmpty() ? config.gateways() : healthy;
+    return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+  }
+
+  HttpURLConnection openConnection(String gateway, String path) throws IOException {
     var connection =
         (HttpURLConnection) URI.create(gateway + "/v1/" + path).toURL().openConnection();
     if (connection instanceof HttpsURLConnection secureConnection) {
@@ -114,8 +127,9 @@ final class HttpApi {
     long sendTime = history.getTime();
     String lastFailure = "";
     for (int retryCount = 0; history.getTime() - sendTime < RETRY_TIMEOUT.toNanos(); retryCount++) {
+      String gateway = selectGateway();
       try {
-        HttpURLConnection connection = openConnection(path);
+        HttpURLConnection connection = openConnection(gateway, path);
         long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(history.getTime() - sendTime);
         connection.setReadTimeout(
             Math.clamp(elapsedMillis / 2, READ_TIMEOUT_MILLIS, MAX_READ_TIMEOUT_MILLIS));
@@ -136,6 +150,7 @@ final class HttpApi {
       } catch (IOException e) {
         lastFailure = e.toString();
       }
+      failureTimes.put(gateway, history.getTime());
       Futures.sleep(RETRY_INTERVAL);
     }
     throw new IllegalStateException(

@@ -33,8 +33,8 @@ import tools.jackson.databind.JsonNode;
  * <p>It uses two new datasets: one grows by imports, and the other by a feed after one import.
  */
 public final class LoadRecorder {
-  private static final int PRODUCER_COUNT = 2;
-  private static final int ANALYSTS_PER_DATASET = 2;
+  private static final int PRODUCER_COUNT = 4;
+  private static final int ANALYSTS_PER_DATASET = 4;
   private static final int FINAL_READER_COUNT = 4;
   private static final Duration MIN_OUTAGE = Duration.ofSeconds(30);
 

@@ -47,7 +47,8 @@ final class Subscriber {
     try (var reader =
         new BufferedReader(
             new InputStreamReader(
-                api.openConnection(path).getInputStream(), StandardCharsets.UTF_8))) {
+                api.openConnection(api.selectGateway(), path).getInputStream(),
+                StandardCharsets.UTF_8))) {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         JsonNode event = JsonFields.parseJson(line);
         if (event.has("end")) {

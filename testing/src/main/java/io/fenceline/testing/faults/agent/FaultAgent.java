@@ -1,0 +1,119 @@
+package io.fenceline.testing.faults.agent;
+
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.TimeSource;
+import io.fenceline.testing.faults.agent.NodeConditions.Breakpoint;
+import io.fenceline.testing.faults.agent.NodeConditions.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.instrument.Instrumentation;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDBException;
+
+/** A Java agent that applies {@link NodeConditions} inside a test's node. Thread-safe. */
+public final class FaultAgent {
+  private static final String DATABASE_WRITE = "org.rocksdb.RocksDB.write";
+  private static final String FREE_SPACE_CHECK = "io.fenceline.store.disk.BlobDisk.checkFreeSpace";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_WRITE_DELAY_MILLIS = 1_500;
+
+  private static volatile NodeConditions conditions = NodeConditions.HEALTHY;
+  private static volatile String nodeName = "";
+
+  private FaultAgent() {}
+
+  /** Writes a jar for {@code -javaagent:JAR=CONTROL_FILE}. The classes come from the class path. */
+  public static void writeJar(Path file) throws IOException {
+    var manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().putValue("Premain-Class", FaultAgent.class.getName());
+    try (var jar = new JarOutputStream(Files.newOutputStream(file), manifest)) {
+      jar.putNextEntry(new JarEntry("META-INF/services/" + TimeSource.class.getName()));
+      jar.write(OffsetTimeSource.class.getName().getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  /** {@code controlFile} is named after the node. */
+  public static void premain(String controlFile, Instrumentation instrumentation) {
+    nodeName = Path.of(controlFile).getFileName().toString();
+    instrumentation.addTransformer(new HookTransformer(listMethodIds()));
+    Thread.ofPlatform()
+        .name("fault-agent")
+        .daemon()
+        .start(() -> pollConditions(Path.of(controlFile)));
+  }
+
+  /** Called by instrumented methods, whose callers expect these exceptions. */
+  public static void enterMethod(String methodId) throws IOException, RocksDBException {
+    Disk disk = conditions.disk();
+    if (disk == Disk.SLOW
+        && (methodId.equals(DATABASE_WRITE) || methodId.equals(Step.STORE_SYNC.getMethodId()))) {
+      Futures.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_WRITE_DELAY_MILLIS)));
+    } else if (disk == Disk.FULL && methodId.equals(DATABASE_WRITE)) {
+      throw new RocksDBException("Injected fault: no space left on device");
+    } else if (disk == Disk.FULL && methodId.equals(FREE_SPACE_CHECK)) {
+      throw new FencelineException(ErrorCode.DISK_FULL, "Injected fault: the disk is full");
+    } else if (disk == Disk.FAILING
+        && methodId.equals(Step.STORE_WRITE.getMethodId())
+        && ThreadLocalRandom.current().nextBoolean()) {
+      throw new IOException("Injected fault: input/output error");
+    }
+    triggerBreakpoint(methodId, false);
+  }
+
+  public static void exitMethod(String methodId) throws IOException {
+    triggerBreakpoint(methodId, true);
+  }
+
+  static Set<String> listMethodIds() {
+    Set<String> methodIds = new HashSet<>(List.of(DATABASE_WRITE, FREE_SPACE_CHECK));
+    Stream.of(Step.values()).map(Step::getMethodId).forEach(methodIds::add);
+    return methodIds;
+  }
+
+  static NodeConditions getConditions() {
+    return conditions;
+  }
+
+  private static void triggerBreakpoint(String methodId, boolean isAfter) throws IOException {
+    Breakpoint breakpoint = conditions.breakpoint();
+    if (breakpoint != null
+        && breakpoint.isAfter() == isAfter
+        && breakpoint.step().getMethodId().equals(methodId)
+        && breakpoint.claimMarker(nodeName)) {
+      if (breakpoint.halts()) {
+        Runtime.getRuntime().halt(1);
+      }
+      new ProcessBuilder("sh", "-c", "kill -STOP " + ProcessHandle.current().pid())
+          .start()
+          .onExit()
+          .join();
+    }
+  }
+
+  private static void pollConditions(Path controlFile) {
+    try {
+      while (true) {
+        conditions = Codec.decode(Files.readAllBytes(controlFile), NodeConditions.class);
+        Futures.sleep(POLL_INTERVAL);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

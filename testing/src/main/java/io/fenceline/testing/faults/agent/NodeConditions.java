@@ -1,0 +1,34 @@
+package io.fenceline.testing.faults.agent;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** The content of a node's control file, which its {@link FaultAgent} polls. */
+public record NodeConditions(long clockOffsetNanos, Disk disk, @Nullable Breakpoint breakpoint) {
+  public static final NodeConditions HEALTHY = new NodeConditions(0, Disk.HEALTHY, null);
+
+  /** How a store's or a coordinator's writes behave. */
+  public enum Disk {
+    HEALTHY,
+    SLOW,
+    FULL,
+    /** Half of a store's writes fail, which leaves partial records. */
+    FAILING
+  }
+
+  /** Halts or pauses the first process that reaches the step. */
+  public record Breakpoint(Step step, boolean isAfter, boolean halts, String markerFile) {
+    /** Atomically links {@code markerFile} to {@code claimant}; returns false if it exists. */
+    public boolean claimMarker(String claimant) throws IOException {
+      try {
+        Files.createSymbolicLink(Path.of(markerFile), Path.of(claimant));
+        return true;
+      } catch (FileAlreadyExistsException _) {
+        return false;
+      }
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.fenceline.testing.faults.agent;
+
+import io.fenceline.rpc.cluster.NodeRole;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The methods before and after which {@link FaultAgent} can crash or pause a node. */
+public enum Step {
+  WORKER_STAGE("rpc.blob.BlobStager", "stageBlob"),
+  WORKER_COMMIT("rpc.gate.session.OutputCommitter", "commitParts"),
+  WORKER_GATE_CALL("rpc.gate.session.AttemptLease", "callGate"),
+  STORE_WRITE("store.disk.PackWriter", "writeFully"),
+  STORE_SYNC("store.disk.PackWriter", "syncRecords"),
+  STORE_RECEIPT("rpc.blob.Receipt", "sign"),
+  STORE_VERDICT("store.GarbageCollector", "applyVerdicts"),
+  STORE_DELETE("store.disk.BlobDisk", "deleteBlob"),
+  STORE_PACK_REWRITE("store.disk.BlobDisk", "moveSurvivors"),
+  STORE_REPAIR("store.Replicator", "sendCopy"),
+  GATEWAY_STAGE("rpc.blob.BlobStager", "stageBlob"),
+  GATEWAY_APPEND("ingest.feed.FeedAppender", "appendBatch"),
+  GATEWAY_IMPORT("ingest.history.ImportAttempt", "commitImport"),
+  GATEWAY_COMPACTION_STAGE("ingest.compaction.Compaction", "stageSegment"),
+  GATEWAY_COMPACTION("ingest.compaction.Compaction", "replaceSegments"),
+  COORDINATOR_LOG_WRITE("coordinator.raft.storage.LogDatabase", "writeDurably"),
+  COORDINATOR_SNAPSHOT("coordinator.raft.LogApplier", "onSnapshotSave"),
+  COORDINATOR_LOG_TRUNCATION("coordinator.raft.storage.GroupLogStorage", "truncatePrefix"),
+  COORDINATOR_COMMIT("coordinator.gate.CommitCommands", "commitOutput"),
+  COORDINATOR_ROLL_UP("coordinator.gate.RollUpCommands", "commitRollUps"),
+  COORDINATOR_APPEND("coordinator.catalog.ProducerTable", "appendBatch"),
+  COORDINATOR_COMPACTION("coordinator.catalog.SegmentCommits", "commitCompaction");
+
+  private final String className;
+  private final String methodName;
+
+  Step(String relativeClassName, String methodName) {
+    this.className = "io.fenceline." + relativeClassName;
+    this.methodName = methodName;
+  }
+
+  public static List<Step> listSteps(NodeRole role) {
+    return Stream.of(values()).filter(step -> step.name().startsWith(role.name())).toList();
+  }
+
+  String getClassName() {
+    return className;
+  }
+
+  String getMethodId() {
+    return className + "." + methodName;
+  }
+}

@@ -1,0 +1,61 @@
+package io.fenceline.testing.faults.inject;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Changes the files of a node's data directory, which the node may be using. */
+final class DiskDamage {
+  private static final int FLIPPED_BIT_COUNT = 16;
+
+  private DiskDamage() {}
+
+  static void copyDirectory(Path source, Path target) throws IOException {
+    for (Path file : listFiles(source).toList()) {
+      Path copy = target.resolve(source.relativize(file));
+      Files.createDirectories(copy.getParent());
+      try {
+        Files.copy(file, copy);
+      } catch (NoSuchFileException _) {
+        // The node has deleted the file.
+      }
+    }
+  }
+
+  static void flipBits(Path directory, SplittableRandom random) throws IOException {
+    List<Path> files =
+        listFiles(directory)
+            .filter(file -> file.toFile().length() > 0 && !file.toString().endsWith(".so"))
+            .toList();
+    for (int index = 0; index < FLIPPED_BIT_COUNT && !files.isEmpty(); index++) {
+      try (FileChannel channel =
+          FileChannel.open(
+              files.get(random.nextInt(files.size())),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE)) {
+        long position = random.nextLong(channel.size());
+        ByteBuffer buffer = ByteBuffer.allocate(1);
+        channel.read(buffer, position);
+        buffer.put(0, (byte) (buffer.get(0) ^ (1 << random.nextInt(Byte.SIZE))));
+        channel.write(buffer.rewind(), position);
+      } catch (NoSuchFileException _) {
+        // The node has deleted the file.
+      }
+    }
+  }
+
+  /** Unlike {@link Files#walk}, tolerates concurrent deletions. */
+  private static Stream<Path> listFiles(Path path) {
+    String[] names = path.toFile().list();
+    return names == null
+        ? Stream.of(path)
+        : Stream.of(names).sorted().map(path::resolve).flatMap(DiskDamage::listFiles);
+  }
+}

@@ -1,0 +1,145 @@
+package io.fenceline.testing.faults.inject;
+
+import io.fenceline.core.Codec;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.node.config.NodeSpec;
+import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.testing.faults.agent.FaultAgent;
+import io.fenceline.testing.faults.agent.NodeConditions;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A local cluster whose nodes run the {@link FaultAgent} behind a {@link ProxyNetwork}.
+ * Thread-safe.
+ */
+final class FaultCluster implements Closeable {
+  /** A node listens here, at the port that its proxy has on 127.0.0.1. */
+  private static final String LISTEN_HOST = "127.0.0.2";
+
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Peers notice a restarted store within a heartbeat and a round of repair. */
+  private static final Duration REPAIR_START_DELAY = Duration.ofSeconds(3);
+
+  private final ProxyNetwork network = new ProxyNetwork();
+  private final Path controlDirectory;
+  private final Path logDirectory;
+  private final TestCluster cluster;
+
+  FaultCluster(TestCluster.Builder builder, Path logDirectory) throws IOException {
+    this.logDirectory = logDirectory;
+    cluster = builder.extraOptions(this::createOptions).create();
+    controlDirectory = Files.createDirectory(cluster.getDirectory().path().resolve("faults"));
+  }
+
+  void startNodes() throws IOException {
+    FaultAgent.writeJar(controlDirectory.resolve("agent.jar"));
+    for (NodeProcess node : cluster.listNodes()) {
+      setConditions(node, NodeConditions.HEALTHY);
+      network.startProxy(
+          node.toString(), node.getSpec().address(), getListenAddress(node.getSpec()));
+    }
+    cluster.startAllNodes();
+  }
+
+  TestCluster getCluster() {
+    return cluster;
+  }
+
+  ProxyNetwork getNetwork() {
+    return network;
+  }
+
+  Path createTemporaryPath() {
+    return controlDirectory.resolve(UUID.randomUUID().toString());
+  }
+
+  void setConditions(NodeProcess node, NodeConditions conditions) throws IOException {
+    Files.move(
+        Files.write(createTemporaryPath(), Codec.encode(conditions)),
+        controlDirectory.resolve(node.toString()),
+        StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Starts the node if needed, and waits until it serves requests and, as a coordinator, votes. */
+  void recoverNode(NodeProcess node) {
+    cluster.getLauncher().startNodes(List.of(node));
+    awaitZero(node, "recovering_group_count");
+  }
+
+  /** Waits as docs/operations.md requires before another store may lose data. */
+  void awaitRepair() {
+    Futures.sleep(REPAIR_START_DELAY);
+    cluster.listNodes(NodeRole.STORE).forEach(store -> awaitZero(store, "repair_pending_count"));
+  }
+
+  /** Returns false if {@code condition} did not hold within {@code timeout}. */
+  static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        return false;
+      }
+      Futures.sleep(Duration.ofMillis(50));
+    }
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (network;
+        cluster) {
+      for (NodeProcess node : cluster.listNodes()) {
+        if (Files.exists(node.getLogFile())) {
+          Files.move(
+              node.getLogFile(),
+              logDirectory.resolve(node + ".log"),
+              StandardCopyOption.REPLACE_EXISTING);
+        }
+      }
+    }
+  }
+
+  private void awaitZero(NodeProcess node, String metricName) {
+    if (!waitUntil(() -> !node.isRunning() || isZero(node, metricName), RECOVERY_TIMEOUT)) {
+      throw new IllegalStateException(
+          "%s did not report %s=0 within %s".formatted(node, metricName, RECOVERY_TIMEOUT));
+    }
+  }
+
+  private boolean isZero(NodeProcess node, String metricName) {
+    try {
+      return cluster.readMetric(node, metricName) == 0;
+    } catch (FencelineException _) {
+      return false;
+    }
+  }
+
+  private ExtraOptions createOptions(NodeSpec node) {
+    return new ExtraOptions(
+        List.of(
+            "-Xmx512m",
+            "-javaagent:%s=%s"
+                .formatted(
+                    controlDirectory.resolve("agent.jar"),
+                    controlDirectory.resolve(node.nodeId().name()))),
+        List.of("--listen=" + getListenAddress(node), "--snapshot-entries=200"));
+  }
+
+  private static Address getListenAddress(NodeSpec node) {
+    return new Address(LISTEN_HOST, node.address().port());
+  }
+}

@@ -1,0 +1,50 @@
+package io.fenceline.testing.faults.inject;
+
+import static io.fenceline.rpc.cluster.NodeRole.COORDINATOR;
+import static io.fenceline.rpc.cluster.NodeRole.STORE;
+
+import io.fenceline.rpc.cluster.NodeRole;
+
+/** The faults that affect the nodes of one role. */
+enum FaultKind {
+  KILL,
+  PAUSE,
+  /** Pauses every node of the role, for up to longer than a lease. */
+  PAUSE_ALL,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  /** Separates a node from about half of the others. */
+  PARTIAL_PARTITION,
+  LOST_REPLIES,
+  REPEATED_ELECTIONS,
+  CLOCK_FORWARD,
+  CLOCK_BACKWARD,
+  /** Moves every coordinator's clock by a few seconds. */
+  MAJORITY_CLOCK_JUMP,
+  SLOW_DISK,
+  FULL_DISK,
+  FAILING_DISK,
+  FLIPPED_BITS,
+  OLD_DISK,
+  EMPTY_DISK,
+  CRASH_AT_STEP,
+  PAUSE_AT_STEP;
+
+  /** Returns how often the fault occurs in one round of the role's faults. */
+  int getWeight(NodeRole role) {
+    return switch (this) {
+      case CRASH_AT_STEP -> 6;
+      case PAUSE_AT_STEP -> role == NodeRole.WORKER ? 5 : 2;
+      case KILL -> 2;
+      case REPEATED_ELECTIONS, MAJORITY_CLOCK_JUMP -> role == COORDINATOR ? 1 : 0;
+      case FAILING_DISK -> role == STORE ? 1 : 0;
+      case SLOW_DISK, FULL_DISK, FLIPPED_BITS, OLD_DISK, EMPTY_DISK ->
+          role == COORDINATOR || role == STORE ? 1 : 0;
+      default -> 1;
+    };
+  }
+
+  boolean destroysData() {
+    return this == FLIPPED_BITS || this == OLD_DISK || this == EMPTY_DISK;
+  }
+}

@@ -1,0 +1,135 @@
+package io.fenceline.testing.faults.inject;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.testing.faults.check.Report;
+import io.fenceline.testing.faults.history.History;
+import io.fenceline.testing.faults.load.LoadRecorder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Loads a new local cluster while every role suffers faults at once, and checks the history.
+ * Halfway, it kills all nodes together. The seed fixes each role's faults, but not their timing.
+ */
+public final class FaultTrial {
+
+  private final FaultCluster cluster;
+  private final Path faultLogFile;
+  private final Map<NodeRole, RoleFaults> faultsByRole = new EnumMap<>(NodeRole.class);
+  private final Map<String, Long> counts = new ConcurrentHashMap<>();
+  private final List<String> violations = new CopyOnWriteArrayList<>();
+
+  private FaultTrial(FaultCluster cluster, Path faultLogFile, long seed) {
+    this.cluster = cluster;
+    this.faultLogFile = faultLogFile;
+    var random = new SplittableRandom(seed);
+    for (NodeRole role : NodeRole.values()) {
+      faultsByRole.put(role, new RoleFaults(cluster, role, random.split()));
+    }
+  }
+
+  /** Leaves the history, the list of faults and the nodes' logs in {@code outputDirectory}. */
+  public static Report runTrial(
+      TestCluster.Builder builder, long seed, Duration duration, Path outputDirectory)
+      throws IOException {
+    Path historyFile = Files.createDirectories(outputDirectory).resolve("history.jsonl");
+    FaultTrial trial;
+    try (var cluster = new FaultCluster(builder, outputDirectory)) {
+      cluster.startNodes();
+      trial =
+          new FaultTrial(
+              cluster, Files.writeString(outputDirectory.resolve("faults.txt"), ""), seed);
+      ClientConfig config =
+          ClientConfig.read(cluster.getCluster().getDirectory().getClientConfigFile());
+      LoadRecorder.recordHistory(
+          config,
+          historyFile,
+          seed,
+          () -> {
+            trial.injectFaults(duration.dividedBy(2));
+            trial.restartAllNodes();
+            trial.injectFaults(duration.dividedBy(2));
+          });
+    }
+    return Report.checkHistory(History.read(historyFile))
+        .merge(Report.ofCounts(trial.counts, trial.violations));
+  }
+
+  private void injectFaults(Duration duration) {
+    long deadlineNanos = System.nanoTime() + duration.toNanos();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      faultsByRole.forEach((role, faults) ->
+          executor.execute(() -> {
+            while (System.nanoTime() - deadlineNanos < 0) {
+              injectFault(role, faults);
+            }
+          }));
+    }
+  }
+
+  private void injectFault(NodeRole role, RoleFaults faults) {
+    Instant startTime = Instant.now();
+    List<NodeProcess> nodes = cluster.getCluster().listNodes(role);
+    try {
+      faults
+          .injectNextFault()
+          .ifPresent(fault -> {
+            recordFault(startTime, fault.kind().name(), fault.node() + " " + fault.step());
+            counts.merge("faults by role: " + role, 1L, Long::sum);
+            if (!fault.step().isEmpty()) {
+              counts.merge("faults by step: " + fault.step(), 1L, Long::sum);
+            }
+          });
+      nodes.forEach(RoleFaults::requireRunning);
+    } catch (IOException | RuntimeException | AssertionError e) {
+      recordFailure(startTime, nodes, e);
+    }
+  }
+
+  private void restartAllNodes() {
+    Instant startTime = Instant.now();
+    List<NodeProcess> nodes = cluster.getCluster().listNodes();
+    try {
+      cluster.getCluster().killAllNodes();
+      cluster.getCluster().startAllNodes();
+      nodes.forEach(cluster::recoverNode);
+      recordFault(startTime, "KILL_ALL", "");
+    } catch (RuntimeException e) {
+      recordFailure(startTime, nodes, e);
+    }
+  }
+
+  private void recordFailure(Instant startTime, List<NodeProcess> nodes, Throwable failure) {
+    violations.add("NODES_RECOVER: after the fault at %s: %s".formatted(startTime, failure));
+    cluster.getCluster().getLauncher().startNodes(nodes);
+  }
+
+  private synchronized void recordFault(Instant startTime, String kind, String target) {
+    counts.merge("faults", 1L, Long::sum);
+    counts.merge("faults by kind: " + kind, 1L, Long::sum);
+    try {
+      Files.writeString(
+          faultLogFile,
+          "%s %s %s %s\n".formatted(startTime, Instant.now(), kind, target),
+          StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

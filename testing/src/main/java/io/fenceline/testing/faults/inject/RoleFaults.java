@@ -1,0 +1,210 @@
+package io.fenceline.testing.faults.inject;
+
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.testing.faults.agent.NodeConditions;
+import io.fenceline.testing.faults.agent.NodeConditions.Breakpoint;
+import io.fenceline.testing.faults.agent.NodeConditions.Disk;
+import io.fenceline.testing.faults.agent.Step;
+import io.fenceline.testing.faults.inject.ProxyNetwork.Link;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Injects one fault at a time into the nodes of a role, and ends it. Not thread-safe. */
+final class RoleFaults {
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(6);
+
+  /** A fault that took effect. {@code step} is empty unless it occurred at a {@link Step}. */
+  record Fault(FaultKind kind, NodeProcess node, String step) {}
+
+  private final FaultCluster cluster;
+  private final NodeRole role;
+  private final List<NodeProcess> nodes;
+  private final SplittableRandom random;
+  private final List<FaultKind> remainingKinds = new ArrayList<>();
+
+  RoleFaults(FaultCluster cluster, NodeRole role, SplittableRandom random) {
+    this.cluster = cluster;
+    this.role = role;
+    this.random = random;
+    nodes = cluster.getCluster().listNodes(role);
+  }
+
+  /** Returns after the node's recovery; empty if no node reached the selected step. */
+  Optional<Fault> injectNextFault() throws IOException {
+    if (remainingKinds.isEmpty()) {
+      Stream.of(FaultKind.values())
+          .forEach(kind -> remainingKinds.addAll(Collections.nCopies(kind.getWeight(role), kind)));
+      Collections.shuffle(remainingKinds, random);
+    }
+    FaultKind kind = remainingKinds.removeLast();
+    Optional<Fault> fault = applyFault(kind, drawElement(nodes));
+    fault.map(Fault::node).ifPresent(cluster::recoverNode);
+    if (role == NodeRole.STORE && kind.destroysData()) {
+      cluster.awaitRepair();
+    }
+    return fault;
+  }
+
+  private Optional<Fault> applyFault(FaultKind kind, NodeProcess node) throws IOException {
+    Predicate<Link> outbound = link -> link.sender().equals(node.toString());
+    Predicate<Link> inbound = link -> link.receiver().equals(node.toString());
+    ProxyNetwork network = cluster.getNetwork();
+    switch (kind) {
+      case KILL -> {
+        node.kill();
+        Futures.sleep(drawDuration().dividedBy(2));
+      }
+      case PAUSE -> pauseNodes(List.of(node), drawDuration());
+      case PAUSE_ALL ->
+          pauseNodes(nodes, role == NodeRole.WORKER ? drawLongDuration() : drawDuration());
+      case PARTITION -> network.blockLinks(outbound.or(inbound), drawDuration());
+      case ONE_WAY_PARTITION ->
+          network.blockLinks(random.nextBoolean() ? outbound : inbound, drawDuration());
+      case PARTIAL_PARTITION ->
+          network.blockLinks(outbound.or(inbound).and(drawPeers(node)), drawDuration());
+      case LOST_REPLIES -> network.loseReplies(outbound.or(inbound), drawDuration());
+      case REPEATED_ELECTIONS -> forceElections();
+      case CLOCK_FORWARD -> shiftClocks(List.of(node), Times.SECOND << random.nextInt(26));
+      case CLOCK_BACKWARD -> shiftClocks(List.of(node), -Times.SECOND << random.nextInt(26));
+      case MAJORITY_CLOCK_JUMP ->
+          shiftClocks(nodes, random.nextLong(-3 * Times.SECOND, 3 * Times.SECOND));
+      case SLOW_DISK -> holdConditions(List.of(node), new NodeConditions(0, Disk.SLOW, null));
+      case FULL_DISK -> holdConditions(List.of(node), new NodeConditions(0, Disk.FULL, null));
+      case FAILING_DISK -> holdConditions(List.of(node), new NodeConditions(0, Disk.FAILING, null));
+      case FLIPPED_BITS -> {
+        DiskDamage.flipBits(node.getDataDirectory(), random.split());
+        Futures.sleep(drawDuration());
+        // A start verifies the whole disk, which otherwise takes up to an hour.
+        node.kill();
+      }
+      case OLD_DISK -> restoreOldDisk(node);
+      case EMPTY_DISK -> cluster.getCluster().wipeNode(node);
+      case CRASH_AT_STEP, PAUSE_AT_STEP -> {
+        return interruptStep(kind);
+      }
+    }
+    boolean mayExit =
+        kind == FaultKind.KILL
+            || kind.destroysData()
+            || (kind == FaultKind.FULL_DISK && role == NodeRole.COORDINATOR);
+    if (mayExit) {
+      node.kill();
+    } else {
+      requireRunning(node);
+    }
+    return Optional.of(new Fault(kind, node, ""));
+  }
+
+  static void requireRunning(NodeProcess node) {
+    if (!node.isRunning()) {
+      throw new IllegalStateException(node + " exited by itself: " + node.readLogTail());
+    }
+  }
+
+  /** The first node that reaches the step is the target. */
+  private Optional<Fault> interruptStep(FaultKind kind) throws IOException {
+    Path marker = cluster.createTemporaryPath();
+    var breakpoint =
+        new Breakpoint(
+            drawElement(Step.listSteps(role)),
+            random.nextBoolean(),
+            kind == FaultKind.CRASH_AT_STEP,
+            marker.toString());
+    setConditions(nodes, new NodeConditions(0, Disk.HEALTHY, breakpoint));
+    FaultCluster.waitUntil(() -> Files.isSymbolicLink(marker), STEP_TIMEOUT);
+    if (breakpoint.claimMarker("timeout")) {
+      return Optional.empty();
+    }
+    NodeProcess node = cluster.getCluster().getNode(Files.readSymbolicLink(marker).toString());
+    if (breakpoint.halts()) {
+      node.kill();
+    } else {
+      Futures.sleep(drawDuration().plusMillis(1_500));
+      node.resume();
+    }
+    return Optional.of(
+        new Fault(kind, node, breakpoint.step() + (breakpoint.isAfter() ? " exit" : " entry")));
+  }
+
+  private void restoreOldDisk(NodeProcess node) throws IOException {
+    Path copy = cluster.createTemporaryPath();
+    node.pause();
+    try {
+      DiskDamage.copyDirectory(node.getDataDirectory(), copy);
+    } finally {
+      node.resume();
+    }
+    Futures.sleep(drawDuration());
+    cluster.getCluster().wipeNode(node);
+    Files.move(copy, node.getDataDirectory());
+  }
+
+  private void forceElections() {
+    GroupId groupId = drawElement(cluster.getCluster().getContext().getConfig().listGroupIds());
+    for (int index = 0; index < 3; index++) {
+      pauseNodes(List.of(cluster.getCluster().awaitLeader(groupId)), Duration.ofSeconds(2));
+      Futures.sleep(Duration.ofMillis(200));
+    }
+  }
+
+  private static void pauseNodes(List<NodeProcess> targets, Duration duration) {
+    targets.forEach(NodeProcess::pause);
+    Futures.sleep(duration);
+    targets.forEach(NodeProcess::resume);
+  }
+
+  private void shiftClocks(List<NodeProcess> targets, long offsetNanos) throws IOException {
+    holdConditions(targets, new NodeConditions(offsetNanos, Disk.HEALTHY, null));
+  }
+
+  private void holdConditions(List<NodeProcess> targets, NodeConditions conditions)
+      throws IOException {
+    setConditions(targets, conditions);
+    Futures.sleep(drawDuration());
+    setConditions(targets, NodeConditions.HEALTHY);
+  }
+
+  private void setConditions(List<NodeProcess> targets, NodeConditions conditions)
+      throws IOException {
+    for (NodeProcess node : targets) {
+      cluster.setConditions(node, conditions);
+    }
+  }
+
+  private Predicate<Link> drawPeers(NodeProcess node) {
+    List<String> peers =
+        cluster.getCluster().listNodes().stream()
+            .map(NodeProcess::toString)
+            .filter(name -> !name.equals(node.toString()) && random.nextBoolean())
+            .toList();
+    return link -> peers.contains(link.sender()) || peers.contains(link.receiver());
+  }
+
+  private Duration drawDuration() {
+    return random.nextInt(16) == 0
+        ? drawLongDuration()
+        : Duration.ofMillis(random.nextInt(500, 3_500));
+  }
+
+  /** Returns a duration that exceeds a lease. */
+  private Duration drawLongDuration() {
+    return Duration.ofMillis(random.nextInt(10_500, 13_000));
+  }
+
+  private <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}
