@@ -48,10 +48,17 @@ public final class WorkerNode implements AutoCloseable {
   private WorkerNode(NodeContext context, WorkerOptions options) {
     var plans = new PlanCache();
     var scratchMemory = new ScratchMemory(context.getDataDirectory());
-    InputServices inputs = createInputServices(context, options, scratchMemory);
+    // Stores and other workers may share the disk.
+    long diskByteLimit =
+        Math.min(
+            options.segmentCacheByteCount(),
+            context.getDataDirectory().toFile().getUsableSpace() / 8);
+    InputServices inputs = createInputServices(context, scratchMemory, diskByteLimit);
     barService = new BarService(context, plans, inputs.segments(), BAR_CACHE_BYTE_COUNT);
     var barLoader = new BarLoader(barService, READ_AHEAD_BYTE_COUNT / options.slotCount());
-    TaskRunner runner = createRunner(plans, inputs, barLoader, scratchMemory);
+    TaskRunner runner =
+        createRunner(
+            plans, inputs, barLoader, scratchMemory, Math.max(diskByteLimit, HEAP_BYTE_COUNT));
     session =
         WorkerSession.start(
             context,
@@ -78,13 +85,9 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private static InputServices createInputServices(
-      NodeContext context, WorkerOptions options, ScratchMemory scratchMemory) {
+      NodeContext context, ScratchMemory scratchMemory, long diskByteLimit) {
     var catalog = new CatalogClient(context);
-    // Stores and other workers may share the disk.
-    long diskByteLimit =
-        Math.min(
-            options.segmentCacheByteCount(),
-            context.getDataDirectory().toFile().getUsableSpace() / 8);
+
     return new InputServices(
         catalog,
         new ManifestCache(catalog::getManifest),
@@ -93,11 +96,18 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private static TaskRunner createRunner(
-      PlanCache plans, InputServices inputs, BarLoader barLoader, ScratchMemory scratchMemory) {
+      PlanCache plans,
+      InputServices inputs,
+      BarLoader barLoader,
+      ScratchMemory scratchMemory,
+      long maxViewByteCount) {
     var batchDriver = new BatchDriver(inputs.manifests(), barLoader);
     var replayDriver =
-        new ReplayDriver(inputs, new ViewMemory(scratchMemory, REPLAY_VIEW_BYTE_COUNT));
-    var liveInputs = new LiveInputs(inputs, new ViewMemory(scratchMemory, LIVE_VIEW_BYTE_COUNT));
+        new ReplayDriver(
+            inputs, new ViewMemory(scratchMemory, REPLAY_VIEW_BYTE_COUNT, maxViewByteCount));
+    var liveInputs =
+        new LiveInputs(
+            inputs, new ViewMemory(scratchMemory, LIVE_VIEW_BYTE_COUNT, maxViewByteCount));
     var liveDriver = new LiveDriver(inputs, liveInputs, batchDriver);
     return new TaskRunner(
         plans,

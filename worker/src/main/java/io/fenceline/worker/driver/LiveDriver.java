@@ -33,7 +33,8 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
     }
     checkCalendar(task);
     downloadLookback(task, LiveInputs.findFrontier(manifests));
-    try (var membership = liveInputs.joinFolder(task.getPlan(), manifests)) {
+    try (var membership =
+        liveInputs.joinFolder(task.getPlan(), task.getOutput().getNextWindow(), manifests)) {
       Subscription subscription = task.await(membership.subscription());
       copyHistory(task, subscription);
       followFolder(task, subscription);

@@ -55,7 +55,7 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
         new LiveFolder(
             LiveFolder.findWarmUpTime(plan, firstWindow),
             new ReadAheadLoader(task, inputs.segments(), segments, lastAsOfTime),
-            (byteCount, _) -> memory.allocate(byteCount, arena));
+            memory.createAllocator(() -> arena));
     LiveBarSource source = folder.subscribeForReplay(plan, segments);
     segments.forEach((name, list) -> list.forEach(segment -> folder.append(name, segment)));
     return new StepEvaluator(

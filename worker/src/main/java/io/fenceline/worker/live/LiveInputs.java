@@ -1,10 +1,9 @@
 package io.fenceline.worker.live;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.DatasetInfo;
@@ -17,15 +16,18 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Gives each live stream a folder, shared with the streams that have its datasets and bar duration.
- * Other streams cannot delay it. A folder lives as long as it has a stream. Thread-safe.
+ * Gives each live stream a folder, shared with the streams that have its datasets, its bar duration
+ * and a similar lookback. So a long lookback neither delays short ones nor fails them by its size.
+ * A folder lives as long as it has a stream. Thread-safe.
  */
 public final class LiveInputs {
-  private record FolderKey(Set<ContentHash> datasetIds, long barDuration) {}
+  private static final long SHORT_RETENTION = 4 * Times.MINUTE;
+  private static final int RETENTION_CLASS_FACTOR = 8;
+
+  private record FolderKey(Map<ContentHash, Integer> retentionClasses, long barDuration) {}
 
   /** A stream's share of a folder. */
   public record Membership(CompletableFuture<Subscription> subscription, Runnable release)
@@ -66,11 +68,9 @@ public final class LiveInputs {
   }
 
   /** Subscribes {@code plan}. A new folder, if one is needed, starts from {@code manifests}. */
-  public synchronized Membership joinFolder(Plan plan, List<Manifest> manifests) {
+  public synchronized Membership joinFolder(Plan plan, long firstWindow, List<Manifest> manifests) {
     var key =
-        new FolderKey(
-            plan.getInputs().stream().map(Input::datasetId).collect(toSet()),
-            plan.getSchedule().getBarDuration());
+        new FolderKey(classifyRetention(plan, firstWindow), plan.getSchedule().getBarDuration());
     SharedFolder folder =
         folders.compute(
             key,
@@ -86,6 +86,20 @@ public final class LiveInputs {
           subscription.thenAccept(folder::unsubscribe);
           leaveFolder(key, folder);
         });
+  }
+
+  /** Classifies how long each input's records are kept: up to 4 minutes, up to 32, and so on. */
+  private static Map<ContentHash, Integer> classifyRetention(Plan plan, long window) {
+    Map<ContentHash, Integer> classes = new HashMap<>();
+    for (Input input : plan.getInputs()) {
+      double retention =
+          (double) plan.getSchedule().getWindowEnd(window)
+              - plan.getEarliestEventTime(input, window);
+      double factor = Math.max(1, retention / SHORT_RETENTION);
+      classes.put(
+          input.datasetId(), (int) Math.ceil(Math.log(factor) / Math.log(RETENTION_CLASS_FACTOR)));
+    }
+    return classes;
   }
 
   private synchronized void leaveFolder(FolderKey key, SharedFolder folder) {

@@ -66,10 +66,7 @@ final class SharedFolder {
     manifests.forEach(manifest -> lastAdvances.put(manifest.dataset().name(), manifest));
     folder =
         new LiveFolder(
-            findFrontier(),
-            inputs.segments(),
-            (byteCount, _) -> memory.allocate(byteCount, Arena.ofAuto()),
-            SHARDING);
+            findFrontier(), inputs.segments(), memory.createAllocator(Arena::ofAuto), SHARDING);
     lastAdvances.forEach(
         (name, manifest) -> manifest.segments().forEach(segment -> folder.append(name, segment)));
   }
