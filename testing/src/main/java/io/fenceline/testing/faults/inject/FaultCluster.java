@@ -1,11 +1,11 @@
 package io.fenceline.testing.faults.inject;
 
 import io.fenceline.core.Codec;
-import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.transport.Address;
 import io.fenceline.testing.cluster.TestCluster;
@@ -18,8 +18,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * A local cluster whose nodes run the {@link FaultAgent} behind a {@link ProxyNetwork}.
@@ -77,7 +79,11 @@ final class FaultCluster implements Closeable {
   /** Starts the node if needed, and waits until it serves requests and, as a coordinator, votes. */
   void recoverNode(NodeProcess node) {
     cluster.getLauncher().startNodes(List.of(node));
-    awaitZero(node, "recovering_group_count");
+    switch (node.getSpec().role()) {
+      case COORDINATOR -> awaitZero(node, "recovering_group_count");
+      case GATEWAY -> cluster.getLauncher().awaitReady(List.of(node));
+      case STORE, WORKER -> awaitMetrics(node, "metrics", _ -> true);
+    }
   }
 
   /** Waits as docs/operations.md requires before another store may lose data. */
@@ -113,18 +119,25 @@ final class FaultCluster implements Closeable {
     }
   }
 
+  /** A starting node answers before it has the metric, which must not count as 0. */
   private void awaitZero(NodeProcess node, String metricName) {
-    if (!waitUntil(() -> !node.isRunning() || isZero(node, metricName), RECOVERY_TIMEOUT)) {
-      throw new IllegalStateException(
-          "%s did not report %s=0 within %s".formatted(node, metricName, RECOVERY_TIMEOUT));
-    }
+    awaitMetrics(node, metricName + "=0", metrics -> metrics.getOrDefault(metricName, -1L) == 0);
   }
 
-  private boolean isZero(NodeProcess node, String metricName) {
-    try {
-      return cluster.readMetric(node, metricName) == 0;
-    } catch (FencelineException _) {
-      return false;
+  private void awaitMetrics(
+      NodeProcess node, String description, Predicate<Map<String, Long>> condition) {
+    BooleanSupplier probe =
+        () ->
+            cluster
+                .getContext()
+                .getTransport()
+                .send(node.getSpec().address(), new GetMetrics())
+                .thenApply(condition::test)
+                .exceptionally(_ -> !node.isRunning())
+                .join();
+    if (!waitUntil(probe, RECOVERY_TIMEOUT)) {
+      throw new IllegalStateException(
+          "%s did not report %s within %s".formatted(node, description, RECOVERY_TIMEOUT));
     }
   }
 

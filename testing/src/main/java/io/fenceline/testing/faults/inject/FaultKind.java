@@ -8,9 +8,11 @@ import io.fenceline.rpc.cluster.NodeRole;
 /** The faults that affect the nodes of one role. */
 enum FaultKind {
   KILL,
+  /** Kills every node of the role, and starts one of them seconds before the others. */
+  KILL_ROLE,
   PAUSE,
   /** Pauses every node of the role, for up to longer than a lease. */
-  PAUSE_ALL,
+  PAUSE_ROLE,
   PARTITION,
   ONE_WAY_PARTITION,
   /** Separates a node from about half of the others. */

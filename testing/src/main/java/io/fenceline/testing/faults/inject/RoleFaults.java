@@ -67,8 +67,9 @@ final class RoleFaults {
         node.kill();
         Futures.sleep(drawDuration().dividedBy(2));
       }
+      case KILL_ROLE -> restartRole(node);
       case PAUSE -> pauseNodes(List.of(node), drawDuration());
-      case PAUSE_ALL ->
+      case PAUSE_ROLE ->
           pauseNodes(nodes, role == NodeRole.WORKER ? drawLongDuration() : drawDuration());
       case PARTITION -> network.blockLinks(outbound.or(inbound), drawDuration());
       case ONE_WAY_PARTITION ->
@@ -137,6 +138,14 @@ final class RoleFaults {
     }
     return Optional.of(
         new Fault(kind, node, breakpoint.step() + (breakpoint.isAfter() ? " exit" : " entry")));
+  }
+
+  private void restartRole(NodeProcess firstNode) {
+    nodes.forEach(NodeProcess::kill);
+    cluster.getCluster().getLauncher().startNodes(List.of(firstNode));
+    Futures.sleep(drawDuration().plusSeconds(3));
+    cluster.getCluster().getLauncher().startNodes(nodes);
+    nodes.forEach(cluster::recoverNode);
   }
 
   private void restoreOldDisk(NodeProcess node) throws IOException {
