@@ -23,9 +23,19 @@ abstract class DerivedState extends NodeState {
   /** Computes the selected slots of {@code bar}. */
   abstract void computeRow(long bar, double[] result);
 
-  /** Selects the slots whose values can depend on {@code changedSlots} of the arguments. */
-  void selectDependentSlots(SlotSet changedSlots) {
+  /**
+   * Selects the slots that can depend on {@code changedSlots} of the arguments, and returns their
+   * values.
+   */
+  double[] recomputeRow(long bar, SlotSet changedSlots) {
     selection.selectSlots(changedSlots);
+    return computeScratchRow(bar);
+  }
+
+  final double[] computeScratchRow(long bar) {
+    double[] values = selection.allocateRow();
+    computeRow(bar, values);
+    return values;
   }
 
   /** Returns the only ages at which arguments are read, or none for the whole reach. */
@@ -92,10 +102,7 @@ abstract class DerivedState extends NodeState {
   private void recomputeAffectedSlots(long bar) {
     if (!affectedSlots.isEmpty()) {
       prepareRow(bar);
-      selectDependentSlots(affectedSlots);
-      double[] values = selection.allocateRow();
-      computeRow(bar, values);
-      reviseRow(bar, values);
+      reviseRow(bar, recomputeRow(bar, affectedSlots));
     }
   }
 

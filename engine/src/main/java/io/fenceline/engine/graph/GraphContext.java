@@ -2,6 +2,7 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.flow.kernel.IndexSorter;
 
 /** What the nodes of one {@link NodeGraph} share. Not thread-safe. */
 final class GraphContext {
@@ -16,6 +17,7 @@ final class GraphContext {
   final Selection globalSelection = new Selection(1);
 
   final Members members = new Members(keySelection);
+  final IndexSorter sorter = new IndexSorter();
   final BarStates barStates = new BarStates();
 
   GraphContext(Schedule schedule, BarSource source) {

@@ -33,10 +33,12 @@ final class KeySlots {
         sortedSlots[slot] = slot;
       }
       // The sort is linear in the part that is already in order.
-      IntArrays.mergeSort(
-          sortedSlots,
-          (left, right) -> KeyOrder.compare(source.getKey(left), source.getKey(right)));
+      IntArrays.mergeSort(sortedSlots, this::compareSlots);
     }
+  }
+
+  int compareSlots(int left, int right) {
+    return KeyOrder.compare(source.getKey(left), source.getKey(right));
   }
 
   int getWidth() {

@@ -30,8 +30,9 @@ final class PanelState extends DerivedState {
   }
 
   @Override
-  void selectDependentSlots(SlotSet changedSlots) {
+  double[] recomputeRow(long bar, SlotSet changedSlots) {
     selection.selectAll();
+    return computeScratchRow(bar);
   }
 
   @Override

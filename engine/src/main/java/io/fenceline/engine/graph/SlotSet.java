@@ -34,19 +34,23 @@ final class SlotSet {
     return isFull ? index : slots[index];
   }
 
+  boolean hasSlot(int slot) {
+    return isFull || (slot >>> 6 < words.length && (words[slot >>> 6] & (1L << slot)) != 0);
+  }
+
   void addAllSlots() {
     isFull = true;
   }
 
   void addSlot(int slot) {
-    int wordIndex = slot >>> 6;
-    if (isFull || (wordIndex < words.length && (words[wordIndex] & (1L << slot)) != 0)) {
+    if (hasSlot(slot)) {
       return;
     }
     if (count >= selection.getMaxSparseCount()) {
       isFull = true;
       return;
     }
+    int wordIndex = slot >>> 6;
     if (wordIndex >= words.length) {
       words = Arrays.copyOf(words, Math.ceilDiv(selection.getWidth(), Long.SIZE));
     }

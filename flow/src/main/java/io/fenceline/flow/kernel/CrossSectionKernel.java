@@ -17,4 +17,11 @@ public sealed interface CrossSectionKernel extends Kernel {
   non-sealed interface Transform extends CrossSectionKernel {
     void apply(double[][] members, double[] result, int count);
   }
+
+  /**
+   * A kernel of one argument, which receives its members by descending value, and in key order
+   * among equal values. It must not overwrite them: the engine keeps the order, and updates it
+   * after a revision.
+   */
+  record Sorted(CrossSectionKernel kernel) implements Kernel {}
 }

@@ -1,5 +1,6 @@
 package io.fenceline.flow.kernel;
 
+import io.fenceline.flow.kernel.CrossSectionKernel.Sorted;
 import io.fenceline.flow.kernel.CrossSectionKernel.Statistic;
 import io.fenceline.flow.kernel.CrossSectionKernel.Transform;
 import io.fenceline.flow.operator.Options;
@@ -41,17 +42,15 @@ public final class CrossSectionKernels {
     };
   }
 
-  public static Statistic createQuantile(Options options) {
+  public static Sorted createQuantile(Options options) {
     var quantile = new Quantile(options.getDouble("q"));
-    var sorter = new IndexSorter();
-    return (members, _, count) -> {
-      double[] x = members[0];
-      int[] order = sorter.sortDescending(x, count);
-      return quantile.interpolateValues(
-          x[order[count - 1 - quantile.getLowPosition(count)]],
-          x[order[count - 1 - quantile.getHighPosition(count)]],
-          count);
-    };
+    Statistic statistic =
+        (members, _, count) ->
+            quantile.interpolateValues(
+                members[0][count - 1 - quantile.getLowPosition(count)],
+                members[0][count - 1 - quantile.getHighPosition(count)],
+                count);
+    return new Sorted(statistic);
   }
 
   public static Statistic createSlope(Options options) {
@@ -89,36 +88,42 @@ public final class CrossSectionKernels {
     };
   }
 
-  public static Transform createRank() {
-    var sorter = new IndexSorter();
-    return (members, result, count) ->
-        assignRanks(members[0], sorter.sortDescending(members[0], count), result, count);
+  public static Sorted createRank() {
+    return new Sorted((Transform) CrossSectionKernels::assignRanks);
   }
 
-  private static void assignRanks(double[] x, int[] order, double[] result, int count) {
-    for (int start = 0, end; start < count; start = end) {
-      double value = x[order[start]];
-      end = start + 1;
-      while (end < count && x[order[end]] == value) {
+  private static void assignRanks(double[][] members, double[] result, int count) {
+    double divisor = count;
+    for (int index = 0; index < count; index++) {
+      result[index] = (divisor - index) / divisor;
+    }
+    double[] x = members[0];
+    for (int start = findTie(x, 0, count), end; start < count; start = findTie(x, end, count)) {
+      end = start + 2;
+      while (end < count && x[end] == x[start]) {
         end++;
       }
-      double rank = (count - 0.5 * (start + end - 1)) / count;
-      result[order[start]] = rank;
-      for (int position = start + 1; position < end; position++) {
-        result[order[position]] = rank;
-      }
+      Arrays.fill(result, start, end, (count - 0.5 * (start + end - 1)) / count);
     }
   }
 
-  public static Transform createTop(Options options) {
-    int n = options.getInt("n");
-    var sorter = new IndexSorter();
-    return (members, result, count) -> {
-      int[] order = sorter.sortDescending(members[0], count);
-      Arrays.fill(result, 0, count, 0);
-      for (int position = 0; position < Math.min(n, count); position++) {
-        result[order[position]] = 1;
+  /** Returns the first index whose value equals the next one, or else {@code count}. */
+  private static int findTie(double[] x, int start, int count) {
+    for (int index = start; index < count - 1; index++) {
+      if (x[index] <= x[index + 1]) {
+        return index;
       }
-    };
+    }
+    return count;
+  }
+
+  public static Sorted createTop(Options options) {
+    int n = options.getInt("n");
+    Transform transform =
+        (_, result, count) -> {
+          Arrays.fill(result, 0, count, 0);
+          Arrays.fill(result, 0, Math.min(n, count), 1);
+        };
+    return new Sorted(transform);
   }
 }

@@ -10,7 +10,7 @@ import java.util.Arrays;
  * and few collide. A run of equal keys is sorted again within its own, narrower range. Not
  * thread-safe.
  */
-final class IndexSorter {
+public final class IndexSorter {
   private static final int MAX_INSERTION_SORT_COUNT = 12;
   private static final int MAX_DIGIT_BIT_COUNT = 11;
 
@@ -24,7 +24,7 @@ final class IndexSorter {
   private long[] entriesByLowDigit = {};
 
   /** Returns the order of the first {@code count} values, in an array that the next call reuses. */
-  int[] sortDescending(double[] values, int count) {
+  public int[] sortDescending(double[] values, int count) {
     if (order.length < count) {
       order = new int[values.length];
       entries = new long[values.length];

@@ -1,12 +1,15 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.ReductionKernel;
 import io.fenceline.flow.kernel.series.TimeSeriesKernel;
 import io.fenceline.flow.kernel.series.WindowKernel;
+import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.operator.Scope;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -16,6 +19,9 @@ import java.util.stream.IntStream;
 final class PlanEstimates {
   /** Assembling, encoding and hashing. */
   private static final int OUTPUT_VALUE_NANOS = 14;
+
+  /** The bars that a typical window revises. After a cross-section, all their keys change. */
+  private static final int REVISED_BAR_COUNT = 4;
 
   /** The scratch rows, key order and result rows that every evaluator has. */
   private static final int FIXED_ROW_COUNT = 24;
@@ -49,14 +55,19 @@ final class PlanEstimates {
   static long estimateWindowCost(Plan plan, long keyCount) {
     long barsPerWindow = getBarsPerWindow(plan.getSchedule());
     long nanos = (plan.isSummary() ? 1 : keyCount) * plan.getOutputs().size() * OUTPUT_VALUE_NANOS;
+    int[] retentions = Retentions.computeRetentions(plan);
+    var mixesKeys = new BitSet();
     for (int id = 0; id < plan.getNodes().size(); id++) {
       Node node = plan.getNodes().get(id);
-      long width =
-          plan.getTyping(id).global() && !(node instanceof Node.CrossSection) ? 1 : keyCount;
-      nanos +=
-          estimateDemand(node, 0).barNanos
-              * width
-              * Math.min(barsPerWindow, plan.getHistory(id) + 1L);
+      boolean readsAllKeys = node instanceof Node.CrossSection || node instanceof Node.Panel;
+      mixesKeys.set(id, readsAllKeys || node.arguments().stream().anyMatch(mixesKeys::get));
+      long rowCount =
+          Math.min(barsPerWindow, plan.getHistory(id) + 1L)
+              + (mixesKeys.get(id)
+                  ? Math.clamp(retentions[id] + 1L - barsPerWindow, 0, REVISED_BAR_COUNT)
+                  : 0);
+      long width = plan.getTyping(id).global() && !readsAllKeys ? 1 : keyCount;
+      nanos += estimateDemand(node, 0).barNanos * width * rowCount;
     }
     return nanos;
   }
@@ -65,10 +76,24 @@ final class PlanEstimates {
     int argumentCount = node.arguments().size();
     return switch (node) {
       case Node.TimeSeries call -> estimateTimeSeries(call, retention);
-      case Node.CrossSection _, Node.Panel _ ->
-          new Demand(4, argumentCount, 4 + 3L * argumentCount);
+      case Node.CrossSection call -> estimateCrossSection(call, retention);
+      case Node.Panel _ -> new Demand(0, argumentCount, 4L * argumentCount);
       default -> new Demand(0, argumentCount, 1);
     };
+  }
+
+  private static Demand estimateCrossSection(Node.CrossSection call, int retention) {
+    boolean isSorted =
+        call.operator().createKernel(call.options(), Kernel.class)
+            instanceof CrossSectionKernel.Sorted;
+    long cachedBytes =
+        (isSorted ? Double.BYTES + Integer.BYTES : 0)
+            + (call.by().isPresent() ? Integer.BYTES : 0L);
+    int argumentCount = call.arguments().size();
+    return new Demand(
+        2 + (retention + 1) * cachedBytes / Double.BYTES,
+        argumentCount,
+        (isSorted ? 6 : 2) + 2L * argumentCount);
   }
 
   private static Demand estimateTimeSeries(Node.TimeSeries call, int retention) {

@@ -55,6 +55,8 @@ public final class OperatorCases {
           "ts_mean(ts_std(x, 20), 20)",
           "ts_mean(cs_zscore(x), 20)",
           "ts_mean(cs_rank(ts_sum(x, 20)), 20)",
+          "ts_mean(cs_top(floor(x), 9, by = sector), 20)",
+          "ts_mean(cs_rank(if(x > 60, floor(x), null), by = y > 99), 5, min_count = 1)",
           "cs_rank(ts_corr(cs_rank(x), cs_rank(y), 5))",
           "examples/alpha.flow",
           "examples/factors.flow");
