@@ -80,9 +80,11 @@ public final class OperatorBenchmark {
     for (int index = 0; index < plan.getLookbackBars(); index++) {
       benchmark.evaluateNextWindow();
     }
-    long byteCount = measureLiveHeapBytes() - initialBytes;
-    Reference.reachabilityFence(benchmark);
-    return byteCount;
+    try {
+      return measureLiveHeapBytes() - initialBytes;
+    } finally {
+      Reference.reachabilityFence(benchmark);
+    }
   }
 
   private static long measureLiveHeapBytes() {
