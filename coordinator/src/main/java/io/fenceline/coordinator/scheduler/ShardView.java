@@ -196,6 +196,7 @@ final class ShardView {
     }
     placement.worker.recordContact(nowNanos);
     if (placement.kind == TaskKind.RANGE) {
+      placement.worker.completedTaskCount++;
       placement.run.recordCompletion(placement, nowNanos);
     }
   }

@@ -19,6 +19,9 @@ final class WorkerPool {
   /** In units of a worker's whole capacity, the load that cached inputs outweigh. */
   private static final double CACHE_WEIGHT = 0.4;
 
+  /** A lookup for each of 1,000 workers would limit the scheduler to 1,200 tasks a second. */
+  private static final int MAX_CACHE_LOOKUP_COUNT = 32;
+
   /** The window time of other streams that sharing their inputs outweighs. */
   private static final double SHARED_INPUT_NANOS = 20e6;
 
@@ -52,18 +55,25 @@ final class WorkerPool {
     Task.Recovery recovery = task.recovery();
     NodeId previousHolder = recovery == null ? null : recovery.lastAttempt().lease().holder();
     int reservedSlotCount = recovery == null ? 0 : WorkerCapacity.RESERVED_SLOT_COUNT;
+    var slowStart = new SlowStart(workers.values(), flow, task);
+    int cacheLookupCount = 0;
     WorkerState bestWorker = null;
     double bestCost = Double.POSITIVE_INFINITY;
     for (WorkerState worker : workers.values()) {
       boolean hasSlot =
           task.kind() == TaskKind.STREAM || worker.getFreeSlotCount() + reservedSlotCount > 0;
-      if (hasSlot && worker.canRun(flow)) {
+      if (hasSlot && slowStart.admitsWorker(worker) && worker.canRun(flow)) {
         double cost =
             computeCost(worker, flow, task)
                 + (flow.cost().memoryBytes() > worker.getFreeMemoryBytes()
                     ? STANDBY_EVICTION_PENALTY
                     : 0)
                 + (worker.workerId.equals(previousHolder) ? PREVIOUS_HOLDER_PENALTY : 0);
+        if (task.kind() == TaskKind.RANGE
+            && cost - CACHE_WEIGHT < bestCost
+            && cacheLookupCount++ < MAX_CACHE_LOOKUP_COUNT) {
+          cost -= CACHE_WEIGHT * worker.getCachedFraction(flow.inputKey(), task.windows());
+        }
         if (cost < bestCost) {
           bestWorker = worker;
           bestCost = cost;
@@ -101,11 +111,7 @@ final class WorkerPool {
         (worker.getUsedSlotCount() + 0.5) / Math.max(1, worker.getCapacity().slotCount());
     double streamLoad = worker.getStreamNanos() / FULL_STREAM_NANOS;
     return switch (task.kind()) {
-      case RANGE ->
-          slotLoad
-              + streamLoad
-              - CACHE_WEIGHT * worker.getCachedFraction(flow.inputKey(), task.windows());
-      case ROLL_UP -> slotLoad + streamLoad;
+      case RANGE, ROLL_UP -> slotLoad + streamLoad;
       case STREAM -> computeStreamCost(worker, flow, task.runId());
     };
   }

@@ -43,6 +43,7 @@ final class WorkerState {
   final WorkerStandbys standbys = new WorkerStandbys();
   long incarnation;
   long lastContactNanos;
+  long completedTaskCount;
   boolean isConnected;
   boolean isSuspected;
 
@@ -70,6 +71,7 @@ final class WorkerState {
   void recordPoll(PollDirectives poll, long nowNanos) {
     if (incarnation != poll.incarnation()) {
       cachedWindowsByInput.clear();
+      completedTaskCount = 0;
     }
     incarnation = poll.incarnation();
     capacity = poll.capacity();

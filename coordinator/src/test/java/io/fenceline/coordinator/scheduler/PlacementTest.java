@@ -32,6 +32,19 @@ class PlacementTest {
   }
 
   @Test
+  void shortTasksStartFewColdWorkersAtOnce() {
+    cluster.addWorkers(40, 1);
+
+    for (int index = 0; index < 30; index++) {
+      cluster.submitBatch("alice", 1);
+    }
+    assertThat(cluster.listAssignments()).hasSize(16);
+
+    cluster.submitBatch("bob", 100_000);
+    assertThat(cluster.listAssignments()).hasSize(40);
+  }
+
+  @Test
   void runSpreadsEvenlyOverIdleSlots() {
     cluster.addWorkers(4, 3);
 
