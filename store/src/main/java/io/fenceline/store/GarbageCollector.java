@@ -6,6 +6,7 @@ import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.cluster.GroupClient;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
@@ -25,17 +26,32 @@ final class GarbageCollector {
   }
 
   void collectGarbage(GroupId groupId) {
-    inventory.listBlobsDueForVerdict(groupId).stream()
+    collectStagedBlobs(groupId);
+    inventory.listBlobsDueForRecheck(groupId).stream()
         .gather(Gatherers.windowFixed(BATCH_SIZE))
         .forEach(blobIds -> applyVerdicts(groupId, blobIds));
   }
 
-  private void applyVerdicts(GroupId groupId, List<BlobId> blobIds) {
+  /** Skips the parts after a pending one, which are pending too because parts commit in order. */
+  private void collectStagedBlobs(GroupId groupId) {
+    NavigableSet<BlobId> remaining = inventory.getStagedBlobs(groupId);
+    List<BlobId> batch;
+    while (!(batch = remaining.stream().limit(BATCH_SIZE).toList()).isEmpty()) {
+      BlobId last = batch.getLast();
+      if (applyVerdicts(groupId, batch).getLast() == Verdict.PENDING) {
+        last = new BlobId(groupId, last.resource(), last.fenceToken(), Long.MAX_VALUE);
+      }
+      remaining = remaining.tailSet(last, false);
+    }
+  }
+
+  private List<Verdict> applyVerdicts(GroupId groupId, List<BlobId> blobIds) {
     List<Verdict> verdicts = groupClient.call(new GetVerdicts(groupId, blobIds));
     for (int index = 0; index < blobIds.size(); index++) {
       if (inventory.applyVerdict(blobIds.get(index), verdicts.get(index))) {
         commitListener.accept(blobIds.get(index));
       }
     }
+    return verdicts;
   }
 }

@@ -7,10 +7,14 @@ import io.fenceline.core.Times;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.store.disk.BlobDisk;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Tracks each stored blob's last verdict and when to ask again. A blob without a verdict counts as
@@ -20,37 +24,49 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Inventory {
   private static final long MIN_RECHECK_NANOS = 10 * Times.SECOND;
   private static final long MAX_RECHECK_NANOS = 10 * Times.MINUTE;
+  private static final Comparator<BlobId> STAGING_ORDER =
+      Comparator.comparingLong(BlobId::fenceToken)
+          .thenComparingLong(BlobId::part)
+          .thenComparing(BlobId::resource);
 
   private record Commitment(long firstVerdictNanos, long nextCheckNanos) {}
 
-  private record GroupBlobs(Set<BlobId> staged, Map<BlobId, Commitment> committed) {}
+  private record GroupBlobs(
+      NavigableMap<BlobId, Integer> stagedByteCounts, Map<BlobId, Commitment> committed) {}
 
   private final BlobDisk disk;
   private final TimeSource timeSource;
   private final Map<GroupId, GroupBlobs> groups = new ConcurrentHashMap<>();
+  private final LongAdder stagedByteCount = new LongAdder();
 
   Inventory(BlobDisk disk, TimeSource timeSource) {
     this.disk = disk;
     this.timeSource = timeSource;
-    disk.getBlobIds().forEach(blobId -> getGroup(blobId.groupId()).staged().add(blobId));
+    disk.getBlobIds().forEach(blobId -> markStaged(blobId, disk.getByteCount(blobId)));
   }
 
   void addBlob(BlobId blobId, byte[] content) {
     disk.writeBlob(blobId, content);
-    getGroup(blobId.groupId()).staged().add(blobId);
+    markStaged(blobId, content.length);
   }
 
   void deleteBlob(BlobId blobId) {
     // This order leaves a concurrently added blob tracked.
     GroupBlobs group = getGroup(blobId.groupId());
-    group.staged().remove(blobId);
+    unmarkStaged(blobId);
     group.committed().remove(blobId);
     disk.deleteBlob(blobId);
   }
 
-  List<BlobId> listBlobsDueForVerdict(GroupId groupId) {
+  /** Returns a live view of the group's staged blobs, ordered by fence token and part. */
+  NavigableSet<BlobId> getStagedBlobs(GroupId groupId) {
+    return getGroup(groupId).stagedByteCounts().navigableKeySet();
+  }
+
+  /** Returns the committed blobs whose group should be asked whether it has retired them. */
+  List<BlobId> listBlobsDueForRecheck(GroupId groupId) {
     GroupBlobs group = getGroup(groupId);
-    List<BlobId> blobIds = new ArrayList<>(group.staged());
+    List<BlobId> blobIds = new ArrayList<>();
     long nowNanos = timeSource.getMonotonicNanos();
     group
         .committed()
@@ -79,14 +95,25 @@ final class Inventory {
   }
 
   long countStagedBlobs() {
-    return groups.values().stream().mapToLong(group -> group.staged().size()).sum();
+    return groups.values().stream().mapToLong(group -> group.stagedByteCounts().size()).sum();
   }
 
   long countStagedBytes() {
-    return groups.values().stream()
-        .flatMap(group -> group.staged().stream())
-        .mapToLong(disk::getByteCount)
-        .sum();
+    return stagedByteCount.sum();
+  }
+
+  private void markStaged(BlobId blobId, int byteCount) {
+    if (getGroup(blobId.groupId()).stagedByteCounts().putIfAbsent(blobId, byteCount) == null) {
+      stagedByteCount.add(byteCount);
+    }
+  }
+
+  private boolean unmarkStaged(BlobId blobId) {
+    Integer byteCount = getGroup(blobId.groupId()).stagedByteCounts().remove(blobId);
+    if (byteCount != null) {
+      stagedByteCount.add(-byteCount);
+    }
+    return byteCount != null;
   }
 
   private boolean retainBlob(BlobId blobId) {
@@ -104,11 +131,12 @@ final class Inventory {
                       + Math.clamp(
                           (nowNanos - firstNanos) / 4, MIN_RECHECK_NANOS, MAX_RECHECK_NANOS));
             });
-    return group.staged().remove(blobId);
+    return unmarkStaged(blobId);
   }
 
   private GroupBlobs getGroup(GroupId groupId) {
     return groups.computeIfAbsent(
-        groupId, _ -> new GroupBlobs(ConcurrentHashMap.newKeySet(), new ConcurrentHashMap<>()));
+        groupId,
+        _ -> new GroupBlobs(new ConcurrentSkipListMap<>(STAGING_ORDER), new ConcurrentHashMap<>()));
   }
 }

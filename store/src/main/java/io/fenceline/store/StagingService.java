@@ -48,8 +48,10 @@ final class StagingService {
     byte[] content = request.content().getBytes();
     int byteCount = content.length;
     CompletableFuture<Long> epoch = tokenChecker.confirmToken(blobId);
+    // A thread pool would limit the number of small blobs that share one fsync.
+    Executor writeExecutor = request.isBulk() ? diskExecutor : Thread::startVirtualThread;
     CompletableFuture<Void> write =
-        CompletableFuture.runAsync(() -> inventory.addBlob(blobId, content), diskExecutor);
+        CompletableFuture.runAsync(() -> inventory.addBlob(blobId, content), writeExecutor);
     CompletableFuture<ContentHash> hash =
         CompletableFuture.supplyAsync(
             () -> ContentHash.of(content), request.isBulk() ? diskExecutor : Runnable::run);

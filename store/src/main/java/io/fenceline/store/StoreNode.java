@@ -33,9 +33,9 @@ public final class StoreNode implements AutoCloseable {
   private static final Duration TASK_INTERVAL = Duration.ofSeconds(1);
 
   /** Packs with little garbage are rewritten seldom, because a rewrite copies their live blobs. */
-  private static final Duration FULL_RECLAIM_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration FULL_RECLAIM_INTERVAL = Duration.ofSeconds(20);
 
-  private static final double QUICK_RECLAIM_GARBAGE_FRACTION = 0.8;
+  private static final double QUICK_RECLAIM_GARBAGE_FRACTION = 0.5;
   private static final double FULL_RECLAIM_GARBAGE_FRACTION = 0.01;
 
   private final NodeContext context;

@@ -14,8 +14,10 @@ import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
 import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.rpc.transport.Payload;
 import io.fenceline.store.disk.PackDamage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -93,6 +95,25 @@ class StoreNodeTest {
     assertThat(blobRefs.subList(0, 3)).extracting(client::read).containsOnly(CONTENT);
     assertThatThrownBy(() -> client.read(blobRefs.getLast()))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.BLOB_NOT_FOUND);
+  }
+
+  @Test
+  void deletesADeadBlobThatFollowsManyPendingOnes() {
+    int pendingCount = 600;
+    BlobId deadBlobId = createId(StoreFixture.CURRENT_TOKEN + 1, 0);
+    IntStream.range(0, pendingCount)
+        .parallel()
+        .forEach(part ->
+            fixture.callStore(
+                "a",
+                new CopyBlob(createId(StoreFixture.CURRENT_TOKEN, part), Payload.of(CONTENT))));
+    fixture.callStore("a", new CopyBlob(deadBlobId, Payload.of(CONTENT)));
+
+    fixture.verdicts.put(deadBlobId, Verdict.DEAD);
+
+    waitUntil(() -> assertThat(fixture.listHolders(deadBlobId)).isEmpty());
+    assertThat(fixture.getContext("a").getMetrics().readValues())
+        .containsEntry("staged_bytes", (long) pendingCount * CONTENT.length);
   }
 
   @Test

@@ -31,6 +31,9 @@ final class CommittingWriter {
   private final LeasedStream stream;
   private final BlobClient blobClient;
   private final AtomicLong commitCount = new AtomicLong();
+  private final AtomicLong dueNanos =
+      new AtomicLong(
+          System.nanoTime() + ThreadLocalRandom.current().nextLong(COMMIT_INTERVAL_NANOS));
   private final CompletableFuture<Void> completion;
   private volatile boolean isStopped;
 
@@ -45,6 +48,14 @@ final class CommittingWriter {
 
   long getCommitCount() {
     return commitCount.get();
+  }
+
+  /** Waits until the writer has committed the windows that are due by now. */
+  void awaitBacklog() {
+    long nowNanos = System.nanoTime();
+    while (dueNanos.get() < nowNanos && !completion.isDone()) {
+      Futures.sleep(Duration.ofMillis(10));
+    }
   }
 
   void stop() {
@@ -73,9 +84,8 @@ final class CommittingWriter {
   }
 
   private void commitWindows(Recorder latencies) {
-    long dueNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(COMMIT_INTERVAL_NANOS);
-    for (; !isStopped; dueNanos += COMMIT_INTERVAL_NANOS) {
-      Futures.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
+    for (; !isStopped; dueNanos.addAndGet(COMMIT_INTERVAL_NANOS)) {
+      Futures.sleep(Duration.ofNanos(dueNanos.get() - System.nanoTime()));
       long windowIndex = getCommitCount();
       var part =
           new OutputPart(
@@ -84,7 +94,7 @@ final class CommittingWriter {
               new InputState(ContentHash.ZERO, List.of()));
       context.getGroupClient().call(new CommitOutput(stream.lease(), List.of(part)));
       commitCount.incrementAndGet();
-      latencies.recordValue(System.nanoTime() - dueNanos);
+      latencies.recordValue(System.nanoTime() - dueNanos.get());
     }
   }
 

@@ -114,7 +114,7 @@ public final class GarbageBenchmark implements Runnable {
     long copyCount = usage.sumMetric("blob_count");
     long heapByteCount = usage.measureHeapBytes();
     // The commits that waited for the forced collections must not count toward the next phase.
-    Futures.sleep(Duration.ofSeconds(2));
+    writers.forEach(CommittingWriter::awaitBacklog);
     printPhase(
         "forced GC", "%d MB of heap for %d copies".formatted(heapByteCount / 1_000_000, copyCount));
   }

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class OrphanWriter {
   private static final int IN_FLIGHT_BYTE_COUNT = 16 << 20;
-  private static final int MAX_IN_FLIGHT_BLOB_COUNT = 64;
+  private static final int MAX_IN_FLIGHT_BLOB_COUNT = 128;
 
   /** What one process stages. */
   record Job(String clusterDirectory, Lease lease, int blobCount, int blobByteCount) {}

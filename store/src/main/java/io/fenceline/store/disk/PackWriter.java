@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Appends to a new pack file. Concurrent writers share fsyncs. After any I/O error nothing more is
@@ -19,10 +21,12 @@ final class PackWriter implements Closeable {
   private final PackFile pack;
   private final Path directory;
   private final FileChannel channel;
-  private final Object syncLock = new Object();
+  private final ReentrantLock syncLock = new ReentrantLock();
+  private final Condition syncEnded = syncLock.newCondition();
   private volatile long writtenByteCount;
   private volatile boolean hasFailed;
-  private long syncedByteCount;
+  private volatile long syncedByteCount;
+  private boolean isSyncing;
 
   PackWriter(Path directory) throws IOException {
     this.directory = directory;
@@ -41,26 +45,26 @@ final class PackWriter implements Closeable {
     return new PackRecord(header, pack, contentOffset);
   }
 
+  /**
+   * Returns once the records appended so far are durable. The fsync runs outside the lock, so that
+   * a writer whose record it covered never waits for the next one.
+   */
   void syncRecords() throws IOException {
-    long requiredByteCount = writtenByteCount;
-    synchronized (syncLock) {
-      if (syncedByteCount >= requiredByteCount) {
-        return;
-      }
-      if (hasFailed) {
-        throw new IOException("An earlier write to %s failed".formatted(pack.path()));
-      }
-      long coveredByteCount = writtenByteCount;
-      try {
-        channel.force(false);
-        if (syncedByteCount == 0) {
-          DurableFiles.syncPath(directory);
-        }
-      } catch (IOException e) {
-        hasFailed = true;
-        throw e;
+    if (!claimSync(writtenByteCount)) {
+      return;
+    }
+    long coveredByteCount = writtenByteCount;
+    try {
+      channel.force(false);
+      if (syncedByteCount == 0) {
+        DurableFiles.syncPath(directory);
       }
       syncedByteCount = coveredByteCount;
+    } catch (IOException e) {
+      hasFailed = true;
+      throw e;
+    } finally {
+      releaseSync();
     }
   }
 
@@ -79,6 +83,36 @@ final class PackWriter implements Closeable {
       if (!hasFailed) {
         syncRecords();
       }
+    }
+  }
+
+  /** Returns false if another thread's fsync has covered {@code requiredByteCount}. */
+  private boolean claimSync(long requiredByteCount) throws IOException {
+    syncLock.lock();
+    try {
+      while (syncedByteCount < requiredByteCount) {
+        if (isSyncing) {
+          syncEnded.awaitUninterruptibly();
+        } else if (hasFailed) {
+          throw new IOException("An earlier write to %s failed".formatted(pack.path()));
+        } else {
+          isSyncing = true;
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      syncLock.unlock();
+    }
+  }
+
+  private void releaseSync() {
+    syncLock.lock();
+    try {
+      isSyncing = false;
+      syncEnded.signalAll();
+    } finally {
+      syncLock.unlock();
     }
   }
 
