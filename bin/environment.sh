@@ -72,6 +72,8 @@ build_module() {
     exit_with_error "The build failed; its output is in $log_file."
   fi
   cp "$root_directory/$1"/target/lib/*.jar "$new_directory"
+  "$JAVA_HOME/bin/java" -cp "$new_directory/*" io.fenceline.cli.ClassVersionUpgrade \
+    "$new_directory"/picocli-*.jar
   rm -rf "${launcher_directory:?}/$1"
   mv "$new_directory" "$launcher_directory/$1"
 }

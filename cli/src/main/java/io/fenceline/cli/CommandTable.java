@@ -151,6 +151,9 @@ final class CommandTable {
   /** Adds the command that {@code arguments} name to {@code root}, or all if they name none. */
   static void addCommands(CommandLine root, List<String> arguments) {
     String words = String.join(" ", removeConfigOption(arguments)) + " ";
+    if (words.equals("--version ")) {
+      return;
+    }
     for (String name : listCommandNames()) {
       if (words.startsWith(name + " ") && !name.equals("completion")) {
         addCommand(root, name);
