@@ -4,18 +4,33 @@ import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.JsonOption;
 import io.fenceline.cli.TerminalText;
 import io.fenceline.cli.TextTable;
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.FencelineClient;
 import io.fenceline.client.cluster.ClusterStatus;
 import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(description = "Show the nodes and the cluster's counters.")
 public final class ClusterStatusCommand extends ClientCommand {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "A local cluster's directory, instead of --config.")
+  private @Nullable Path directory;
+
   @Mixin private JsonOption json;
 
   @Override
   protected void execute() throws IOException {
-    ClusterStatus status = createClient().getClusterStatus();
+    FencelineClient client =
+        directory == null
+            ? createClient()
+            : new FencelineClient(ClientConfig.read(directory.resolve(ClientConfig.FILE_NAME)));
+    ClusterStatus status = client.getClusterStatus();
     var nodes = new TextTable("ID", "ROLE", "ADDRESS", "PID", "STATE", "LEASES", "LEADS");
     for (ClusterStatus.Node node : status.nodes()) {
       nodes.addRow(

@@ -38,6 +38,15 @@ public final class SnapshotCommands {
     @Override
     protected void execute() throws IOException {
       SnapshotSummary snapshot = createClient().sealSnapshot(datasets, frontier);
+      for (Dataset dataset : snapshot.datasets()) {
+        if (frontier != null
+            && dataset.frontier() != null
+            && dataset.frontier().isAfter(frontier)) {
+          printStatus(
+              "warning: Dataset %s keeps its later frontier %s; limit a run with --to"
+                  .formatted(dataset.name(), dataset.frontier()));
+        }
+      }
       printLine(json.formatOutput(snapshot, snapshot.snapshotId()));
     }
   }

@@ -119,9 +119,24 @@ final class StatusCollector {
           ErrorCode.UNAVAILABLE,
           "The catalog did not answer: it needs a majority of the coordinators");
     } else {
-      warnings.add("The catalog did not answer; the nodes' states are the last known ones");
+      warnings.add("The catalog did not answer; a node counts as up if this gateway reaches it");
+      return lastKnownNodes.stream().map(this::probeNode).toList().stream()
+          .map(Futures::await)
+          .toList();
     }
     return lastKnownNodes;
+  }
+
+  private CompletableFuture<NodeStatus> probeNode(NodeStatus last) {
+    return limitWait(
+            context.getTransport().send(last.node().address(), new GetMetrics()), REPLY_TIMEOUT)
+        .thenApply(metrics ->
+            new NodeStatus(
+                last.node(),
+                metrics.isPresent(),
+                last.isDraining(),
+                last.silenceMillis(),
+                metrics.orElse(last.metrics())));
   }
 
   /** Asks coordinators and stores directly, because their heartbeats are seconds old. */

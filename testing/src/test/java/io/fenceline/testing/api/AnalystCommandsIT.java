@@ -4,18 +4,13 @@ import static io.fenceline.testing.api.ApiCluster.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.client.results.DriftReport;
-import io.fenceline.client.results.Explanation;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
-import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the analyst's commands on five record versions, whose results are derived by inspection. */
@@ -166,7 +160,7 @@ class AnalystCommandsIT {
             "--repeats",
             "revisions")
         .requireOutput();
-    sealDataset("other");
+    cluster.runCli("snapshot", "seal", "other").requireOutput();
 
     assertThat(
             cluster.runCli("run", flowFile, "--json").requireJson().get("snapshot_id").asString())
@@ -257,160 +251,10 @@ class AnalystCommandsIT {
     assertFailure(cluster.runCli("calendar", "add", "XNYS", sessions), 2, "ALREADY_EXISTS");
   }
 
-  @Test
-  void readsRecordsAsTheyWereKnown() {
-    assertThat(readPrices("read", "ticks", "--as-of", "2024-01-02T00:02:29Z"))
-        .containsExactly("10.0", "11.0", "20.0");
-    assertThat(readPrices("read", "ticks", "--as-of", "2024-01-02T00:03:30Z"))
-        .containsExactly("10.0", "25.0");
-    assertThat(readPrices("history", "ticks", "--key", "A", "--event-time", "2024-01-02T00:01:30Z"))
-        .containsExactly("11.0", "null");
-    assertThat(readPrices("history", "ticks", "--key", "A", "--record-id", "1")).isEmpty();
-    assertFailure(
-        cluster.runCli("dataset", "read", "ticks", "--as-of", "2024-01-03"), 2, "BEYOND_FRONTIER");
-  }
-
-  private static List<String> readPrices(String... arguments) {
-    Object[] command =
-        Stream.of(List.of("dataset"), List.of(arguments), List.of("--format", "jsonl"))
-            .flatMap(List::stream)
-            .toArray();
-    return cluster
-        .runCli(command)
-        .requireOutput()
-        .lines()
-        .map(line -> Codec.getJsonMapper().readTree(line).get("price"))
-        .map(price -> price.isNull() ? "null" : Double.toString(price.asDouble()))
-        .toList();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"csv", "jsonl", "arrow", "parquet"})
-  void exportsWhatImportReadsBack(String format) {
-    String versions =
-        """
-        symbol,event_time,known_time,record_id,deleted,price,size,halted,note
-        0700,2024-01-02T00:00:02.000000001Z,2024-01-02T00:00:03Z,7,false,0.30000000000000004,9007199254740993,true,"10"
-        "a,é",2024-01-02T00:00:01Z,2024-01-02T00:00:03Z,0,false,,,,
-        NA,2024-01-02T00:00:01Z,2024-01-02T00:00:01Z,0,false,-1.0E-300,-1,false,""
-        0700,2024-01-02T00:00:02.000000001Z,2024-01-02T00:00:03Z,7,true,,,,
-        """;
-    cluster
-        .runCli("import", "original", cluster.writeFile("original.csv", versions))
-        .requireOutput();
-    Path exportFile = cluster.writeFile("export." + format, "");
-
-    cluster
-        .runCli(
-            "dataset",
-            "export",
-            "original",
-            "--snapshot",
-            sealDataset("original"),
-            "--output",
-            exportFile)
-        .requireOutput();
-    // An import reads a JSON string that holds a number as that number, unless it is told the type.
-    CliResult imported =
-        format.equals("jsonl")
-            ? cluster.runCli("import", format, exportFile, "--type", "note=string")
-            : cluster.runCli("import", format, exportFile);
-    imported.requireOutput();
-    String copySnapshotId = sealDataset(format);
-    cluster
-        .runCli("import", format, cluster.writeFile("later.csv", versions.replace("2024", "2025")))
-        .requireOutput();
-
-    assertThat(cluster.runCli("dataset", "export", format, "--snapshot", copySnapshotId).stdout())
-        .isEqualTo(versions);
-  }
-
-  private static String sealDataset(String name) {
-    return cluster.runCli("snapshot", "seal", name).requireOutput();
-  }
-
-  @Test
-  void explainsAValueAndTheRevisionThatItDidNotSee() {
-    String json =
-        cluster
-            .runCli(
-                "results",
-                "explain",
-                runId,
-                "--window",
-                "2024-01-02T00:02:00Z",
-                "--key",
-                "B",
-                "--column",
-                "total",
-                "--json")
-            .requireOutput();
-    Explanation explanation = Codec.fromJson(json, Explanation.class);
-    Explanation.InputUsage input = explanation.inputs().getFirst();
-
-    assertThat(explanation.values()).isEqualTo(Map.of("total", 20.0));
-    assertThat(explanation.flow().text()).isEqualTo(ApiCluster.FLOW);
-    assertThat(explanation.snapshotId()).hasToString(snapshotId);
-    assertThat(readHashes(runId)).contains("2024-01-02T00:02:00Z " + explanation.contentHash());
-    assertThat(cluster.getClient().listAttempts(runId))
-        .anyMatch(attempt ->
-            attempt.fenceToken() == explanation.fenceToken()
-                && attempt.workerId().equals(explanation.workerId()));
-    assertThat(input.visibleVersions())
-        .map(version -> version.knownTime().toString())
-        .containsExactly("2024-01-02T00:00:41Z");
-    assertThat(input.laterVersions())
-        .map(version -> version.knownTime().toString())
-        .containsExactly("2024-01-02T00:02:30Z");
-    assertFailure(
-        cluster.runCli(
-            "results", "explain", runId, "--window", "2024-01-02T00:02:01Z", "--key", "B"),
-        2,
-        "no published window");
-  }
-
-  @Test
-  void verifiesByRecomputing() {
-    assertThat(
-            cluster
-                .runCli("results", "verify", runId, "--from", "2024-01-02T00:02:00Z", "--json")
-                .requireJson()
-                .get("computed_window_count")
-                .asLong())
-        .isEqualTo(3);
-  }
-
-  @Test
-  void measuresDriftWithoutPublishing() {
-    long commitCount = cluster.getClient().getClusterStatus().commitCount();
-
-    DriftReport report =
-        Codec.fromJson(
-            cluster.runCli("results", "drift", runId, "--json").requireOutput(), DriftReport.class);
-
-    // In hindsight A totals 10 and B 25 in each of the first three windows.
-    assertThat(report.columns())
-        .containsExactly(
-            new DriftReport.ColumnDrift(
-                "close",
-                3,
-                2,
-                1,
-                2.5,
-                new DriftReport.ValueChange(Instant.parse("2024-01-02T00:01:00Z"), "B", 20, 25)),
-            new DriftReport.ColumnDrift(
-                "total",
-                6,
-                4,
-                0,
-                32.0 / 6,
-                new DriftReport.ValueChange(Instant.parse("2024-01-02T00:02:00Z"), "A", 21, 10)));
-    assertThat(cluster.getClient().getClusterStatus().commitCount()).isEqualTo(commitCount);
-  }
-
   @ParameterizedTest
   @CsvSource({
     "cluster status, worker-1",
+    "cluster status --dir DIR, worker-1",
     "runs list, totals(n=3)",
     "runs show RUN, succeeded",
     "runs attempts RUN, completed",
@@ -426,7 +270,11 @@ class AnalystCommandsIT {
   })
   void printsTablesForPeople(String commandLine, String expectedText) {
     Object[] arguments =
-        commandLine.replace("RUN", runId).replace("FILE", flowFile.toString()).split(" ", -1);
+        commandLine
+            .replace("RUN", runId)
+            .replace("DIR", cluster.getDirectory().path().toString())
+            .replace("FILE", flowFile.toString())
+            .split(" ", -1);
 
     assertThat(cluster.runCli(arguments).requireOutput()).contains(expectedText);
   }

@@ -10,7 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 
-/** Helpers of the tests that use a cluster as its users do. */
+/** The data and requests that are shared by the tests that use a cluster as its users do. */
 final class ApiCluster {
   /** B's first price is revised at 00:02:30, and A's second is cancelled at 00:03:30. */
   static final String TICKS =

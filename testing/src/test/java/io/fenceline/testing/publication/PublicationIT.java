@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.cluster.ClusterStatus;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
@@ -126,6 +127,7 @@ class PublicationIT {
   @Test
   void refusesPublicationWithoutAQuorum() {
     RunRequest request = prepareRun("no_quorum");
+    assertThat(client.getClusterStatus().nodes()).isNotEmpty();
     cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
     var assignedAttempt = new CompletableFuture<TaskAttempt>();
     try (var _ = startScriptedWorker(assignedAttempt)) {
@@ -142,6 +144,12 @@ class PublicationIT {
 
       assertThatThrownBy(() -> cluster.getContext().getGroupClient().call(commit))
           .hasMessageContaining("quorum");
+      assertThat(client.getClusterStatus().nodes())
+          .filteredOn(node ->
+              node.role() == ClusterStatus.Role.COORDINATOR
+                  && node.state() == ClusterStatus.State.UP)
+          .extracting(ClusterStatus.Node::id)
+          .containsExactly(leader.getNodeId().name());
     }
   }
 
