@@ -36,6 +36,6 @@ measured by itself.
 
 ## Result
 
-Through `bin/fenceline`, three sessions gave 470, 548 and 520 ms at load averages of 45 to 49. That
+Through `bin/fenceline`, three trials gave 470, 548 and 520 ms at load averages of 45 to 49. That
 misses the target, and an idle machine has not been measured. The next step would be to repackage
 picocli with a newer class file version.

@@ -79,10 +79,6 @@ public final class GatewayNode implements AutoCloseable {
     return new GatewayNode(context, options);
   }
 
-  public int getHttpPort() {
-    return server.getPort();
-  }
-
   @Override
   public void close() {
     server.close();

@@ -68,7 +68,7 @@ class ArchitectureTest {
   void kernelsUseNoPlatformDependentMath(String methodName) {
     noClasses()
         .that()
-        .resideInAnyPackage(toPackages("engine flow.operator"))
+        .resideInAnyPackage(toPackages("engine flow.operator flow.kernel flow.model"))
         .should()
         .callMethod(Math.class, methodName, double.class)
         .orShould()

@@ -104,7 +104,7 @@ public final class CoordinatorFaultSweep {
     GroupClient groups = cluster.getContext().getGroupClient();
     long version = RegistryEntry.ABSENT;
     while (!isFinished) {
-      groups.call(new PutEntry("sweep", key, new byte[100], version, version, null), RETRY_TIMEOUT);
+      groups.call(new PutEntry("sweep", key, new byte[100], version, version), RETRY_TIMEOUT);
       version++;
       long actualVersion = groups.call(new GetEntry("sweep", key), RETRY_TIMEOUT).version();
       if (actualVersion != version) {

@@ -64,7 +64,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     commits = new SegmentCommits(records, datasets, leases, blobs);
     producers = new ProducerTable(records, datasets, leases, blobs);
     snapshots = new SnapshotTable(records, datasets);
-    registry = new Registry(records, leases, blobs);
+    registry = new Registry(records);
     nodes = new NodeTable(records);
   }
 
@@ -163,7 +163,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case OpenProducer request -> producers.openProducer(request, time);
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
-      case PutEntry request -> registry.putEntry(request, time);
+      case PutEntry request -> registry.putEntry(request);
       case DeleteEntry request -> registry.deleteEntry(request.namespace(), request.key());
     };
   }

@@ -1,14 +1,9 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.lease.BlobLedger;
-import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.RecordStore;
-import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.catalog.CatalogCommand.Attachment;
 import io.fenceline.rpc.catalog.CatalogCommand.PutEntry;
 import io.fenceline.rpc.catalog.CatalogQuery.ListEntries;
 import io.fenceline.rpc.catalog.RegistryEntry;
@@ -16,7 +11,6 @@ import io.fenceline.rpc.transport.Ack;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Small named values with compare-and-set. Confined to its state machine. */
 final class Registry {
@@ -26,13 +20,9 @@ final class Registry {
   private record StoredEntry(RegistryEntry entry, List<Long> requestIds) {}
 
   private final RecordStore records;
-  private final LeaseTable leases;
-  private final BlobLedger blobs;
 
-  Registry(RecordStore records, LeaseTable leases, BlobLedger blobs) {
+  Registry(RecordStore records) {
     this.records = records;
-    this.leases = leases;
-    this.blobs = blobs;
   }
 
   RegistryEntry getEntry(String namespace, String key) {
@@ -56,7 +46,7 @@ final class Registry {
         .toList();
   }
 
-  RegistryEntry putEntry(PutEntry request, LogTime time) {
+  RegistryEntry putEntry(PutEntry request) {
     checkLimits(request);
     Key key = createKey(request.namespace(), request.key());
     Optional<StoredEntry> stored = records.find(key, StoredEntry.class);
@@ -72,12 +62,7 @@ final class Registry {
           "Entry '%s' in %s has version %d; expected %d"
               .formatted(request.key(), request.namespace(), version, request.expectedVersion()));
     }
-    var entry =
-        new RegistryEntry(
-            request.key(),
-            version + 1,
-            request.value(),
-            commitAttachment(request.attachment(), time));
+    var entry = new RegistryEntry(request.key(), version + 1, request.value());
     requestIds.add(request.requestId());
     if (requestIds.size() > RETAINED_REQUEST_COUNT) {
       requestIds.removeFirst();
@@ -89,15 +74,6 @@ final class Registry {
   Ack deleteEntry(String namespace, String key) {
     records.delete(createKey(namespace, key));
     return Ack.INSTANCE;
-  }
-
-  private @Nullable BlobRef commitAttachment(@Nullable Attachment attachment, LogTime time) {
-    if (attachment == null) {
-      return null;
-    }
-    blobs.commitBlobs(attachment.lease(), List.of(attachment.blob()), time);
-    leases.endLease(attachment.lease().fenceToken());
-    return attachment.blob().toBlobRef();
   }
 
   private static void checkLimits(PutEntry request) {

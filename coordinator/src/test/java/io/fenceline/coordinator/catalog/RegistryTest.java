@@ -49,7 +49,6 @@ class RegistryTest {
   }
 
   private void putEntry(String namespace, String key, long expectedVersion, long requestId) {
-    catalog.call(
-        new PutEntry(namespace, key, Codec.encode(requestId), expectedVersion, requestId, null));
+    catalog.call(new PutEntry(namespace, key, Codec.encode(requestId), expectedVersion, requestId));
   }
 }

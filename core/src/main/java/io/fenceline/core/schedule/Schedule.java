@@ -162,13 +162,6 @@ public final class Schedule {
     return findWindowAtOrBefore(subtractSaturating(frontier, delay));
   }
 
-  /** Returns the windows that end in ({@code from}, {@code to}], which the calendar must cover. */
-  public WindowRange findWindows(long from, long to) {
-    requireCovered("from", from);
-    requireCovered("to", to);
-    return new WindowRange(findWindowAtOrBefore(from) + 1, findWindowAtOrBefore(to) + 1);
-  }
-
   /** Refuses a bound of a run that is outside the calendar's range. */
   public void requireCovered(String parameterName, long time) {
     if (calendar == null) {

@@ -55,14 +55,13 @@ class ScheduleTest {
   void countsTheSessionsOfAYear() {
     var daily = new Schedule(XNYS, Times.DAY, Times.DAY, 0);
 
-    assertThat(daily.findWindows(Times.parse("2015-01-01"), Times.parse("2016-01-01")))
-        .isEqualTo(new WindowRange(0, 252));
+    assertThat(daily.findWindowAtOrBefore(Times.parse("2015-01-01"))).isEqualTo(-1);
+    assertThat(daily.findWindowAtOrBefore(Times.parse("2016-01-01"))).isEqualTo(251);
   }
 
   @Test
   void refusesRangeOutsideCalendar() {
-    assertThatThrownBy(
-            () -> HOURLY.findWindows(Times.parse("2014-06-01"), Times.parse("2016-01-01")))
+    assertThatThrownBy(() -> HOURLY.requireCovered("from", Times.parse("2014-06-01")))
         .hasMessageContaining("from=2014-06-01T00:00:00Z is outside");
   }
 

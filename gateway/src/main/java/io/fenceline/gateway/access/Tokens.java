@@ -5,24 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.transport.ClusterSecret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 
-/** Generates bearer tokens and reads token files. */
+/** Creates and reads token files. */
 public final class Tokens {
-  private static final int SECRET_BYTE_COUNT = 32;
   private static final int MIN_TOKEN_LENGTH = 32;
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private Tokens() {}
 
   /** Returns the token in {@code file}, after writing a new one privately if the file is absent. */
   public static String readOrCreateTokenFile(Path file) throws IOException {
     if (!Files.exists(file)) {
-      DurableFiles.writeAtomically(file, (generateSecret() + "\n").getBytes(UTF_8));
+      DurableFiles.writeAtomically(file, (ClusterSecret.generateText() + "\n").getBytes(UTF_8));
     }
     return readTokenFile(file);
   }
@@ -42,11 +39,5 @@ public final class Tokens {
               .formatted(file, token.length(), MIN_TOKEN_LENGTH));
     }
     return token;
-  }
-
-  static String generateSecret() {
-    byte[] secret = new byte[SECRET_BYTE_COUNT];
-    RANDOM.nextBytes(secret);
-    return HexFormat.of().formatHex(secret);
   }
 }

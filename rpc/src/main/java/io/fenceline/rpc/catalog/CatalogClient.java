@@ -7,15 +7,12 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogCommand.AcquireCatalogLease;
-import io.fenceline.rpc.catalog.CatalogCommand.Attachment;
 import io.fenceline.rpc.catalog.CatalogCommand.PutEntry;
 import io.fenceline.rpc.catalog.CatalogQuery.GetEntry;
 import io.fenceline.rpc.catalog.CatalogQuery.ListEntries;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.lease.Lease;
-import io.fenceline.rpc.lease.LeaseKeeper;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,20 +114,7 @@ public final class CatalogClient {
 
   /** Writes an entry, or fails with {@code SEQUENCE_CONFLICT} if it has another version. */
   public RegistryEntry putEntry(String namespace, String key, byte[] value, long expectedVersion) {
-    return call(new PutEntry(namespace, key, value, expectedVersion, createRequestId(), null));
-  }
-
-  /** Stores {@code content} as a blob, and writes an entry that references it. */
-  public RegistryEntry putArtifact(String namespace, String key, byte[] value, byte[] content) {
-    Lease lease = acquireLease("artifact/" + UUID.randomUUID());
-    try (var keeper = new LeaseKeeper(context.getGroupClient())) {
-      keeper.keepLease(lease, () -> {});
-      var attachment =
-          new Attachment(lease, new BlobClient(context).stage(lease.getBlobId(0), content));
-      return call(
-          new PutEntry(
-              namespace, key, value, RegistryEntry.ANY_VERSION, createRequestId(), attachment));
-    }
+    return call(new PutEntry(namespace, key, value, expectedVersion, createRequestId()));
   }
 
   private Lease acquireLease(String resource) {

@@ -5,7 +5,6 @@ import io.fenceline.core.NodeId;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
 import java.util.List;
@@ -112,17 +111,8 @@ public sealed interface CatalogCommand {
    *
    * @param requestId a random number by which a repeat is recognized
    */
-  record PutEntry(
-      String namespace,
-      String key,
-      byte[] value,
-      long expectedVersion,
-      long requestId,
-      @Nullable Attachment attachment)
+  record PutEntry(String namespace, String key, byte[] value, long expectedVersion, long requestId)
       implements CatalogCommand, CatalogRequest<RegistryEntry> {}
-
-  /** A registry entry's blob and the lease under which it was staged. */
-  record Attachment(Lease lease, StagedBlob blob) {}
 
   /** Deletes a registry entry if it exists. */
   record DeleteEntry(String namespace, String key) implements CatalogCommand, CatalogRequest<Ack> {}

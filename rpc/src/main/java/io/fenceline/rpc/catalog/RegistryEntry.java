@@ -1,16 +1,13 @@
 package io.fenceline.rpc.catalog;
 
-import io.fenceline.core.BlobRef;
 import io.fenceline.core.Codec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A small named value in the catalog: a user, flow name, calendar, operator jar or source.
  *
  * @param version 1 at creation, and one more after each change
- * @param blob bulk content, which stays readable even after the entry is replaced or deleted
  */
-public record RegistryEntry(String key, long version, byte[] value, @Nullable BlobRef blob) {
+public record RegistryEntry(String key, long version, byte[] value) {
   /** The expected version that requires the key to be absent. */
   public static final long ABSENT = 0;
 

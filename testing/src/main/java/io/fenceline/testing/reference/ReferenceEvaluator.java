@@ -3,12 +3,12 @@ package io.fenceline.testing.reference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Output;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.gate.WindowRange;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -54,9 +54,7 @@ public final class ReferenceEvaluator {
   }
 
   public List<WindowRows> evaluateWindows(WindowRange windows) {
-    return LongStream.range(windows.start(), windows.endExclusive())
-        .mapToObj(this::evaluateWindow)
-        .toList();
+    return LongStream.range(windows.start(), windows.end()).mapToObj(this::evaluateWindow).toList();
   }
 
   public WindowRows evaluateWindow(long window) {

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Calendar;
-import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.gateway.runs.WindowResolver;
+import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.testing.reference.TestCatalog;
 import io.fenceline.testing.reference.WindowRows;
 import java.nio.file.Path;
@@ -60,7 +61,12 @@ final class Conformance {
   }
 
   static WindowRange findWindows(Plan plan) {
-    return plan.getSchedule().findWindows(Times.parse(FROM), Times.parse(TO));
+    return findWindows(plan, Times.parse(FROM), Times.parse(TO));
+  }
+
+  static WindowRange findWindows(Plan plan, long from, long to) {
+    return WindowResolver.selectWindows(
+        plan.getSchedule(), Times.toInstant(from), Times.toInstant(to));
   }
 
   static void assertMatchesCase(String caseName, List<WindowRows> windows) {

@@ -3,12 +3,12 @@ package io.fenceline.testing.language;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.testing.generator.TestSegments;
 import io.fenceline.testing.reference.TestCatalog;
 import io.fenceline.testing.reference.WindowRows;
@@ -48,10 +48,10 @@ enum Driver {
             ? new Evaluator(
                     plan,
                     BlockBarSource.compute(
-                        plan, segments.getManifests(), segments, first, windows.endExclusive() - 1))
+                        plan, segments.getManifests(), segments, first, windows.end() - 1))
                 ::evaluateWindow
             : startStream(plan, segments, first);
-    return LongStream.range(first, windows.endExclusive()).mapToObj(evaluator).toList();
+    return LongStream.range(first, windows.end()).mapToObj(evaluator).toList();
   }
 
   private LongFunction<WindowResult> startStream(

@@ -144,7 +144,7 @@ class EdgeCaseTest {
                 .formatted(schedule, expression));
     return driver
         .computeRows(
-            plan, catalog, plan.getSchedule().findWindows(from, to), new SplittableRandom(from))
+            plan, catalog, Conformance.findWindows(plan, from, to), new SplittableRandom(from))
         .stream()
         .flatMap(window -> window.rows().values().stream())
         .map(row -> row[0])

@@ -3,7 +3,7 @@ package io.fenceline.testing.language;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.testing.generator.DataGenerator;
 import io.fenceline.testing.generator.Precision;
 import io.fenceline.testing.reference.RecordVersion;
@@ -50,11 +50,11 @@ class EnginePropertyTest {
           List<ContentHash> expected = test.computeBatchHashes();
           for (Driver driver : Driver.values()) {
             List<ContentHash> actual = new ArrayList<>();
-            long end = test.getWindows().endExclusive();
+            long end = test.getWindows().end();
             for (long start = test.getWindows().start(); start < end; ) {
               var task = new WindowRange(start, test.random().nextLong(start, end) + 1);
               actual.addAll(test.computeHashes(driver, test.catalog(), task));
-              start = task.endExclusive();
+              start = task.end();
             }
             assertEqualHashes(driver, expected, actual);
           }

@@ -1,8 +1,8 @@
 package io.fenceline.testing.language;
 
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.testing.generator.DataGenerator;
 import io.fenceline.testing.generator.FlowGenerator;
 import io.fenceline.testing.generator.Precision;
@@ -30,7 +30,7 @@ record GeneratedCase(
   }
 
   WindowRange getWindows() {
-    return plan.getSchedule().findWindows(DataGenerator.START_TIME, DataGenerator.END_TIME);
+    return Conformance.findWindows(plan, DataGenerator.START_TIME, DataGenerator.END_TIME);
   }
 
   List<ContentHash> computeHashes(Driver driver, TestCatalog data, WindowRange windows) {

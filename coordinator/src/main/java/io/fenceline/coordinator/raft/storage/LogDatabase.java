@@ -53,17 +53,7 @@ public final class LogDatabase implements AutoCloseable {
         isReplicated
             ? WALRecoveryMode.PointInTimeRecovery
             : WALRecoveryMode.TolerateCorruptedTailRecords);
-    try {
-      database = RocksDB.open(options, directory.toString());
-    } catch (RocksDBException e) {
-      throw RocksDatabases.describeFailure(directory, e);
-    }
-    try {
-      database.verifyChecksum();
-    } catch (RocksDBException e) {
-      close();
-      throw RocksDatabases.describeFailure(directory, e);
-    }
+    database = RocksDatabases.openVerified(options, directory);
   }
 
   /** Sets what runs when a read or write fails, before the caller gets the exception. */

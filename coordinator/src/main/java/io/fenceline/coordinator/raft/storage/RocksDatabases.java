@@ -52,6 +52,21 @@ final class RocksDatabases {
                 .setPinL0FilterAndIndexBlocksInCache(true));
   }
 
+  /** Opens a database and verifies all its checksums. */
+  static RocksDB openVerified(Options options, Path directory) {
+    RocksDB database = null;
+    try {
+      database = RocksDB.open(options, directory.toString());
+      database.verifyChecksum();
+      return database;
+    } catch (RocksDBException e) {
+      if (database != null) {
+        database.close();
+      }
+      throw describeFailure(directory, e);
+    }
+  }
+
   static StorageException describeFailure(Path directory, RocksDBException cause) {
     Status status = cause.getStatus();
     boolean isCorruption =

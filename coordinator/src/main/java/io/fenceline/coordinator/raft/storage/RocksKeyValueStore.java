@@ -49,18 +49,10 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       if (checkpoint != null) {
         copyCheckpoint(checkpoint, directory);
       }
-      database = RocksDB.open(options, directory.toString());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } catch (RocksDBException e) {
-      throw RocksDatabases.describeFailure(directory, e);
     }
-    try {
-      database.verifyChecksum();
-    } catch (RocksDBException e) {
-      close();
-      throw RocksDatabases.describeFailure(directory, e);
-    }
+    database = RocksDatabases.openVerified(options, directory);
   }
 
   /** Writes a durable copy into the new directory {@code checkpoint}, sharing immutable files. */
