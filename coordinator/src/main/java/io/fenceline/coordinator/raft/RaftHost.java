@@ -66,6 +66,7 @@ public final class RaftHost implements AutoCloseable {
       NodeContext context, RaftSettings settings, List<GroupDefinition<?, ?>> definitions) {
     var directory = new RaftDirectory(context.getDataDirectory());
     try {
+      directory.checkFormatVersion();
       return new RaftHost(context, directory).startGroups(context, settings, definitions);
     } catch (StorageException e) {
       if (!e.isCorruption()

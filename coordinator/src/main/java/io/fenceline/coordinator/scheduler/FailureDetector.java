@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.SchedulerRequest;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.lease.Lease;
@@ -115,6 +116,12 @@ final class FailureDetector {
     boolean isEstablished = attempt.lastReportNanos - attempt.startNanos > Lease.DURATION.toNanos();
     long reportTimeoutNanos =
         REPORT_TIMEOUT_NANOS * (isEstablished ? 1 : Math.max(1, backoffFactor / 2));
+    // A successor without a standby must rebuild the lookback, which can take longer than a lease.
+    if (attempt.run.spec.mode() == RunMode.LIVE
+        && attempt.kind == TaskKind.STREAM
+        && attempt.run.standbyReportNanos < nowNanos - SUSPICION_TIMEOUT_NANOS) {
+      reportTimeoutNanos = Lease.DURATION.toNanos();
+    }
     // A worker needs longer to find a new scheduler.
     if (nowNanos - attempt.lastReportNanos
         > reportTimeoutNanos * (attempt.worker.isRegistered() ? 1 : 2)) {

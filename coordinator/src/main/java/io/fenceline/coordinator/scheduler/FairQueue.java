@@ -2,6 +2,7 @@ package io.fenceline.coordinator.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.RunSpec;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -20,11 +21,15 @@ final class FairQueue {
   /** One owner's running runs, and the slots that they use. */
   static final class OwnerShare {
     private final Set<RunDemand> runs = new LinkedHashSet<>();
+    private int rangeRunCount;
     int slotCount;
   }
 
   /** An owner's runs that need a task, in order. */
   private record OwnerQueue(OwnerShare share, Queue<RunDemand> runs) {}
+
+  /** How long after two owners have competed for slots a further arrival is expected. */
+  private static final long CONTENTION_NANOS = 10 * Times.SECOND;
 
   private static final Comparator<RunDemand> RUN_ORDER =
       Comparator.comparingDouble(RunDemand::getVirtualFinishNanos);
@@ -33,28 +38,50 @@ final class FairQueue {
           .thenComparing(queue -> queue.runs().element(), RUN_ORDER);
 
   private final Map<String, OwnerShare> shares = new LinkedHashMap<>();
-  private int rangeRunCount;
+  private int rangeOwnerCount;
+  private long contendedUntilNanos = Long.MIN_VALUE;
 
   RunDemand addRun(RunSpec spec, long nowNanos) {
     OwnerShare share = shares.computeIfAbsent(spec.owner(), _ -> new OwnerShare());
     var run = new RunDemand(spec, share, nowNanos);
     share.runs.add(run);
-    rangeRunCount += spec.isStream() ? 0 : 1;
+    if (!spec.isStream() && share.rangeRunCount++ == 0 && ++rangeOwnerCount > 1) {
+      contendedUntilNanos = nowNanos + CONTENTION_NANOS;
+    }
     return run;
   }
 
   void removeRun(RunDemand run) {
-    OwnerShare share = requireNonNull(shares.get(run.spec.owner()));
+    OwnerShare share = getShare(run);
     share.runs.remove(run);
-    rangeRunCount -= run.spec.isStream() ? 0 : 1;
+    if (!run.spec.isStream() && --share.rangeRunCount == 0) {
+      rangeOwnerCount--;
+    }
     if (share.runs.isEmpty()) {
       shares.remove(run.spec.owner());
     }
   }
 
-  /** Returns the number of running runs that compete for slots. */
-  int getRangeRunCount() {
-    return rangeRunCount;
+  /**
+   * Returns the most slots that one owner may use. Under contention, a quarter stays free for
+   * arrivals.
+   */
+  int computeOwnerLimit(int slotCount, long nowNanos) {
+    return nowNanos < contendedUntilNanos ? slotCount - slotCount / 4 : slotCount;
+  }
+
+  int countOwnerSlots(RunDemand run) {
+    return getShare(run).slotCount;
+  }
+
+  /** Returns a run's part of its owner's share of the slots, which is 0 for one of many runs. */
+  int computeRunShare(RunDemand run, int slotCount, long nowNanos) {
+    return Math.min(slotCount / rangeOwnerCount, computeOwnerLimit(slotCount, nowNanos))
+        / getShare(run).rangeRunCount;
+  }
+
+  private OwnerShare getShare(RunDemand run) {
+    return requireNonNull(shares.get(run.spec.owner()));
   }
 
   Map<String, Integer> countRunsByOwner() {

@@ -19,6 +19,10 @@ final class RunDemand {
   private static final double CALIBRATION_WEIGHT = 0.25;
 
   final RunSpec spec;
+
+  /** When a worker last reported a standby of this run that has caught up. */
+  long standbyReportNanos = Long.MIN_VALUE;
+
   private final FairQueue.OwnerShare share;
   private final long startNanos;
   private final Set<Placement> placements = new LinkedHashSet<>();

@@ -8,6 +8,7 @@ import io.fenceline.coordinator.gate.WorkProtocol.WorkUpdate;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
@@ -83,6 +84,11 @@ public final class Scheduler {
 
   public void recordProgress(ReportProgress report) {
     getWorker(report.workerId()).recordProgress(report, clock.getAsLong());
+    for (RunId runId : report.readyStandbyRunIds()) {
+      getShard(runId.getGroupId())
+          .findRun(runId)
+          .ifPresent(run -> run.standbyReportNanos = clock.getAsLong());
+    }
   }
 
   /** Records that the connection of a worker's latest poll has closed. */
@@ -99,7 +105,9 @@ public final class Scheduler {
   public void detectFailures() {
     failureDetector.checkWorkers(clock.getAsLong());
     standbyPlanner.planStandbys(
-        clock.getAsLong(), runId -> getShard(runId.getGroupId()).hasRun(runId), this::notifyWorker);
+        clock.getAsLong(),
+        runId -> getShard(runId.getGroupId()).findRun(runId).isPresent(),
+        this::notifyWorker);
   }
 
   /** Places what can be placed, and returns the requests to send. */
@@ -169,11 +177,13 @@ public final class Scheduler {
   }
 
   private boolean placeNewTask(RunDemand run, SlotCounts slots, long nowNanos) {
-    if (slots.freeCount == 0 || !getShard(run).isReachable()) {
+    if (slots.freeCount == 0
+        || !getShard(run).isReachable()
+        || queue.countOwnerSlots(run) >= queue.computeOwnerLimit(slots.totalCount, nowNanos)) {
       return false;
     }
     WindowRange windows =
-        TaskSizer.chooseWindows(run, slots.freeCount, slots.totalCount, queue.getRangeRunCount());
+        TaskSizer.chooseWindows(run, queue.computeRunShare(run, slots.totalCount, nowNanos));
     var task = new Task(Grant.NEW_TASK, run.spec.runId(), TaskKind.RANGE, windows, null, null);
     boolean isPlaced = placeTask(run, task, nowNanos);
     slots.freeCount -= isPlaced ? 1 : 0;

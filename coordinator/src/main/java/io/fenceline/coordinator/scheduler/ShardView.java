@@ -67,8 +67,8 @@ final class ShardView {
     this.onDirective = onDirective;
   }
 
-  boolean hasRun(RunId runId) {
-    return runs.containsKey(runId);
+  Optional<RunDemand> findRun(RunId runId) {
+    return Optional.ofNullable(runs.get(runId));
   }
 
   WorkCursor getCursor() {

@@ -10,24 +10,28 @@ final class TaskSizer {
   /** Bounds the wait for a slot and the work that a fault loses, unless the setup is longer. */
   private static final double MAX_TASK_NANOS = 500e6;
 
+  /** The same bound while runs outnumber slots, so that slots turn over quickly. */
+  private static final double MAX_QUEUED_TASK_NANOS = 200e6;
+
   /**
    * The least ratio of window time to setup time, when most slots are free and when they are not.
    */
   private static final double IDLE_SETUP_RATIO = 0.5;
 
   private static final double BUSY_SETUP_RATIO = 4;
+  private static final int MIN_IDLE_SLOT_SHARE = 4;
 
   private TaskSizer() {}
 
-  static WindowRange chooseWindows(RunDemand run, int freeSlotCount, int slotCount, int runCount) {
-    int unusedShare = slotCount / Math.max(1, runCount) - run.getPlacementCount();
+  static WindowRange chooseWindows(RunDemand run, int slotShare) {
+    int unusedShare = slotShare - run.getPlacementCount();
     double remainingNanos = run.countUnreservedWindows() * run.getWindowNanos();
-    double setupRatio =
-        runCount * 4 <= slotCount && freeSlotCount >= unusedShare
-            ? IDLE_SETUP_RATIO
-            : BUSY_SETUP_RATIO;
+    double setupRatio = slotShare >= MIN_IDLE_SLOT_SHARE ? IDLE_SETUP_RATIO : BUSY_SETUP_RATIO;
     double minNanos = Math.max(MIN_TASK_NANOS, run.getSetupNanos() * setupRatio);
-    double maxNanos = Math.max(MAX_TASK_NANOS, run.getSetupNanos() * BUSY_SETUP_RATIO);
+    double maxNanos =
+        Math.max(
+            slotShare == 0 ? MAX_QUEUED_TASK_NANOS : MAX_TASK_NANOS,
+            run.getSetupNanos() * BUSY_SETUP_RATIO);
     double taskNanos = Math.clamp(remainingNanos / Math.max(1, unusedShare), minNanos, maxNanos);
 
     WindowRange gap = run.getUnreservedWindows().listRanges().getFirst();

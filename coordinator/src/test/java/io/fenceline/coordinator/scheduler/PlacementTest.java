@@ -99,6 +99,24 @@ class PlacementTest {
   }
 
   @Test
+  void runDuringSweepStartsAtOnceAndIsSplitByItsOwnersShare() {
+    cluster.addWorkers(4, 3);
+    cluster.submitBatch("carol", 5);
+    Assignment earlier = cluster.listAssignments().getFirst();
+    for (int index = 0; index < 50; index++) {
+      cluster.submitBatch("sweeper", 100_000);
+    }
+    cluster.finishTask(earlier);
+
+    cluster.submitBatch("bob", 600);
+
+    assertThat(cluster.listAssignments())
+        .filteredOn(task -> task.run().owner().equals("bob"))
+        .hasSize(3)
+        .allMatch(task -> task.windows().getWindowCount() == 100);
+  }
+
+  @Test
   void shortRunOvertakesOwnersLongRun() {
     cluster.addWorkers(1, 1);
     cluster.submitBatch("alice", 100_000);

@@ -162,7 +162,8 @@ final class SchedulerFixture {
           new AttemptProgress(
               lease, worker.workUnitCounts.merge(lease, worker.workUnitsPerTick, Long::sum)));
     }
-    scheduler.recordProgress(new ReportProgress(worker.workerId, progress));
+    scheduler.recordProgress(
+        new ReportProgress(worker.workerId, progress, List.copyOf(worker.standbyRunIds)));
   }
 
   private void exchangeMessages() {

@@ -42,6 +42,19 @@ class StandbyTest {
   }
 
   @Test
+  void silentHolderIsRevokedEarlyOnlyForReadyStandby() {
+    holder.isPaused = true;
+    standby.isPaused = true;
+    cluster.advanceMillis(5_000);
+    assertThat(cluster.countRevocations()).isZero();
+
+    standby.isPaused = false;
+    cluster.advanceMillis(200);
+
+    assertThat(standby.assignments).hasSize(1);
+  }
+
+  @Test
   void newSchedulerAdoptsRunningStandby() {
     standby.standbyRunIds.clear();
     cluster.workers.get(2).standbyRunIds.add(runId);

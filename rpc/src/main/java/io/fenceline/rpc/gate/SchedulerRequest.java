@@ -16,7 +16,7 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
   /** The time after which the scheduler answers a poll without directives. */
   Duration POLL_WAIT = Duration.ofSeconds(10);
 
-  /** The interval between the progress reports of a worker that has attempts. */
+  /** The interval between the progress reports of a worker that has attempts or standbys. */
   Duration PROGRESS_INTERVAL = Duration.ofMillis(300);
 
   @Override
@@ -66,8 +66,9 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
         new Directives(List.of(), List.of(), List.of(), List.of());
   }
 
-  /** Shows that a worker is alive, and lists all its attempts. */
-  record ReportProgress(NodeId workerId, List<AttemptProgress> attempts)
+  /** Shows that a worker is alive, and lists its attempts and the standbys that have caught up. */
+  record ReportProgress(
+      NodeId workerId, List<AttemptProgress> attempts, List<RunId> readyStandbyRunIds)
       implements SchedulerRequest<Ack> {}
 
   /** The work that an attempt has done, in units that are comparable within one run. */

@@ -70,10 +70,13 @@ final class SimulatedWorker {
   }
 
   private void reportProgress() {
-    if (!attempts.isEmpty()) {
+    if (!attempts.isEmpty() || !standbyRunIds.isEmpty()) {
       List<AttemptProgress> progress =
           attempts.values().stream().map(SimulatedAttempt::getProgress).toList();
-      cluster.network.callGroup(process, new ReportProgress(process.nodeId, progress), _ -> {});
+      cluster.network.callGroup(
+          process,
+          new ReportProgress(process.nodeId, progress, List.copyOf(standbyRunIds)),
+          _ -> {});
     }
   }
 

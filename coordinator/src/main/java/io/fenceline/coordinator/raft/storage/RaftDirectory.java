@@ -21,14 +21,18 @@ public final class RaftDirectory {
   private final Path dataDirectory;
   private final Path root;
 
-  /** Creates the layout in {@code dataDirectory}, or checks the version of the existing one. */
+  /** Creates the layout in {@code dataDirectory} if it is absent. */
   public RaftDirectory(Path dataDirectory) {
     this.dataDirectory = dataDirectory;
     root = dataDirectory.resolve("raft");
     try {
       Files.createDirectories(root);
       DurableFiles.syncPath(dataDirectory);
-      checkFormatVersion(root.resolve("format_version"));
+      if (!Files.exists(getVersionFile())) {
+        DurableFiles.writeAtomically(
+            getVersionFile(),
+            (FORMAT_VERSION + " " + FORMAT_VERSION).getBytes(StandardCharsets.UTF_8));
+      }
       RocksDatabases.loadLibrary(dataDirectory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -86,15 +90,30 @@ public final class RaftDirectory {
         .anyMatch(file -> file.getFileName().toString().startsWith(QUARANTINE_PREFIX));
   }
 
-  private static void checkFormatVersion(Path file) throws IOException {
-    if (!Files.exists(file)) {
-      DurableFiles.writeAtomically(file, FORMAT_VERSION.getBytes(StandardCharsets.UTF_8));
+  /**
+   * Refuses an unknown version. The file holds the version twice, so damage is told from a new one.
+   */
+  public void checkFormatVersion() {
+    String text;
+    try {
+      text = Files.readString(getVersionFile(), StandardCharsets.ISO_8859_1).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    String version = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
-    if (!version.equals(FORMAT_VERSION)) {
-      throw new FencelineException(
-          ErrorCode.UNSUPPORTED_FORMAT,
-          "%s is '%s'; this release reads %s".formatted(file, version, FORMAT_VERSION));
+    List<String> copies = List.of(text.split(" ", -1));
+    if (copies.stream().allMatch(FORMAT_VERSION::equals)) {
+      return;
     }
+    if (copies.size() != 2 || !copies.getFirst().equals(copies.getLast())) {
+      throw new StorageException("%s is damaged".formatted(getVersionFile()), true, null);
+    }
+    throw new FencelineException(
+        ErrorCode.UNSUPPORTED_FORMAT,
+        "%s is '%s'; this release reads %s"
+            .formatted(getVersionFile(), copies.getFirst(), FORMAT_VERSION));
+  }
+
+  private Path getVersionFile() {
+    return root.resolve("format_version");
   }
 }

@@ -61,9 +61,26 @@ class RocksKeyValueStoreTest {
   @Test
   void refusesDirectoryOfUnknownFormatVersion() throws IOException {
     Files.writeString(
-        Files.createDirectory(directory.resolve("raft")).resolve("format_version"), "9");
+        Files.createDirectory(directory.resolve("raft")).resolve("format_version"), "9 9");
 
-    assertThatThrownBy(() -> new RaftDirectory(directory)).hasMessageContaining("is '9'");
+    assertThatThrownBy(new RaftDirectory(directory)::checkFormatVersion)
+        .hasMessageContaining("is '9'");
+  }
+
+  @Test
+  void reportsEveryFlippedBitOfFormatVersionAsCorruption() throws IOException {
+    var raftDirectory = new RaftDirectory(directory);
+    Path file = directory.resolve("raft/format_version");
+    byte[] original = Files.readAllBytes(file);
+    for (int bitIndex = 0; bitIndex < original.length * Byte.SIZE; bitIndex++) {
+      byte[] damaged = original.clone();
+      damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      Files.write(file, damaged);
+
+      assertThatThrownBy(raftDirectory::checkFormatVersion)
+          .isInstanceOfSatisfying(
+              StorageException.class, failure -> assertThat(failure.isCorruption()).isTrue());
+    }
   }
 
   private void compareRandomOperations(KeyValueStore actualStore, KeyValueStore expectedStore) {

@@ -77,6 +77,11 @@ final class StandbyAttempt implements TaskAttempt {
     return true;
   }
 
+  /** Returns whether it has rebuilt the stream's state, and has not failed. */
+  boolean isReady() {
+    return isCaughtUp && !isRevoked();
+  }
+
   void stop() {
     revocation.complete(null);
   }

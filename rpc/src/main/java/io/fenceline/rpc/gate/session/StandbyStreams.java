@@ -31,6 +31,15 @@ final class StandbyStreams {
     return List.copyOf(standbys.keySet());
   }
 
+  List<RunId> listReadyRunIds() {
+    return standbys.entrySet().stream()
+        .filter(entry ->
+            entry.getValue().state() == Future.State.SUCCESS
+                && entry.getValue().resultNow().isReady())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Starts following the stream of another worker's assignment, from the run's current cursor. */
   void startStandby(Assignment primary) {
     standbys.computeIfAbsent(

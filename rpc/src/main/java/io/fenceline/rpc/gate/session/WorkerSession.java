@@ -4,6 +4,7 @@ import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.SchedulerRequest;
 import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
@@ -160,8 +161,9 @@ public final class WorkerSession implements AutoCloseable {
   private void reportProgress() {
     List<AttemptProgress> progress =
         attempts.values().stream().map(AttemptLease::getProgress).toList();
-    if (!progress.isEmpty()) {
-      context.getGroupClient().call(new ReportProgress(context.getNodeId(), progress));
+    List<RunId> readyRunIds = standbys.listReadyRunIds();
+    if (!progress.isEmpty() || !readyRunIds.isEmpty()) {
+      context.getGroupClient().call(new ReportProgress(context.getNodeId(), progress, readyRunIds));
     }
   }
 }
