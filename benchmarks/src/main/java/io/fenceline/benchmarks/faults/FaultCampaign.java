@@ -33,6 +33,11 @@ public final class FaultCampaign implements Callable<Integer> {
   int durationSeconds = 300;
 
   @Option(
+      names = "--concurrent-faults",
+      description = "How many of a cluster's 4 roles have a fault at once. Fewer allow more load.")
+  int concurrentFaultCount = 4;
+
+  @Option(
       names = "--seed",
       description =
           "The first cluster's seed. A cluster whose seed is a multiple of 3 has 5 coordinators.")
@@ -65,7 +70,8 @@ public final class FaultCampaign implements Callable<Integer> {
     Path directory = outputDirectory.resolve("seed-" + seed);
     try {
       Report report =
-          FaultTrial.runTrial(builder, seed, Duration.ofSeconds(durationSeconds), directory);
+          FaultTrial.runTrial(
+              builder, seed, concurrentFaultCount, Duration.ofSeconds(durationSeconds), directory);
       Files.writeString(directory.resolve("report.txt"), report.formatText());
       return report;
     } catch (IOException | RuntimeException e) {

@@ -12,12 +12,17 @@ import org.junit.jupiter.api.Test;
 
 class FaultTrialIT {
   private static final long SEED = 1;
+  private static final int CONCURRENT_FAULT_COUNT = 4;
 
   @Test
   void keepsPromisesUnderFaultsInEveryRole() throws IOException {
     Report report =
         FaultTrial.runTrial(
-            TestCluster.builder(), SEED, Duration.ofSeconds(24), Path.of("target", "fault-trial"));
+            TestCluster.builder(),
+            SEED,
+            CONCURRENT_FAULT_COUNT,
+            Duration.ofSeconds(24),
+            Path.of("target", "fault-trial"));
 
     assertThat(report.violations()).as("seed=%d%n%s", SEED, report.formatText()).isEmpty();
     assertThat(report.counts())

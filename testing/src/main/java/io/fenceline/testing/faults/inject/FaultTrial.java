@@ -22,20 +22,23 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 
 /**
- * Loads a new local cluster while every role suffers faults at once, and checks the history.
+ * Loads a new local cluster while several roles have faults at once, and checks the history.
  * Halfway, it kills all nodes together. The seed fixes each role's faults, but not their timing.
  */
 public final class FaultTrial {
 
   private final FaultCluster cluster;
   private final Path faultLogFile;
+  private final Semaphore faultPermits;
   private final Map<NodeRole, RoleFaults> faultsByRole = new EnumMap<>(NodeRole.class);
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final List<String> violations = new CopyOnWriteArrayList<>();
 
-  private FaultTrial(FaultCluster cluster, Path faultLogFile, long seed) {
+  private FaultTrial(FaultCluster cluster, Path faultLogFile, long seed, int concurrentFaultCount) {
+    faultPermits = new Semaphore(concurrentFaultCount, true);
     this.cluster = cluster;
     this.faultLogFile = faultLogFile;
     var random = new SplittableRandom(seed);
@@ -46,7 +49,11 @@ public final class FaultTrial {
 
   /** Leaves the history, the list of faults and the nodes' logs in {@code outputDirectory}. */
   public static Report runTrial(
-      TestCluster.Builder builder, long seed, Duration duration, Path outputDirectory)
+      TestCluster.Builder builder,
+      long seed,
+      int concurrentFaultCount,
+      Duration duration,
+      Path outputDirectory)
       throws IOException {
     Path historyFile = Files.createDirectories(outputDirectory).resolve("history.jsonl");
     FaultTrial trial;
@@ -54,7 +61,10 @@ public final class FaultTrial {
       cluster.startNodes();
       trial =
           new FaultTrial(
-              cluster, Files.writeString(outputDirectory.resolve("faults.txt"), ""), seed);
+              cluster,
+              Files.writeString(outputDirectory.resolve("faults.txt"), ""),
+              seed,
+              concurrentFaultCount);
       ClientConfig config =
           ClientConfig.read(cluster.getCluster().getDirectory().getClientConfigFile());
       LoadRecorder.recordHistory(
@@ -77,7 +87,12 @@ public final class FaultTrial {
       faultsByRole.forEach((role, faults) ->
           executor.execute(() -> {
             while (System.nanoTime() - deadlineNanos < 0) {
-              injectFault(role, faults);
+              faultPermits.acquireUninterruptibly();
+              try {
+                injectFault(role, faults);
+              } finally {
+                faultPermits.release();
+              }
             }
           }));
     }

@@ -18,15 +18,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Records the imports, seals and exports of one dataset. Thread-safe. */
 record DatasetClient(HttpApi api, HistoryWriter history, String name) {
-  static final long IMPORT_PERIOD_NANOS = Times.MINUTE;
-  private static final int IMPORT_ROW_COUNT = 600;
+  private static final long IMPORT_ROW_INTERVAL_NANOS = 100 * Times.MILLISECOND;
 
-  /** Imports versions that became known in the period that ends at {@code endTime}. */
-  void importPeriod(VersionGenerator generator, long endTime) {
+  /** Imports versions that became known in (startTime, endTime]. */
+  void importPeriod(VersionGenerator generator, long startTime, long endTime) {
     List<Version> versions = new ArrayList<>();
-    for (int age = IMPORT_ROW_COUNT - 1; age >= 0; age--) {
-      versions.add(
-          generator.createVersion(endTime - age * (IMPORT_PERIOD_NANOS / IMPORT_ROW_COUNT)));
+    for (long time = startTime; time < endTime; time += IMPORT_ROW_INTERVAL_NANOS) {
+      versions.add(generator.createVersion(time + IMPORT_ROW_INTERVAL_NANOS));
     }
     Response response = api.upload(getPath("import"), VersionGenerator.formatCsv(versions));
     response.requireBody();

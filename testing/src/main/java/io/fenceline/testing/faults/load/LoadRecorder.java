@@ -78,11 +78,12 @@ public final class LoadRecorder {
   private void startImportLoad() {
     long startTime = Times.parse("2024-01-02T00:00:00Z");
     var generator = new VersionGenerator(random.split(), lastRecordId);
-    var endTime = new AtomicLong(startTime);
+    // Workers map only large segments, and share only their bar blocks.
+    var endTime = new AtomicLong(startTime + 90 * Times.MINUTE);
+    importedDataset.importPeriod(generator, startTime, endTime.get());
     Supplier<Seal> importer =
         () -> {
-          importedDataset.importPeriod(
-              generator, endTime.addAndGet(DatasetClient.IMPORT_PERIOD_NANOS));
+          importedDataset.importPeriod(generator, endTime.get(), endTime.addAndGet(Times.MINUTE));
           return importedDataset.sealSnapshot();
         };
     List<Seal> snapshots = new CopyOnWriteArrayList<>(List.of(importer.get()));
@@ -92,7 +93,8 @@ public final class LoadRecorder {
 
   private void startLiveLoad() {
     long startTime = history.getTime() - 10 * Times.SECOND;
-    liveDataset.importPeriod(new VersionGenerator(random.split(), lastRecordId), startTime);
+    liveDataset.importPeriod(
+        new VersionGenerator(random.split(), lastRecordId), startTime - Times.MINUTE, startTime);
     api.post(liveDataset.getPath("open"), Map.of()).requireBody();
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       var producer =
@@ -112,7 +114,7 @@ public final class LoadRecorder {
           snapshots.add(liveDataset.sealSnapshot());
           return snapshots.getLast();
         };
-    startAnalysts(liveDataset, snapshots, sealer, startTime - DatasetClient.IMPORT_PERIOD_NANOS);
+    startAnalysts(liveDataset, snapshots, sealer, startTime - Times.MINUTE);
   }
 
   /** A quarter of the runs use any of {@code snapshots}, which may predate compactions. */
