@@ -136,6 +136,7 @@ public final class DeskBenchmark implements Callable<Integer> {
         new MarketOptions(
             seed, instrumentCount, eventRate, 0.5, TimeSource.SYSTEM.getWallNanos(), Times.HOUR);
     List<MeasuredStream> streams;
+    DeskReport report;
     long originTime;
     try (var feed =
         new MarketFeed(
@@ -152,12 +153,16 @@ public final class DeskBenchmark implements Callable<Integer> {
       originTime = TimeSource.SYSTEM.getWallNanos() + warmUpSeconds * Times.SECOND;
       System.out.println("The measurement starts at " + Times.format(originTime));
       applyLoad(analysts, faultTarget);
-      streams.forEach(stream -> stream.stopAfter(originTime + durationSeconds * Times.SECOND));
+      report = new DeskReport(analysts.listMeasuredOutcomes());
+      try {
+        streams.forEach(stream -> stream.stopAfter(originTime + durationSeconds * Times.SECOND));
+      } finally {
+        printReport(report, originTime);
+        DeskReport.printRow(
+            "results read, with the warm-up",
+            "%.1f GB".formatted(analysts.getReadByteCount() / 1e9));
+      }
     }
-    var report = new DeskReport(analysts.listMeasuredOutcomes());
-    printReport(report, originTime);
-    DeskReport.printRow(
-        "results read, with the warm-up", "%.1f GB".formatted(analysts.getReadByteCount() / 1e9));
     verifyResults(client, history, report, streams);
     return report.countFailures() == 0 ? 0 : 1;
   }
