@@ -106,17 +106,23 @@ final class ResultTable {
     return new ValueColumn(ColumnType.INT64, times, null);
   }
 
+  /** Consecutive windows with the same keys share their dictionary entries. */
   private ValueColumn gatherKeys() {
-    String[] keys = new String[rowCount];
+    List<String> dictionary = new ArrayList<>();
+    long[] codes = new long[rowCount];
+    ResultKeys previousKeys = null;
     int row = 0;
     for (WindowResult window : windows) {
-      System.arraycopy(
-          window.keys().toList().toArray(String[]::new), 0, keys, row, window.getRowCount());
-      row += window.getRowCount();
+      if (!window.keys().equals(previousKeys)) {
+        previousKeys = window.keys();
+        dictionary.addAll(previousKeys.toList());
+      }
+      int endCode = dictionary.size();
+      for (int code = endCode - window.getRowCount(); code < endCode; code++) {
+        codes[row++] = code;
+      }
     }
-    long[] codes = new long[rowCount];
-    Arrays.setAll(codes, index -> index);
-    return new ValueColumn(ColumnType.STRING, codes, null, keys);
+    return new ValueColumn(ColumnType.STRING, codes, null, dictionary.toArray(String[]::new));
   }
 
   private ValueColumn gatherValues(int output) {

@@ -98,10 +98,14 @@ final class ArrowTableWriter implements TableWriter {
   private static void copyStrings(ValueColumn cells, int rowCount, VarCharVector vector) {
     int[] offsets = new int[rowCount + 1];
     var bytes = new FastByteArrayOutputStream(Long.BYTES * rowCount);
+    byte[][] encodedDictionary = new byte[cells.dictionary().length][];
     for (int row = 0; row < rowCount; row++) {
       if (!cells.isNull(row)) {
-        byte[] value = cells.dictionary()[(int) cells.values()[row]].getBytes(UTF_8);
-        bytes.write(value, 0, value.length);
+        int code = (int) cells.values()[row];
+        if (encodedDictionary[code] == null) {
+          encodedDictionary[code] = cells.dictionary()[code].getBytes(UTF_8);
+        }
+        bytes.write(encodedDictionary[code], 0, encodedDictionary[code].length);
       }
       offsets[row + 1] = bytes.length;
     }

@@ -34,7 +34,7 @@ class CalendarParserTest {
           open,close                                | needs 1 to
           open,close;2024-01-02                     | not valid CSV
           open,close;2024-01-02,2024-01-02T16:00:00 | line 2, column close
-          open,close;2024-01-03,2024-01-02          | must close after it opens
+          open,close;2024-01-03,2024-01-02          | must close within 7 days after it opens
           """)
   void namesWhatIsWrong(String lines, String expectedMessage) {
     assertThatThrownBy(() -> CalendarParser.parseCalendar(lines.replace(';', '\n').getBytes(UTF_8)))
