@@ -35,6 +35,8 @@ public enum ErrorCode {
   OVERLOADED(Category.RESOURCE),
   QUOTA_EXCEEDED(Category.RESOURCE),
   DISK_FULL(Category.RESOURCE),
+  /** The reachable stores lack the blob, but an unreachable one may have it. */
+  BLOB_UNAVAILABLE(Category.RESOURCE),
 
   BLOB_NOT_FOUND(Category.INTERNAL),
   CORRUPT_DATA(Category.INTERNAL),
@@ -66,6 +68,11 @@ public enum ErrorCode {
 
   public Category getCategory() {
     return category;
+  }
+
+  /** Returns whether a compaction or a roll-up may have retired the blob that was read. */
+  public boolean isMissingBlob() {
+    return this == BLOB_NOT_FOUND || this == BLOB_UNAVAILABLE;
   }
 
   public boolean isRetryable() {

@@ -1,6 +1,7 @@
 package io.fenceline.worker;
 
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.session.TaskAttempt;
@@ -17,6 +18,8 @@ import org.slf4j.LoggerFactory;
 record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Driver> drivers) {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
   private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 4;
+
+  private static final long BACKOFF_NANOS = 250 * Times.MILLISECOND;
 
   void runAttempt(TaskAttempt attempt) {
     try {
@@ -38,11 +41,12 @@ record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Dr
         driver.computeWindows(task);
       } catch (FencelineException e) {
         failureCount = output.getNextWindow() > firstWindow ? 1 : failureCount + 1;
+        manifests.invalidateManifests(task.getPlan());
         if (!canResume(task, e) || failureCount == MAX_CONSECUTIVE_FAILURE_COUNT) {
           throw e;
         }
         LOGGER.info("Resuming run {}: {}", task.getRun().runId(), e.getMessage());
-        manifests.reloadManifests(task.getPlan());
+        task.sleepUntil(System.nanoTime() + (failureCount - 1) * BACKOFF_NANOS);
       }
     }
   }
@@ -51,7 +55,7 @@ record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Dr
   private static boolean canResume(TaskContext task, FencelineException failure) {
     return !task.getOutput().hasFailed()
         && switch (failure.getErrorCode()) {
-          case BLOB_NOT_FOUND -> true;
+          case BLOB_NOT_FOUND, BLOB_UNAVAILABLE -> true;
           case OVERLOADED, UNAVAILABLE, TIMEOUT -> task.getRun().mode() == RunMode.LIVE;
           default -> false;
         };

@@ -41,7 +41,10 @@ public final class WorkerNode implements AutoCloseable {
   private static final long REPLAY_VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 2;
 
   private final ExecutorService taskThreads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-", 0).factory());
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().priority(Thread.MIN_PRIORITY).name("task-", 0).factory());
+  private final ExecutorService streamThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
   private final BarService barService;
   private final WorkerSession session;
 
@@ -65,7 +68,9 @@ public final class WorkerNode implements AutoCloseable {
             new WorkerCapacity(
                 options.slotCount(), TASK_STATE_BYTE_COUNT, Set.of(Plan.KERNEL_VERSION)),
             new BlobResultFormat(),
-            attempt -> taskThreads.execute(() -> runner.runAttempt(attempt)));
+            attempt ->
+                (attempt.getAssignment().run().isStream() ? streamThreads : taskThreads)
+                    .execute(() -> runner.runAttempt(attempt)));
     context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()
@@ -81,6 +86,7 @@ public final class WorkerNode implements AutoCloseable {
   public void close() {
     session.close();
     taskThreads.shutdown();
+    streamThreads.shutdown();
     barService.close();
   }
 

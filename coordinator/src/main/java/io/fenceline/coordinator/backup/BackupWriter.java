@@ -93,7 +93,7 @@ public final class BackupWriter {
         return;
       } catch (FencelineException e) {
         boolean isTransient =
-            e.getErrorCode() == ErrorCode.BLOB_NOT_FOUND || e.getErrorCode() == ErrorCode.TIMEOUT;
+            e.getErrorCode().isMissingBlob() || e.getErrorCode() == ErrorCode.TIMEOUT;
         if (!isTransient || attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;
         }

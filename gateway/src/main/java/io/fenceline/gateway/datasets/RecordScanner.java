@@ -1,6 +1,5 @@
 package io.fenceline.gateway.datasets;
 
-import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
@@ -89,7 +88,7 @@ public final class RecordScanner {
           scan.accept(cluster.catalog().getManifest(dataset.datasetId()).segments());
           return;
         } catch (FencelineException e) {
-          if (e.getErrorCode() != ErrorCode.BLOB_NOT_FOUND || manifestCount == MAX_MANIFEST_COUNT) {
+          if (!e.getErrorCode().isMissingBlob() || manifestCount == MAX_MANIFEST_COUNT) {
             throw e;
           }
         }

@@ -69,7 +69,7 @@ final class DriftMeter {
             accumulator.addWindow(blob.readWindow(window), hindsight.evaluateWindow(window));
           });
     } catch (FencelineException e) {
-      throw e.getErrorCode() == ErrorCode.BLOB_NOT_FOUND
+      throw e.getErrorCode().isMissingBlob()
           ? new FencelineException(
               ErrorCode.UNAVAILABLE, "Compaction replaced an input during the comparison", e)
           : e;

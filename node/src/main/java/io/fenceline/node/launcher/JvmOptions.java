@@ -27,6 +27,18 @@ final class JvmOptions {
           "-XX:ReservedCodeCacheSize=128m",
           "-XX:CompileThresholdScaling=0.05");
 
+  /** Code that runs once a request leaves the interpreter after 10 requests instead of 200. */
+  private static final List<String> TIERED_COMPILER_OPTIONS =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=3",
+          "-XX:Tier3InvocationThreshold=10",
+          "-XX:Tier3MinInvocationThreshold=5",
+          "-XX:Tier3CompileThreshold=200");
+
+  /** Batch threads have the lowest Java priority, so streams and lease renewals preempt them. */
+  private static final List<String> THREAD_PRIORITY_OPTIONS =
+      List.of("-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10");
+
   private static final int MIN_LARGE_CLUSTER_WORKER_COUNT = 32;
 
   private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 4;
@@ -45,8 +57,12 @@ final class JvmOptions {
           case GATEWAY -> List.of("-XX:+UseParallelGC", "-Xms192m", "-Xmx3g");
           case WORKER -> listWorkerOptions(processorCount, topology.workerHeapMegabytes());
         });
-    if (usesQuickCompiler(node, topology)) {
-      options.addAll(QUICK_COMPILER_OPTIONS);
+    boolean usesQuickCompiler = usesQuickCompiler(node, topology);
+    options.addAll(usesQuickCompiler ? QUICK_COMPILER_OPTIONS : TIERED_COMPILER_OPTIONS);
+    if (node.role() == NodeRole.WORKER) {
+      options.addAll(THREAD_PRIORITY_OPTIONS);
+    } else if (usesQuickCompiler) {
+      options.add("-Djdk.virtualThreadScheduler.parallelism=3");
     }
     options.addAll(readUserOptions("NODE"));
     options.addAll(readUserOptions(node.role().name()));

@@ -19,7 +19,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Stages and reads blobs, failing over between stores. Calls block, and hash the content on the
@@ -62,8 +61,9 @@ public final class BlobClient {
   /**
    * Returns the blob's bytes after verifying their hash.
    *
-   * @throws FencelineException {@code BLOB_NOT_FOUND} if the reachable stores lack it, as they do
-   *     once compaction has retired it; {@code CORRUPT_DATA} or {@code UNAVAILABLE}
+   * @throws FencelineException {@code BLOB_NOT_FOUND} if all stores lack it, as they do once
+   *     compaction has retired it; {@code BLOB_UNAVAILABLE} if the reachable ones do; {@code
+   *     CORRUPT_DATA} or {@code UNAVAILABLE}
    */
   public byte[] read(BlobRef blobRef) {
     return callStores(stores -> readFromStores(blobRef, stores));
@@ -83,7 +83,7 @@ public final class BlobClient {
       } catch (FencelineException e) {
         boolean isRetryable =
             e.getErrorCode() == ErrorCode.UNAVAILABLE
-                || (e.getErrorCode() == ErrorCode.BLOB_NOT_FOUND && !isRetry);
+                || (e.getErrorCode().isMissingBlob() && !isRetry);
         if (!isRetryable || (isRetry && System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos())) {
           throw e;
         }
@@ -113,15 +113,28 @@ public final class BlobClient {
           return reply.get().value().getBytes();
         }
       }
-      ErrorCode errorCode =
-          Stream.of(ErrorCode.CORRUPT_DATA, ErrorCode.BLOB_NOT_FOUND)
-              .filter(call.getErrorCodes()::contains)
-              .findFirst()
-              .orElse(ErrorCode.UNAVAILABLE);
       throw new FencelineException(
-          errorCode,
+          classifyReadFailure(blobRef, ranked, call),
           "No store returned blob %s: %s".formatted(blobRef.blobId(), call.describeFailures()));
     }
+  }
+
+  /** A blob counts as lost only if every store has answered. */
+  private static ErrorCode classifyReadFailure(
+      BlobRef blobRef, List<NodeInfo> stores, HedgedCall<Payload> call) {
+    if (stores.stream().noneMatch(call::lacksCopy)) {
+      return ErrorCode.UNAVAILABLE;
+    }
+    if (stores.stream().allMatch(call::lacksCopy)) {
+      return call.getErrorCodes().contains(ErrorCode.CORRUPT_DATA)
+          ? ErrorCode.CORRUPT_DATA
+          : ErrorCode.BLOB_NOT_FOUND;
+    }
+    List<NodeInfo> holders =
+        stores.stream().filter(store -> blobRef.storeIds().contains(store.nodeId())).toList();
+    return holders.isEmpty() || holders.stream().anyMatch(call::lacksCopy)
+        ? ErrorCode.BLOB_UNAVAILABLE
+        : ErrorCode.UNAVAILABLE;
   }
 
   private static boolean ensurePendingRead(HedgedCall<Payload> call) {

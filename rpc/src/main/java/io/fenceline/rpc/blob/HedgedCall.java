@@ -124,6 +124,14 @@ final class HedgedCall<R> implements AutoCloseable {
     failures.put(store.nodeId(), failure);
   }
 
+  /** Returns whether {@code store} answered that it has no intact copy. */
+  boolean lacksCopy(NodeInfo store) {
+    FencelineException failure = failures.get(store.nodeId());
+    return failure != null
+        && (failure.getErrorCode() == ErrorCode.BLOB_NOT_FOUND
+            || failure.getErrorCode() == ErrorCode.CORRUPT_DATA);
+  }
+
   Set<ErrorCode> getErrorCodes() {
     return failures.values().stream()
         .map(FencelineException::getErrorCode)

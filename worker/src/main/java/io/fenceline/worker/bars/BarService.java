@@ -64,7 +64,8 @@ public final class BarService implements AutoCloseable {
     int threadCount = Runtime.getRuntime().availableProcessors();
     scanThreads =
         Executors.newFixedThreadPool(
-            threadCount, Thread.ofPlatform().daemon().name("scan-", 0).factory());
+            threadCount,
+            Thread.ofPlatform().daemon().priority(Thread.MIN_PRIORITY).name("scan-", 0).factory());
     scanPermits = new Semaphore(2 * threadCount, true);
     computedBlockCount = context.getMetrics().getCounter("computed_bar_block_count");
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");

@@ -53,7 +53,7 @@ final class BlockOwners {
         failedOwners.remove(owner.nodeId());
         return Optional.of(blocks);
       } catch (FencelineException e) {
-        if (e.getErrorCode() == ErrorCode.BLOB_NOT_FOUND
+        if (e.getErrorCode().isMissingBlob()
             || e.getErrorCode().getCategory() == ErrorCode.Category.USER) {
           throw e;
         }

@@ -47,9 +47,13 @@ public final class ManifestCache {
     return segments;
   }
 
-  /** Replaces the manifests of the plan's inputs, which may name segments that are retired. */
-  public List<Manifest> reloadManifests(Plan plan) {
+  /** Forgets the manifests of the plan's inputs, which may name segments that are retired. */
+  public void invalidateManifests(Plan plan) {
     plan.getInputs().forEach(input -> manifests.invalidateKey(input.datasetId()));
+  }
+
+  public List<Manifest> reloadManifests(Plan plan) {
+    invalidateManifests(plan);
     return plan.getInputs().stream()
         .map(input -> getManifest(input.datasetId(), Long.MIN_VALUE))
         .toList();
