@@ -38,6 +38,10 @@ def main() -> None:
     frame.write_parquet(DIRECTORY / "polars.parquet")
     frame.write_ipc(DIRECTORY / "polars.arrow", compression="zstd")
     frame.write_ipc_stream(DIRECTORY / "polars.arrows")
+    long_frame = frame.with_columns(venue=pl.lit("x" * 40_000))
+    long_frame.write_ipc(
+        DIRECTORY / "linked-blocks.arrow", compression="lz4", compat_level=pl.CompatLevel.oldest()
+    )
     far_times = [TIMES[0], TIMES[1].replace(year=3023)]
     pq.write_table(build_table("ms", far_times), DIRECTORY / "year-3023.parquet")
     pq.write_table(table.append_column("levels", [[[1], [2]]]), DIRECTORY / "nested.parquet")

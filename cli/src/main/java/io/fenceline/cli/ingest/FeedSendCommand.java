@@ -17,8 +17,8 @@ import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.feed.TextBlockReader;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
-import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,7 +93,7 @@ public final class FeedSendCommand extends ClientCommand {
       consumer.accept(SourceFile.of(file.toString(), file));
       return;
     }
-    var input = new BufferedInputStream(getTerminal().in());
+    InputStream input = SourceFile.decompressIfGzip(getTerminal().in());
     input.mark(MAGIC_BYTE_COUNT);
     InputFormat format =
         requireNonNullElse(

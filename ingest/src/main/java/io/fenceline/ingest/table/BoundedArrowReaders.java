@@ -12,7 +12,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.util.List;
-import net.jpountz.lz4.LZ4FrameInputStream;
 import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.compression.Lz4CompressionCodec;
 import org.apache.arrow.memory.ArrowBuf;
@@ -27,6 +26,7 @@ import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.ArrowDictionaryBatch;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.ipc.message.MessageChannelReader;
+import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
 
 /**
  * Opens Arrow readers that check the lengths which the library would allocate on the heap
@@ -111,14 +111,14 @@ final class BoundedArrowReaders {
     }
   }
 
-  /** Decompresses straight into native memory, and much faster than the library's codec. */
+  /** Decompresses straight into native memory, which the allocator bounds. */
   private static final class Lz4Codec extends Lz4CompressionCodec {
     @Override
     protected ArrowBuf doDecompress(BufferAllocator allocator, ArrowBuf compressed) {
       byte[] frame = new byte[Math.toIntExact(compressed.writerIndex() - Long.BYTES)];
       compressed.getBytes(Long.BYTES, frame);
       try (ArrowBuf target = allocator.buffer(readUncompressedLength(compressed));
-          var input = new LZ4FrameInputStream(new ByteArrayInputStream(frame))) {
+          var input = new FramedLZ4CompressorInputStream(new ByteArrayInputStream(frame))) {
         byte[] block = new byte[1 << 16];
         for (int length = input.read(block); length >= 0; length = input.read(block)) {
           target.writeBytes(block, 0, length);

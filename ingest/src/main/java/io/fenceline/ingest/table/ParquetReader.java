@@ -18,10 +18,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the flat columns of a Parquet file. Pages are decoded ahead, on a pool for all files. */
 final class ParquetReader implements FormatReader {
+  /** Referenced, because an unreferenced logger is collected with its level. */
+  private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOGGER.setLevel(Level.WARNING);
+  }
+
   private static final HardwoodContext DECODER_POOL = HardwoodContext.create();
 
   private static final long MAX_BATCH_BYTE_COUNT = 32 << 20;

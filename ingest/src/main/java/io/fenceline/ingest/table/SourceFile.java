@@ -39,10 +39,13 @@ public record SourceFile(String name, long lineOffset, Content content) {
     return new SourceFile(name, 0, () -> new SeekableInMemoryByteChannel(bytes));
   }
 
-  /** Opens the bytes, decompressed if they are gzip. The stream supports {@code mark}. */
   InputStream openStream() throws IOException {
-    var input =
-        new BufferedInputStream(Channels.newInputStream(content.openChannel()), BUFFER_BYTE_COUNT);
+    return decompressIfGzip(Channels.newInputStream(content.openChannel()));
+  }
+
+  /** Takes over {@code source}. The returned stream supports {@code mark}. */
+  public static InputStream decompressIfGzip(InputStream source) throws IOException {
+    var input = new BufferedInputStream(source, BUFFER_BYTE_COUNT);
     try {
       input.mark(2);
       boolean isGzip = (input.read() | input.read() << 8) == GZIPInputStream.GZIP_MAGIC;

@@ -66,6 +66,13 @@ class BinaryImportTest {
   }
 
   @Test
+  void readsLz4BuffersOfSeveralLinkedBlocks() {
+    assertThat(new ImportFixture("").importFile(FIXTURES.resolve("linked-blocks.arrow")))
+        .hasSize(2)
+        .allMatch(row -> row.endsWith("|'" + "x".repeat(40_000) + "'"));
+  }
+
+  @Test
   void refusesTheYear3023() {
     assertThatThrownBy(
             () -> new ImportFixture("").importFile(FIXTURES.resolve("year-3023.parquet")))
