@@ -19,6 +19,9 @@ import java.util.Optional;
 
 /** The views and scans of a {@link LiveFolder} for a share of its keys. Not thread-safe. */
 final class FolderShard {
+  /** Buffered rows are applied once they span this many times the time left in the step. */
+  private static final int FLUSH_RATIO = 4;
+
   /** Routes the aggregate {@code scanIndex} of a scan to a subscriber. */
   private record Route(int scanIndex, LiveBarSource source, int aggregateIndex, int lookbackBars) {
     long findOldestBar(long step) {
@@ -36,6 +39,7 @@ final class FolderShard {
   private String[] publishedKeys = {};
   private String[] publishedStrings = {};
   private long time;
+  private long flushedTime;
 
   FolderShard(
       int shardIndex,
@@ -46,6 +50,7 @@ final class FolderShard {
     this.shardIndex = shardIndex;
     this.keys = new ShardKeys(shardIndex, shardCount);
     this.time = startTime;
+    this.flushedTime = startTime;
     this.loader = loader;
     this.allocator = allocator;
   }
@@ -88,7 +93,16 @@ final class FolderShard {
   void advanceTo(long nextTime) {
     datasets.values().forEach(dataset -> dataset.applyRows(nextTime));
     time = nextTime;
+    flushBeforeAsOfTime();
     routesByScan.forEach(this::publishDueStep);
+  }
+
+  /** Flushes at shrinking intervals, so that few buffered rows remain when the step closes. */
+  private void flushBeforeAsOfTime() {
+    if (findNextAsOfTime() <= time + (time / FLUSH_RATIO - flushedTime / FLUSH_RATIO)) {
+      routesByScan.keySet().forEach(LiveScan::flushViews);
+      flushedTime = time;
+    }
   }
 
   private void publishDueStep(LiveScan scan, List<Route> routes) {

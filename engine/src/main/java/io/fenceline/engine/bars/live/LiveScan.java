@@ -199,7 +199,7 @@ final class LiveScan {
     return summary == null ? folder.findDependencyBound() : schedule.getBarEnd(bar);
   }
 
-  private void flushViews() {
+  void flushViews() {
     inputs.forEach(dataset -> dataset.getView().flush());
   }
 
