@@ -165,12 +165,27 @@ final class ReductionState extends DerivedState {
     for (int component = 0; component < componentCount; component++) {
       System.arraycopy(first[component], 0, state[component], 0, selection.getCount());
     }
-    for (int index = 1; index < parts.size(); index++) {
+    for (int index = 1; index < parts.size(); ) {
       selection.releaseRows(usedRowCount);
-      Part part = parts.get(index);
-      kernel.mergeStates(state, readState(part), part.barCount(), selection);
+      index += mergeNextParts(parts, index, state);
     }
     selection.releaseRows(usedRowCount);
+  }
+
+  /** Merges one or more parts from {@code start} on, and returns their number. */
+  private int mergeNextParts(List<Part> parts, int start, double[][] state) {
+    Part part = parts.get(start);
+    if (part.barCount() > 1 || lookback.skipsNulls()) {
+      kernel.mergeStates(state, readState(part), part.barCount(), selection);
+      return 1;
+    }
+    List<double[][]> bars = new ArrayList<>();
+    int end = Math.min(parts.size(), start + ReductionKernel.MAX_MERGED_BAR_COUNT);
+    for (int index = start; index < end && parts.get(index).barCount() == 1; index++) {
+      bars.add(readState(parts.get(index)));
+    }
+    kernel.mergeBars(state, bars, selection);
+    return bars.size();
   }
 
   /** Returns the selected slots of a part's state, for reading only. */

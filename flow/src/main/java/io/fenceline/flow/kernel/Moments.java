@@ -17,12 +17,12 @@ public record Moments(int variableCount) {
     return 1 + variable;
   }
 
-  private int getSumIndex(int variable) {
+  int getSumIndex(int variable) {
     return 1 + variableCount + variable;
   }
 
   /** Needs {@code second <= first}. */
-  private int getProductIndex(int first, int second) {
+  int getProductIndex(int first, int second) {
     return 1 + 2 * variableCount + first * (first + 1) / 2 + second;
   }
 

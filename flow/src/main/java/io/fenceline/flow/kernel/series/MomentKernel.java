@@ -1,10 +1,12 @@
 package io.fenceline.flow.kernel.series;
 
+import io.fenceline.flow.kernel.CompleteObservations;
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.Regression;
 import io.fenceline.flow.kernel.Workspace;
 import io.fenceline.flow.operator.Options;
+import java.util.List;
 
 /** The reductions whose state is the {@link Moments} of all their arguments. */
 public abstract class MomentKernel implements ReductionKernel {
@@ -43,9 +45,7 @@ public abstract class MomentKernel implements ReductionKernel {
   @Override
   public void mergeStates(
       double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
-    while (moments.getComponentCount() < state.length) {
-      moments = new Moments(moments.variableCount() + 1);
-    }
+    updateLayout(state);
     if (skipsNulls) {
       moments.adoptPivots(state, newer, workspace.getCount());
     }
@@ -53,6 +53,18 @@ public abstract class MomentKernel implements ReductionKernel {
       moments.addObservations(state, newer, workspace);
     } else {
       moments.mergeStates(state, newer, workspace);
+    }
+  }
+
+  @Override
+  public void mergeBars(double[][] state, List<double[][]> bars, Workspace workspace) {
+    updateLayout(state);
+    CompleteObservations.addObservations(moments, state, bars, workspace.getCount());
+  }
+
+  private void updateLayout(double[][] state) {
+    while (moments.getComponentCount() < state.length) {
+      moments = new Moments(moments.variableCount() + 1);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.flow.kernel.series;
 
 import io.fenceline.flow.kernel.Workspace;
+import java.util.List;
 
 /**
  * A time-series operator whose state for a range of bars follows from the states of its parts. The
@@ -11,6 +12,9 @@ import io.fenceline.flow.kernel.Workspace;
  * leaves nulls in the arguments, and the kernel must propagate them to its value.
  */
 public non-sealed interface ReductionKernel extends TimeSeriesKernel {
+  /** The most bars that {@link #mergeBars} receives. It is only called if nulls are not skipped. */
+  int MAX_MERGED_BAR_COUNT = 4;
+
   int getComponentCount(int argumentCount);
 
   /** Returns the finite number that stands for a skipped null in the state of one bar. */
@@ -23,6 +27,11 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel {
 
   /** Extends {@code state} by the next {@code newerBarCount} bars, whose state is {@code newer}. */
   void mergeStates(double[][] state, double[][] newer, int newerBarCount, Workspace workspace);
+
+  /** Extends {@code state} by the next single bars, exactly as merging each of them does. */
+  default void mergeBars(double[][] state, List<double[][]> bars, Workspace workspace) {
+    bars.forEach(bar -> mergeStates(state, bar, 1, workspace));
+  }
 
   /**
    * Returns the operator's values, and may overwrite {@code state} after component 0. The engine
