@@ -39,7 +39,7 @@ final class JvmOptions {
   private static final List<String> THREAD_PRIORITY_OPTIONS =
       List.of("-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10");
 
-  private static final int MIN_LARGE_CLUSTER_WORKER_COUNT = 32;
+  private static final int MAX_SMALL_CLUSTER_CORE_COUNT = 8;
 
   private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 4;
 
@@ -78,7 +78,10 @@ final class JvmOptions {
     int workerCount = topology.listNodes(NodeRole.WORKER).size();
     int coreCount = Runtime.getRuntime().availableProcessors();
     return switch (node.role()) {
-      case COORDINATOR -> workerCount > 0 && workerCount < MIN_LARGE_CLUSTER_WORKER_COUNT;
+      case COORDINATOR ->
+          workerCount > 0
+              && topology.listHosts().size() == 1
+              && coreCount <= MAX_SMALL_CLUSTER_CORE_COUNT;
       case WORKER ->
           countHostPeers(node, topology) > (long) MAX_OPTIMIZED_WORKERS_PER_CORE * coreCount;
       case STORE, GATEWAY -> false;
