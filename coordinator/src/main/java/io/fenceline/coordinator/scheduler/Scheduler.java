@@ -113,6 +113,7 @@ public final class Scheduler {
   /** Places what can be placed, and returns the requests to send. */
   public List<DispatchWork> dispatchWork() {
     long nowNanos = clock.getAsLong();
+    workers.slowStart.startDispatch();
     placeWaitingTasks(TaskKind.STREAM, Integer.MAX_VALUE, nowNanos);
     placeWaitingTasks(TaskKind.RANGE, Integer.MAX_VALUE, nowNanos);
     fillFreeSlots(nowNanos);

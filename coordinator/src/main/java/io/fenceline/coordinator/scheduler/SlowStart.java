@@ -3,7 +3,13 @@ package io.fenceline.coordinator.scheduler;
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.TaskKind;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits how many cold workers run short tasks at once. A worker's first tasks pay for its
@@ -15,27 +21,55 @@ final class SlowStart {
   private static final int WARM_TASK_COUNT = 30;
   private static final int MAX_WARMING_WORKER_COUNT = 16;
 
-  private final boolean admitsColdWorker;
+  private final Collection<WorkerState> workers;
+  private final Set<WorkerState> warmingWorkers = new HashSet<>();
+  private @Nullable List<WorkerState> admittedWorkers;
 
-  SlowStart(Collection<WorkerState> workers, FlowDescriptor flow, Task task) {
+  /** {@code workers} is a live view. */
+  SlowStart(Collection<WorkerState> workers) {
+    this.workers = workers;
+  }
+
+  void startDispatch() {
+    admittedWorkers = null;
+  }
+
+  Collection<WorkerState> listCandidates(FlowDescriptor flow, Task task) {
     double taskNanos =
         flow.cost().setupNanos()
             + (double) flow.cost().windowNanos() * task.windows().getWindowCount();
-    admitsColdWorker =
-        task.kind() != TaskKind.RANGE
-            || taskNanos > MAX_SHORT_TASK_NANOS
-            || workers.stream()
-                    .filter(worker ->
-                        isCold(worker) && worker.getUsedSlotCount() > 0 && worker.isAvailable())
-                    .count()
-                < MAX_WARMING_WORKER_COUNT;
+    if (task.kind() != TaskKind.RANGE || taskNanos > MAX_SHORT_TASK_NANOS) {
+      return workers;
+    }
+    if (admittedWorkers == null) {
+      admittedWorkers = selectWorkers();
+    }
+    return admittedWorkers.stream().anyMatch(worker -> worker.canRun(flow))
+        ? admittedWorkers
+        : workers;
   }
 
-  boolean admitsWorker(WorkerState worker) {
-    return admitsColdWorker || !isCold(worker) || worker.getUsedSlotCount() > 0;
+  private List<WorkerState> selectWorkers() {
+    warmingWorkers.removeIf(worker -> !worker.isAvailable() || isWarm(worker));
+    if (warmingWorkers.size() < MAX_WARMING_WORKER_COUNT) {
+      // The order is scrambled, because one host's workers have consecutive ids.
+      workers.stream()
+          .filter(worker -> worker.isAvailable() && !isAdmitted(worker))
+          .sorted(
+              Comparator.comparingInt(
+                  worker -> HashCommon.murmurHash3(worker.workerId.name().hashCode())))
+          .limit(MAX_WARMING_WORKER_COUNT - warmingWorkers.size())
+          .toList()
+          .forEach(warmingWorkers::add);
+    }
+    return workers.stream().filter(this::isAdmitted).toList();
   }
 
-  private static boolean isCold(WorkerState worker) {
-    return worker.completedTaskCount < WARM_TASK_COUNT;
+  private boolean isAdmitted(WorkerState worker) {
+    return isWarm(worker) || warmingWorkers.contains(worker);
+  }
+
+  private static boolean isWarm(WorkerState worker) {
+    return worker.completedTaskCount >= WARM_TASK_COUNT;
   }
 }

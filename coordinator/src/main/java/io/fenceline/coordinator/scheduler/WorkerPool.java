@@ -37,6 +37,8 @@ final class WorkerPool {
 
   private final Map<NodeId, WorkerState> workers = new LinkedHashMap<>();
 
+  final SlowStart slowStart = new SlowStart(workers.values());
+
   WorkerState getOrCreateWorker(NodeId workerId, long nowNanos) {
     return workers.computeIfAbsent(workerId, _ -> new WorkerState(workerId, nowNanos));
   }
@@ -55,14 +57,14 @@ final class WorkerPool {
     Task.Recovery recovery = task.recovery();
     NodeId previousHolder = recovery == null ? null : recovery.lastAttempt().lease().holder();
     int reservedSlotCount = recovery == null ? 0 : WorkerCapacity.RESERVED_SLOT_COUNT;
-    var slowStart = new SlowStart(workers.values(), flow, task);
+
     int cacheLookupCount = 0;
     WorkerState bestWorker = null;
     double bestCost = Double.POSITIVE_INFINITY;
-    for (WorkerState worker : workers.values()) {
+    for (WorkerState worker : slowStart.listCandidates(flow, task)) {
       boolean hasSlot =
           task.kind() == TaskKind.STREAM || worker.getFreeSlotCount() + reservedSlotCount > 0;
-      if (hasSlot && slowStart.admitsWorker(worker) && worker.canRun(flow)) {
+      if (hasSlot && worker.canRun(flow)) {
         double cost =
             computeCost(worker, flow, task)
                 + (flow.cost().memoryBytes() > worker.getFreeMemoryBytes()
