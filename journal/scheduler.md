@@ -46,6 +46,19 @@ that, and doubles the CPU time of live streams where there is room.
 The conditions differ, so the ratio is only indicative. The floor is the detection time: 0.1 s and
 1.5 s.
 
+Under overload (load average 237 on 24 cores) early revocation then failed a stream: its slow owner
+lost it to a worker that could not catch up within the deadline. A silent owner is now revoked early
+only for a standby that has caught up.
+
+## Corrections from the desk benchmark
+Each has a unit test; their separate gains were not measured.
+
+| symptom | cause | change |
+|---|---|---|
+| during a sweep, others' runs would get 1 or 2 tasks | slots were divided by all runs | divide by owners first, and keep a quarter free under contention |
+| interactive p99 161 s beside p50 6.8 s, on saturated hosts | probably the sweep owner's own runs, queued behind the sweep | bursts: a third level of the fair queue |
+| all 8 workers fold the whole feed, 0.5 to 0.7 core each | sharing an input was valued at 20 ms a window | 60 ms |
+
 ## Limits
 Each placement scans all workers, and each cycle all running runs, on one thread. For 10,000 workers
 the scan needs an index by load.

@@ -1,64 +1,91 @@
 package io.fenceline.coordinator.scheduler;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.RunSpec;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Orders the runs of all shards: the owner with the fewest slots first, then the shortest run. */
+/**
+ * Orders the range runs of all shards: the owner with the fewest slots first, then that owner's
+ * burst with the fewest, then the shortest run.
+ */
 final class FairQueue {
-  /** One owner's running runs, and the slots that they use. */
-  static final class OwnerShare {
-    private final Set<RunDemand> runs = new LinkedHashSet<>();
-    private int rangeRunCount;
-    int slotCount;
-  }
-
-  /** An owner's runs that need a task, in order. */
-  private record OwnerQueue(OwnerShare share, Queue<RunDemand> runs) {}
-
   /** How long after two owners have competed for slots a further arrival is expected. */
   private static final long CONTENTION_NANOS = 10 * Times.SECOND;
 
+  /** A run joins the burst of its owner's previous run if it follows within this time. */
+  private static final long BURST_GAP_NANOS = 500 * Times.MILLISECOND;
+
   private static final Comparator<RunDemand> RUN_ORDER =
       Comparator.comparingDouble(RunDemand::getVirtualFinishNanos);
-  private static final Comparator<OwnerQueue> OWNER_ORDER =
-      Comparator.<OwnerQueue>comparingInt(queue -> queue.share().slotCount)
-          .thenComparing(queue -> queue.runs().element(), RUN_ORDER);
+  private static final Comparator<Queue<RunDemand>> BURST_ORDER =
+      Comparator.comparing(
+          Queue::element,
+          Comparator.<RunDemand>comparingInt(run -> run.burst.owner.slotCount)
+              .thenComparingInt(run -> run.burst.slotCount)
+              .thenComparing(RUN_ORDER));
 
-  private final Map<String, OwnerShare> shares = new LinkedHashMap<>();
-  private int rangeOwnerCount;
+  /** One owner's running runs. Only its range runs are in {@code bursts}. */
+  private static final class Owner {
+    final SequencedSet<Burst> bursts = new LinkedHashSet<>();
+    int runCount;
+    int slotCount;
+  }
+
+  /** Runs that one owner submitted together, such as a sweep. They share one part of its slots. */
+  static final class Burst {
+    private final Owner owner;
+    private final Set<RunDemand> runs = new LinkedHashSet<>();
+    private long lastArrivalNanos;
+    private int slotCount;
+
+    private Burst(Owner owner) {
+      this.owner = owner;
+    }
+
+    void addSlots(int count) {
+      slotCount += count;
+      owner.slotCount += count;
+    }
+
+    int getOwnerSlotCount() {
+      return owner.slotCount;
+    }
+  }
+
+  private final Map<String, Owner> owners = new LinkedHashMap<>();
+  private int competingOwnerCount;
   private long contendedUntilNanos = Long.MIN_VALUE;
 
   RunDemand addRun(RunSpec spec, long nowNanos) {
-    OwnerShare share = shares.computeIfAbsent(spec.owner(), _ -> new OwnerShare());
-    var run = new RunDemand(spec, share, nowNanos);
-    share.runs.add(run);
-    if (!spec.isStream() && share.rangeRunCount++ == 0 && ++rangeOwnerCount > 1) {
-      contendedUntilNanos = nowNanos + CONTENTION_NANOS;
-    }
+    Owner owner = owners.computeIfAbsent(spec.owner(), _ -> new Owner());
+    owner.runCount++;
+    var run =
+        new RunDemand(
+            spec, spec.isStream() ? new Burst(owner) : joinBurst(owner, nowNanos), nowNanos);
+    run.burst.runs.add(run);
     return run;
   }
 
   void removeRun(RunDemand run) {
-    OwnerShare share = getShare(run);
-    share.runs.remove(run);
-    if (!run.spec.isStream() && --share.rangeRunCount == 0) {
-      rangeOwnerCount--;
+    Owner owner = run.burst.owner;
+    run.burst.runs.remove(run);
+    if (run.burst.runs.isEmpty() && owner.bursts.remove(run.burst) && owner.bursts.isEmpty()) {
+      competingOwnerCount--;
     }
-    if (share.runs.isEmpty()) {
-      shares.remove(run.spec.owner());
+    if (--owner.runCount == 0) {
+      owners.remove(run.spec.owner());
     }
   }
 
@@ -70,51 +97,64 @@ final class FairQueue {
     return nowNanos < contendedUntilNanos ? slotCount - slotCount / 4 : slotCount;
   }
 
-  int countOwnerSlots(RunDemand run) {
-    return getShare(run).slotCount;
-  }
-
-  /** Returns a run's part of its owner's share of the slots, which is 0 for one of many runs. */
+  /** Returns a range run's part of its owner's share of the slots, which is 0 for one of many. */
   int computeRunShare(RunDemand run, int slotCount, long nowNanos) {
-    return Math.min(slotCount / rangeOwnerCount, computeOwnerLimit(slotCount, nowNanos))
-        / getShare(run).rangeRunCount;
-  }
-
-  private OwnerShare getShare(RunDemand run) {
-    return requireNonNull(shares.get(run.spec.owner()));
+    int ownerShare =
+        Math.min(slotCount / competingOwnerCount, computeOwnerLimit(slotCount, nowNanos));
+    return ownerShare / run.burst.owner.bursts.size() / run.burst.runs.size();
   }
 
   Map<String, Integer> countRunsByOwner() {
     Map<String, Integer> counts = new TreeMap<>();
-    shares.forEach((owner, share) -> counts.put(owner, share.runs.size()));
+    owners.forEach((name, owner) -> counts.put(name, owner.runCount));
     return counts;
   }
 
   /**
-   * Offers runs to {@code placeTask} in order, until none is left. A run is offered again after it
-   * was given a task, and not again after {@code placeTask} returned false.
+   * Offers runs to {@code placeTask} in order, until it has placed {@code maxTaskCount} tasks. A
+   * run is not offered again after {@code placeTask} returned false.
    */
-  void drainRuns(Predicate<RunDemand> placeTask) {
-    Queue<OwnerQueue> owners = new PriorityQueue<>(OWNER_ORDER);
-    for (OwnerShare share : shares.values()) {
-      List<RunDemand> runs =
-          share.runs.stream()
-              .filter(run -> run.countUnreservedWindows() > 0)
-              .sorted(RUN_ORDER)
-              .toList();
-      if (!runs.isEmpty()) {
-        owners.add(new OwnerQueue(share, new ArrayDeque<>(runs)));
+  void drainRuns(int maxTaskCount, Predicate<RunDemand> placeTask) {
+    List<Queue<RunDemand>> queues = listBurstQueues();
+    for (int taskCount = 0; taskCount < maxTaskCount && !queues.isEmpty(); ) {
+      Queue<RunDemand> queue = Collections.min(queues, BURST_ORDER);
+      boolean isPlaced = placeTask.test(queue.element());
+      taskCount += isPlaced ? 1 : 0;
+      if (!isPlaced || queue.element().countUnreservedWindows() == 0) {
+        queue.remove();
+        queues.removeIf(Queue::isEmpty);
       }
     }
-    while (!owners.isEmpty()) {
-      OwnerQueue owner = owners.remove();
-      RunDemand run = owner.runs().element();
-      if (!placeTask.test(run) || run.countUnreservedWindows() == 0) {
-        owner.runs().remove();
-      }
-      if (!owner.runs().isEmpty()) {
-        owners.add(owner);
+  }
+
+  private Burst joinBurst(Owner owner, long nowNanos) {
+    if (owner.bursts.isEmpty() && ++competingOwnerCount > 1) {
+      contendedUntilNanos = nowNanos + CONTENTION_NANOS;
+    }
+    if (owner.bursts.isEmpty()
+        || nowNanos - owner.bursts.getLast().lastArrivalNanos > BURST_GAP_NANOS) {
+      owner.bursts.add(new Burst(owner));
+    }
+    Burst burst = owner.bursts.getLast();
+    burst.lastArrivalNanos = nowNanos;
+    return burst;
+  }
+
+  /** Returns, for each burst that needs a task, its runs that do, in order. */
+  private List<Queue<RunDemand>> listBurstQueues() {
+    List<Queue<RunDemand>> queues = new ArrayList<>();
+    for (Owner owner : owners.values()) {
+      for (Burst burst : owner.bursts) {
+        List<RunDemand> runs =
+            burst.runs.stream()
+                .filter(run -> run.countUnreservedWindows() > 0)
+                .sorted(RUN_ORDER)
+                .toList();
+        if (!runs.isEmpty()) {
+          queues.add(new ArrayDeque<>(runs));
+        }
       }
     }
+    return queues;
   }
 }

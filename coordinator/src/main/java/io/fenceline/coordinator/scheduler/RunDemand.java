@@ -23,7 +23,7 @@ final class RunDemand {
   /** When a worker last reported a standby of this run that has caught up. */
   long standbyReportNanos = Long.MIN_VALUE;
 
-  private final FairQueue.OwnerShare share;
+  final FairQueue.Burst burst;
   private final long startNanos;
   private final Set<Placement> placements = new LinkedHashSet<>();
   private final Set<Placement> reservations = new LinkedHashSet<>();
@@ -33,9 +33,9 @@ final class RunDemand {
   private long unreservedWindowCount;
   private double costScale = 1;
 
-  RunDemand(RunSpec spec, FairQueue.OwnerShare share, long startNanos) {
+  RunDemand(RunSpec spec, FairQueue.Burst burst, long startNanos) {
     this.spec = spec;
-    this.share = share;
+    this.burst = burst;
     this.startNanos = startNanos;
   }
 
@@ -80,7 +80,7 @@ final class RunDemand {
 
   void addPlacement(Placement placement) {
     placements.add(placement);
-    share.slotCount += placement.usesSlot() ? 1 : 0;
+    burst.addSlots(placement.usesSlot() ? 1 : 0);
     if (placement.taskId == Grant.NEW_TASK) {
       reservations.add(placement);
       if (unreservedWindows != null) {
@@ -92,7 +92,7 @@ final class RunDemand {
 
   void removePlacement(Placement placement) {
     placements.remove(placement);
-    share.slotCount -= placement.usesSlot() ? 1 : 0;
+    burst.addSlots(placement.usesSlot() ? -1 : 0);
     if (reservations.remove(placement)) {
       unreservedWindows = null;
     }

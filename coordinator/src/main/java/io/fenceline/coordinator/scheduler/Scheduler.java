@@ -173,22 +173,21 @@ public final class Scheduler {
     slots.freeCount -=
         placeWaitingTasks(TaskKind.ROLL_UP, Math.min(rollUpLimit, slots.freeCount), nowNanos);
     if (slots.freeCount > 0) {
-      queue.drainRuns(run -> placeNewTask(run, slots, nowNanos));
+      queue.drainRuns(slots.freeCount, run -> placeNewTask(run, slots.totalCount, nowNanos));
     }
   }
 
-  private boolean placeNewTask(RunDemand run, SlotCounts slots, long nowNanos) {
-    if (slots.freeCount == 0
-        || !getShard(run).isReachable()
-        || queue.countOwnerSlots(run) >= queue.computeOwnerLimit(slots.totalCount, nowNanos)) {
+  private boolean placeNewTask(RunDemand run, int slotCount, long nowNanos) {
+    if (!getShard(run).isReachable()
+        || run.burst.getOwnerSlotCount() >= queue.computeOwnerLimit(slotCount, nowNanos)) {
       return false;
     }
     WindowRange windows =
-        TaskSizer.chooseWindows(run, queue.computeRunShare(run, slots.totalCount, nowNanos));
-    var task = new Task(Grant.NEW_TASK, run.spec.runId(), TaskKind.RANGE, windows, null, null);
-    boolean isPlaced = placeTask(run, task, nowNanos);
-    slots.freeCount -= isPlaced ? 1 : 0;
-    return isPlaced;
+        TaskSizer.chooseWindows(run, queue.computeRunShare(run, slotCount, nowNanos));
+    return placeTask(
+        run,
+        new Task(Grant.NEW_TASK, run.spec.runId(), TaskKind.RANGE, windows, null, null),
+        nowNanos);
   }
 
   private boolean placeTask(RunDemand run, Task task, long nowNanos) {

@@ -23,7 +23,7 @@ final class WorkerPool {
   private static final int MAX_CACHE_LOOKUP_COUNT = 32;
 
   /** The window time of other streams that sharing their inputs outweighs. */
-  private static final double SHARED_INPUT_NANOS = 20e6;
+  private static final double SHARED_INPUT_NANOS = 60e6;
 
   /** The window time of streams that counts as a fully loaded worker. */
   private static final double FULL_STREAM_NANOS = 100e6;

@@ -117,6 +117,22 @@ class PlacementTest {
   }
 
   @Test
+  void laterRunDoesNotQueueBehindItsOwnersSweep() {
+    cluster.addWorkers(2, 2);
+    for (int index = 0; index < 50; index++) {
+      cluster.submitBatch("alice", 1_000);
+    }
+    cluster.advanceMillis(1_000);
+    RunId laterRun = cluster.submitBatch("alice", 100_000);
+
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    assertThat(cluster.listAssignments())
+        .filteredOn(task -> task.run().runId().equals(laterRun))
+        .hasSize(2);
+  }
+
+  @Test
   void shortRunOvertakesOwnersLongRun() {
     cluster.addWorkers(1, 1);
     cluster.submitBatch("alice", 100_000);
@@ -174,7 +190,7 @@ class PlacementTest {
           RunMode.LIVE,
           WindowRange.startingAt(0),
           index < 30 ? "ticks" : "quotes",
-          MILLISECOND_WINDOWS);
+          new CostEstimate(0, 3 * Times.MILLISECOND, 0));
     }
 
     List<Assignment> streams =

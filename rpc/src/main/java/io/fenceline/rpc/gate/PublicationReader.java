@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.blob.BlobClient;
 import java.util.List;
@@ -27,7 +26,7 @@ public final class PublicationReader {
     try {
       return blobClient.read(publication.blob());
     } catch (FencelineException e) {
-      if (e.getErrorCode() != ErrorCode.BLOB_NOT_FOUND) {
+      if (!e.getErrorCode().isMissingBlob()) {
         throw e;
       }
       Publication rollUp =
