@@ -15,6 +15,7 @@ The first client skipped a batch if, after resuming, `next_sequence` had passed 
 | Arrow in the Java client | Not built. It needs `--add-opens` in the user's JVM. The native batch is plain CBOR, and its decoding was 5% of the gateway's samples |
 | At least 10 ms between batches (5f2bb9b) | Event to acknowledgement p50 36.1 ms |
 | At least 20 ms (6295558) | p50 36.7 ms, with half the greatest possible rate of blobs and log entries. One run each, on a busy host |
+| At least 50 ms | Against 20 ms in one pair of runs: the nodes took 3.1 cores instead of 4.1, and acknowledgement p50 rose from 49 to 60 ms. Not adopted, because events then miss their window more often |
 
 ## Compaction
 Small runs merge only with their neighbors in the append order, eight or more at a time. Merging by size alone would chain overlapping ordinal ranges, and replay and export would have to hold them all. `CompactionPolicyTest` bounds the rewrites at 4 a row, and the small segments at 40, from 1 to 3 million rows a pass.

@@ -102,9 +102,13 @@ public final class Compactor implements AutoCloseable {
         }
         Lease lease = context.catalog().acquireCompactionLease(dataset.name());
         try (var session = new StagingSession(context, lease)) {
-          new Compaction(context, manifest.dataset(), session).replaceSegments(originals);
+          // Another gateway can have retired these segments before the lease was granted.
+          if (context.catalog().getManifest(dataset.datasetId()).compactionCount()
+              == manifest.compactionCount()) {
+            new Compaction(context, manifest.dataset(), session).replaceSegments(originals);
+            context.addToCounter("compaction_count", 1);
+          }
         }
-        context.addToCounter("compaction_count", 1);
       }
     } catch (FencelineException e) {
       throw e.getErrorCode() == ErrorCode.LEASE_HELD ? createBusyError(dataset) : e;

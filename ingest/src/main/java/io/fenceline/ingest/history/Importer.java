@@ -27,7 +27,7 @@ public final class Importer {
 
   /** Failures after which the received files can be processed again under a new lease. */
   private static final Set<ErrorCode> RECOVERABLE_FAULTS =
-      Set.of(ErrorCode.STALE_FENCE_TOKEN, ErrorCode.STALE_STORE_EPOCH, ErrorCode.BLOB_NOT_FOUND);
+      Set.of(ErrorCode.STALE_FENCE_TOKEN, ErrorCode.STALE_STORE_EPOCH);
 
   private final IngestContext context;
   private final Semaphore importPermits = new Semaphore(MAX_CONCURRENT_IMPORT_COUNT, true);
@@ -56,7 +56,8 @@ public final class Importer {
       try {
         return new ImportAttempt(context, request).importFiles(uploads);
       } catch (FencelineException e) {
-        boolean isFault = RECOVERABLE_FAULTS.contains(e.getErrorCode());
+        boolean isFault =
+            RECOVERABLE_FAULTS.contains(e.getErrorCode()) || e.getErrorCode().isMissingBlob();
         faultCount += isFault ? 1 : 0;
         if ((!isFault && e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT)
             || faultCount > MAX_FAULT_COUNT
