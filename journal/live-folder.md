@@ -30,6 +30,10 @@ of 8 to 60 from other work.
 
 With 10 s bars, summaries took the median close from 164 to 114 ms (one run each).
 
+Flushing the buffer at shrinking intervals before each as-of time (0d65ae1) targets the 31% of a close
+that a cluster's profile showed in that flush. On an overloaded machine, three runs side by side gave
+medians of 113 to 179 ms against 131 to 224, which does not establish the gain.
+
 Wrong guesses:
 
 - I estimated 60 ns a row and measured 1,000. A 10 ms batch has one or two rows a key, and every visit

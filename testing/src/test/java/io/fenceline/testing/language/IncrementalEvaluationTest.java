@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks the evaluator's caches with more keys and longer lookbacks than the oracle can handle. */
 class IncrementalEvaluationTest {
-  private static final int KEY_COUNT = 120;
+  private static final int KEY_COUNT = 170;
   private static final int FIRST_BAR = 600;
   private static final int WINDOW_COUNT = 40;
 
