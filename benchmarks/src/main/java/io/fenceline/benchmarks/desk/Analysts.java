@@ -108,11 +108,8 @@ final class Analysts {
         readByteCount.add(results.transferTo(OutputStream.nullOutputStream()));
       }
       double seconds = clock.getSecond() - dueSecond;
-      long lostLeaseCount =
-          client.listAttempts(runId).stream()
-              .filter(attempt -> attempt.outcome().matches("expired|revoked"))
-              .count();
-      outcomes.add(new RunOutcome(run, dueSecond, seconds, finished, lostLeaseCount));
+
+      outcomes.add(new RunOutcome(run, dueSecond, seconds, finished, client.listAttempts(runId)));
     } catch (IOException | RuntimeException e) {
       recordFailure(run, dueSecond, e);
     }
@@ -120,7 +117,7 @@ final class Analysts {
 
   private void recordFailure(DeskRun run, double dueSecond, Exception failure) {
     System.err.printf("A %s run due at %.1f s failed: %s%n", run.kind(), dueSecond, failure);
-    outcomes.add(new RunOutcome(run, dueSecond, Double.POSITIVE_INFINITY, null, 0));
+    outcomes.add(new RunOutcome(run, dueSecond, Double.POSITIVE_INFINITY, null, List.of()));
   }
 
   /** Returns the outcomes of the runs that were due after the warm-up. */

@@ -5,11 +5,13 @@ import io.fenceline.benchmarks.support.ReferenceCheck;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.datasets.Dataset;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.gateway.datasets.RecordTables;
 import io.fenceline.ingest.market.MarketDataset;
 import io.fenceline.ingest.market.MarketGenerator;
 import io.fenceline.ingest.market.MarketOptions;
@@ -22,8 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -43,6 +44,10 @@ record DeskHistory(int instrumentCount, long tradeCount) {
   static final Calendar CALENDAR = BuiltInCalendars.find(BuiltInCalendars.XNYS).orElseThrow();
 
   private static final String TRADES = "trades";
+  private static final int IMPORT_SESSION_COUNT = YEAR_SESSION_COUNT / 7;
+
+  /** One of the concurrent imports. Repeating it adds nothing. */
+  private record Part(String dataset, Schema schema, RecordTables.BatchSource source) {}
 
   static Instant getClose(int session) {
     return Times.toInstant(CALENDAR.closes()[session]);
@@ -55,37 +60,52 @@ record DeskHistory(int instrumentCount, long tradeCount) {
 
   /** Imports the datasets that the cluster lacks, and returns a snapshot of all of them. */
   ContentHash importDatasets(FencelineClient client) {
-    Set<String> existing =
-        client.listDatasets().stream().map(Dataset::name).collect(Collectors.toSet());
-    Map<String, Schema> schemas = new TreeMap<>(DailyTables.SCHEMAS);
-    schemas.put(TRADES, MarketDataset.TRADES.getSchema());
-    schemas.entrySet().parallelStream()
-        .filter(table -> !existing.contains(getDatasetName(table.getKey())))
-        .forEach(table ->
-            HistoryImporter.importBatches(
-                client,
-                getDatasetName(table.getKey()),
-                table.getValue(),
-                consumer -> generateTable(table.getKey(), consumer)));
+    Set<String> sealedNames =
+        client.listDatasets().stream()
+            .filter(dataset -> dataset.frontier() != null)
+            .map(Dataset::name)
+            .collect(Collectors.toSet());
+    List<Part> parts = listParts();
+    parts.stream()
+        .filter(part -> !sealedNames.contains(part.dataset()))
+        .map(part ->
+            CompletableFuture.supplyAsync(
+                () ->
+                    HistoryImporter.importBatches(
+                        client, part.dataset(), part.schema(), part.source()),
+                Thread.ofPlatform().daemon()::start))
+        .toList()
+        .forEach(Futures::await);
     return client
         .sealSnapshot(
-            schemas.keySet().stream().map(this::getDatasetName).toList(),
-            getClose(SESSION_COUNT + 10))
+            parts.stream().map(Part::dataset).distinct().toList(), getClose(SESSION_COUNT + 10))
         .snapshotId();
   }
 
-  private void generateTable(String table, Consumer<RecordBatch> consumer) {
-    if (table.equals(TRADES)) {
-      for (int first = FIRST_TRADE_SESSION; first < SESSION_COUNT; first += 4) {
-        IntStream.range(first, first + 4)
-            .parallel()
-            .mapToObj(this::generateTrades)
-            .toList()
-            .forEach(consumer);
-      }
-    } else {
-      new DailyTables(instrumentCount).generateTable(table, (batch, _) -> consumer.accept(batch));
+  private List<Part> listParts() {
+    List<Part> parts = new ArrayList<>();
+    DailyTables.SCHEMAS.forEach((table, schema) ->
+        parts.add(
+            new Part(
+                getDatasetName(table),
+                schema,
+                consumer ->
+                    new DailyTables(instrumentCount)
+                        .generateTable(table, (batch, _) -> consumer.accept(batch)))));
+    for (int session = FIRST_TRADE_SESSION;
+        session < SESSION_COUNT;
+        session += IMPORT_SESSION_COUNT) {
+      int first = session;
+      parts.add(
+          new Part(
+              getDatasetName(TRADES),
+              MarketDataset.TRADES.getSchema(),
+              consumer ->
+                  IntStream.range(first, first + IMPORT_SESSION_COUNT)
+                      .mapToObj(this::generateTrades)
+                      .forEach(consumer)));
     }
+    return parts;
   }
 
   private RecordBatch generateTrades(int session) {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -25,6 +26,9 @@ record DeskReport(List<RunOutcome> outcomes) {
     printRow(
         "those with a value per instrument",
         formatLatencies(Kind.INTERACTIVE, outcome -> outcome.run().isPerKey()));
+    printPhase("interactive runs: until the first lease", RunOutcome::getQueueSeconds);
+    printPhase("interactive runs: until the last commit", RunOutcome::getPublicationSeconds);
+    printPhase("interactive runs: sum of lease durations", RunOutcome::getSlotSeconds);
     SortedMap<Double, Double> sweepSeconds = new TreeMap<>();
     selectOutcomes(Kind.SWEEP)
         .forEach(outcome -> sweepSeconds.merge(outcome.dueSecond(), outcome.seconds(), Math::max));
@@ -32,14 +36,16 @@ record DeskReport(List<RunOutcome> outcomes) {
         outcome ->
             sweepSeconds.headMap(outcome.dueSecond()).entrySet().stream()
                 .anyMatch(sweep -> outcome.dueSecond() < sweep.getKey() + sweep.getValue());
-    printRow("those during a sweep", formatLatencies(Kind.INTERACTIVE, isDuringSweep));
-    printRow("those between sweeps", formatLatencies(Kind.INTERACTIVE, isDuringSweep.negate()));
+    printRow("interactive runs during a sweep", formatLatencies(Kind.INTERACTIVE, isDuringSweep));
+    printRow(
+        "interactive runs between sweeps",
+        formatLatencies(Kind.INTERACTIVE, isDuringSweep.negate()));
     printRow(
         "extra time of interactive and month runs that lost a lease",
         formatSeconds(
             Stream.of(Kind.INTERACTIVE, Kind.MONTH)
                 .flatMap(this::selectOutcomes)
-                .filter(outcome -> outcome.lostLeaseCount() > 0)
+                .filter(outcome -> outcome.countLostLeases() > 0)
                 .mapToDouble(this::estimateExtraSeconds)));
     printRow(
         "sweeps",
@@ -49,6 +55,10 @@ record DeskReport(List<RunOutcome> outcomes) {
     printRow("month runs", formatLatencies(Kind.MONTH, _ -> true));
     printRow("year runs", formatLatencies(Kind.YEAR, _ -> true));
     printRow("failed runs", countFailures() + " of " + outcomes.size());
+  }
+
+  private void printPhase(String measure, ToDoubleFunction<RunOutcome> seconds) {
+    printRow(measure, formatSeconds(selectOutcomes(Kind.INTERACTIVE).mapToDouble(seconds)));
   }
 
   long countFailures() {
@@ -71,7 +81,7 @@ record DeskReport(List<RunOutcome> outcomes) {
             Collectors.toMap(
                 outcome -> Map.entry(outcome.run().kind(), outcome.run().isPerKey()),
                 Function.identity(),
-                BinaryOperator.maxBy(Comparator.comparingLong(RunOutcome::lostLeaseCount))))
+                BinaryOperator.maxBy(Comparator.comparingLong(RunOutcome::countLostLeases))))
         .values();
   }
 
@@ -81,7 +91,7 @@ record DeskReport(List<RunOutcome> outcomes) {
     double[] similar =
         selectOutcomes(run.kind())
             .filter(outcome ->
-                outcome.lostLeaseCount() == 0 && outcome.run().isPerKey() == run.isPerKey())
+                outcome.countLostLeases() == 0 && outcome.run().isPerKey() == run.isPerKey())
             .sorted(
                 Comparator.comparingInt(
                     outcome -> Math.abs(outcome.run().sessionCount() - run.sessionCount())))

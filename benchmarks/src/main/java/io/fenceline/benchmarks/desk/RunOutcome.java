@@ -4,11 +4,14 @@ import io.fenceline.benchmarks.support.ReferenceCheck;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.TaskAttempt;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.reference.TestCatalog;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +21,46 @@ import org.jspecify.annotations.Nullable;
  * @param dueSecond when it was due, from the end of the warm-up
  * @param seconds from then until its last window was read; infinite if it failed
  * @param published null if it failed
- * @param lostLeaseCount its task attempts that expired or were revoked
  */
 record RunOutcome(
-    DeskRun run, double dueSecond, double seconds, @Nullable Run published, long lostLeaseCount) {
+    DeskRun run,
+    double dueSecond,
+    double seconds,
+    @Nullable Run published,
+    List<TaskAttempt> attempts) {
+  long countLostLeases() {
+    return attempts.stream()
+        .filter(attempt -> attempt.outcome().matches("expired|revoked"))
+        .count();
+  }
+
+  /** Returns the time from submission to the first lease, by the cluster's clock. */
+  double getQueueSeconds() {
+    return attempts.stream()
+        .mapToDouble(attempt ->
+            subtractTimes(attempt.startTime(), Objects.requireNonNull(published).submitTime()))
+        .min()
+        .orElse(0);
+  }
+
+  /** Returns the time from submission to the last commit, by the cluster's clock. */
+  double getPublicationSeconds() {
+    return published == null
+        ? seconds
+        : subtractTimes(published.finishTime(), published.submitTime());
+  }
+
+  /** Returns the sum of the durations of its leases. */
+  double getSlotSeconds() {
+    return attempts.stream()
+        .mapToDouble(attempt -> subtractTimes(attempt.endTime(), attempt.startTime()))
+        .sum();
+  }
+
+  private static double subtractTimes(@Nullable Instant end, @Nullable Instant start) {
+    return start == null || end == null ? 0 : Duration.between(start, end).toNanos() / 1e9;
+  }
+
   /** Compares the last window with the reference evaluator. */
   void verifyLastWindow(FencelineClient client, DeskHistory history) {
     Run finished = Objects.requireNonNull(published);
