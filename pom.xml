@@ -30,8 +30,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <arrow.version>19.0.0</arrow.version>
-    <!-- Records hold arrays on purpose (columns, blobs), and futures are often fire-and-forget. -->
-    <errorprone.arguments>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup</errorprone.arguments>
+    <!-- Records hold arrays on purpose (columns, blobs), futures are often fire-and-forget, and
+         workers run batch tasks at a lower thread priority than streams. -->
+    <errorprone.arguments>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ThreadPriorityCheck:OFF -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup</errorprone.arguments>
   </properties>
 
   <dependencyManagement>

@@ -35,8 +35,11 @@ final class GarbageCollector {
   /** Skips the parts after a pending one, which are pending too because parts commit in order. */
   private void collectStagedBlobs(GroupId groupId) {
     NavigableSet<BlobId> remaining = inventory.getStagedBlobs(groupId);
-    List<BlobId> batch;
-    while (!(batch = remaining.stream().limit(BATCH_SIZE).toList()).isEmpty()) {
+    while (true) {
+      List<BlobId> batch = remaining.stream().limit(BATCH_SIZE).toList();
+      if (batch.isEmpty()) {
+        return;
+      }
       BlobId last = batch.getLast();
       if (applyVerdicts(groupId, batch).getLast() == Verdict.PENDING) {
         last = new BlobId(groupId, last.resource(), last.fenceToken(), Long.MAX_VALUE);
