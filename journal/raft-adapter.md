@@ -29,7 +29,7 @@ connection closes, or is silent for 750 ms, probes its peers; if a quorum has no
 starts an election at once. JRaft's timers are the fallback.
 
 Idle coordinators then showed up as 12% of the main job's CPU time. `bin/benchmark
-CoordinatorBenchmark`, on 8 reserved cores of a virtual machine whose other cores were saturated:
+CoordinatorBenchmark`, on 8 pinned cores of a virtual machine whose other cores were saturated:
 
 | Design | Idle, % of a core each | SIGKILL to next write | Restart until caught up |
 |---|---|---|---|
