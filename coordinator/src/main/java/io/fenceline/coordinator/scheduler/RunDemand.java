@@ -98,9 +98,13 @@ final class RunDemand {
     }
   }
 
-  /** Corrects the cost estimate with the duration of a completed range task. */
-  void recordCompletion(Placement placement, long nowNanos) {
-    double expectedNanos = getSetupNanos() + placement.windows.getWindowCount() * getWindowNanos();
+  /**
+   * Corrects the cost estimate with the duration of a completed range task. Its staging and its
+   * commit each took about {@code grantNanos}.
+   */
+  void recordCompletion(Placement placement, long nowNanos, double grantNanos) {
+    double expectedNanos =
+        2 * grantNanos + getSetupNanos() + placement.windows.getWindowCount() * getWindowNanos();
     double ratio = Math.max(1, nowNanos - placement.startNanos) / expectedNanos;
     costScale *= Math.pow(ratio, CALIBRATION_WEIGHT);
     if (placement.workUnitCount > 0) {

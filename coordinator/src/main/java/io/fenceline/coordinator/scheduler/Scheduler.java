@@ -183,7 +183,8 @@ public final class Scheduler {
       return false;
     }
     WindowRange windows =
-        TaskSizer.chooseWindows(run, queue.computeRunShare(run, slotCount, nowNanos));
+        TaskSizer.chooseWindows(
+            run, queue.computeRunShare(run, slotCount, nowNanos), getShard(run).getGrantNanos());
     return placeTask(
         run,
         new Task(Grant.NEW_TASK, run.spec.runId(), TaskKind.RANGE, windows, null, null),

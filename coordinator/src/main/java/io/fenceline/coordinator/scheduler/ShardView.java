@@ -35,6 +35,12 @@ import org.jspecify.annotations.Nullable;
  * At most one {@link DispatchWork} is in flight; later decisions are batched behind it.
  */
 final class ShardView {
+  /** The weight of the newest grant in the moving average of their latencies. */
+  private static final double LATENCY_WEIGHT = 0.2;
+
+  /** Keeps an election from dominating that average. */
+  private static final double MAX_GRANT_NANOS = 200e6;
+
   /** A task without a lease, and the time at which the scheduler learned of it. */
   record WaitingTask(RunDemand run, Task task, long sinceNanos) {}
 
@@ -58,6 +64,7 @@ final class ShardView {
   private Batch nextBatch = new Batch();
   private @Nullable Batch batchInFlight;
   private boolean isReachable;
+  private double grantNanos;
 
   ShardView(
       GroupId groupId, FairQueue queue, WorkerPool workers, Consumer<WorkerState> onDirective) {
@@ -69,6 +76,11 @@ final class ShardView {
 
   Optional<RunDemand> findRun(RunId runId) {
     return Optional.ofNullable(runs.get(runId));
+  }
+
+  /** Returns the recent time from a decision until the shard has logged its grant. */
+  double getGrantNanos() {
+    return grantNanos;
   }
 
   WorkCursor getCursor() {
@@ -142,6 +154,10 @@ final class ShardView {
     Batch batch = requireNonNull(batchInFlight);
     batchInFlight = null;
     for (Placement reservation : batch.reservations) {
+      grantNanos +=
+          LATENCY_WEIGHT
+              * (Math.min(MAX_GRANT_NANOS, (double) (nowNanos - reservation.startNanos))
+                  - grantNanos);
       reservation.detach();
       reservedTaskIds.remove(reservation.taskId);
     }
@@ -197,7 +213,7 @@ final class ShardView {
     placement.worker.recordContact(nowNanos);
     if (placement.kind == TaskKind.RANGE) {
       placement.worker.completedTaskCount++;
-      placement.run.recordCompletion(placement, nowNanos);
+      placement.run.recordCompletion(placement, nowNanos, grantNanos);
     }
   }
 }

@@ -21,9 +21,12 @@ final class TaskSizer {
   private static final double BUSY_SETUP_RATIO = 4;
   private static final int MIN_IDLE_SLOT_SHARE = 4;
 
+  /** A task holds its slot through its grant, staging and commit, and must compute for longer. */
+  private static final int MIN_GRANT_LATENCY_RATIO = 4;
+
   private TaskSizer() {}
 
-  static WindowRange chooseWindows(RunDemand run, int slotShare) {
+  static WindowRange chooseWindows(RunDemand run, int slotShare, double grantNanos) {
     int unusedShare = slotShare - run.getPlacementCount();
     double remainingNanos = run.countUnreservedWindows() * run.getWindowNanos();
     double setupRatio = slotShare >= MIN_IDLE_SLOT_SHARE ? IDLE_SETUP_RATIO : BUSY_SETUP_RATIO;
@@ -32,7 +35,10 @@ final class TaskSizer {
         Math.max(
             slotShare == 0 ? MAX_QUEUED_TASK_NANOS : MAX_TASK_NANOS,
             run.getSetupNanos() * BUSY_SETUP_RATIO);
-    double taskNanos = Math.clamp(remainingNanos / Math.max(1, unusedShare), minNanos, maxNanos);
+    double taskNanos =
+        Math.max(
+            MIN_GRANT_LATENCY_RATIO * grantNanos,
+            Math.clamp(remainingNanos / Math.max(1, unusedShare), minNanos, maxNanos));
 
     WindowRange gap = run.getUnreservedWindows().listRanges().getFirst();
     long taskCount =

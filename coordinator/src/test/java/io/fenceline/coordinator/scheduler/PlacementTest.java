@@ -10,6 +10,7 @@ import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.gate.WorkerCapacity;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,6 +66,20 @@ class PlacementTest {
         new WindowRange(0, 1_200),
         "input",
         new CostEstimate(800 * Times.MILLISECOND, Times.MILLISECOND, 0));
+
+    assertThat(cluster.listAssignments()).hasSize(3);
+  }
+
+  @Test
+  void slowGrantsMakeTasksFewerAndLonger() {
+    cluster.addWorkers(4, 3);
+    cluster.grantLatency = Duration.ofMillis(100);
+    for (int index = 0; index < 40; index++) {
+      cluster.submitBatch("alice", 1);
+      cluster.listAssignments().forEach(cluster::finishTask);
+    }
+
+    cluster.submitBatch("alice", 1_200);
 
     assertThat(cluster.listAssignments()).hasSize(3);
   }

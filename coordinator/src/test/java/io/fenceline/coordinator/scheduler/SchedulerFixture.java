@@ -73,6 +73,7 @@ final class SchedulerFixture {
       List.of(new GateFixture(GroupId.ofGateShard(0)), new GateFixture(GroupId.ofGateShard(1)));
   final List<Worker> workers = new ArrayList<>();
   Scheduler scheduler;
+  Duration grantLatency = Duration.ZERO;
   private int runCount;
 
   SchedulerFixture() {
@@ -178,6 +179,9 @@ final class SchedulerFixture {
     for (var dispatches = scheduler.dispatchWork();
         !dispatches.isEmpty();
         dispatches = scheduler.dispatchWork()) {
+      if (grantLatency.isPositive()) {
+        shards.forEach(shard -> shard.advanceTime(grantLatency));
+      }
       for (DispatchWork dispatch : dispatches) {
         scheduler.completeDispatch(
             dispatch.groupId(), shards.get(dispatch.groupId().getShardIndex()).call(dispatch));
