@@ -42,6 +42,9 @@ public final class BarService implements AutoCloseable {
   /** Scanning fewer rows costs less than two round trips. */
   private static final long MIN_SHARED_ROW_COUNT = 50_000;
 
+  /** A scan holds its blocks twice while it builds them. */
+  private static final long HEAP_BYTES_PER_SCAN_THREAD = 112 << 20;
+
   private final PlanCache plans;
   private final SegmentCache segments;
   private final BarCache cache;
@@ -61,7 +64,10 @@ public final class BarService implements AutoCloseable {
             context.getNodeId(),
             context.getTransport(),
             () -> context.getNodeDirectory().getNodes(NodeRole.WORKER));
-    int threadCount = Runtime.getRuntime().availableProcessors();
+    Runtime runtime = Runtime.getRuntime();
+    int threadCount =
+        Math.clamp(
+            runtime.maxMemory() / HEAP_BYTES_PER_SCAN_THREAD, 1, runtime.availableProcessors());
     scanThreads =
         Executors.newFixedThreadPool(
             threadCount,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * published. Not thread-safe.
  */
 public final class TaskOutput {
-  private static final int MAX_PART_BYTE_COUNT = 2 << 20;
+  private static final int MAX_PART_BYTE_COUNT = 4 << 20;
   private static final long MAX_PART_NANOS = 500 * Times.MILLISECOND;
 
   private final TaskAttempt attempt;
