@@ -73,12 +73,14 @@ public final class PackedLongs {
   /** Converts at most {@link DecodeBuffer#ROW_COUNT} rows to the nearest doubles. */
   void readDoubles(int fromRow, int count, double[] target, int offset, DecodeBuffer buffer) {
     if (hasSmallValues && (bitWidth == Character.SIZE || bitWidth == Integer.SIZE)) {
-      // The compiler vectorizes this loop, and its double arithmetic is exact.
+      // The compiler vectorizes this loop. Codes are centered so that they fit a signed int, and
+      // the double arithmetic is exact because no term exceeds the range of the coded values.
       int[] alignedCodes = readAlignedCodes(fromRow, count, buffer);
       double step = (double) multiplier;
-      double middle = (double) base + step * 0x1p31;
+      int middleCode = 1 << (bitWidth - 1);
+      double middle = (double) (base + multiplier * Integer.toUnsignedLong(middleCode));
       for (int index = 0; index < count; index++) {
-        target[offset + index] = middle + step * (alignedCodes[index] ^ Integer.MIN_VALUE);
+        target[offset + index] = middle + step * (alignedCodes[index] - middleCode);
       }
     } else {
       read(fromRow, fromRow + count, buffer.longs, 0);

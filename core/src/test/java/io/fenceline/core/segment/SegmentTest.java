@@ -2,6 +2,7 @@ package io.fenceline.core.segment;
 
 import static io.fenceline.core.segment.TestRows.generateBatch;
 import static io.fenceline.core.segment.TestRows.listRows;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -42,6 +43,33 @@ class SegmentTest {
       assertThat(listRows(segment.readBatch(701, 2222)))
           .as("seed %d", seed)
           .isEqualTo(listRows(expected).subList(701, 2222));
+    }
+  }
+
+  @Test
+  void scansIntegersExactlyForAnyOffsetAndCommonDivisor() {
+    for (int seed = 0; seed < 2000; seed++) {
+      var random = new SplittableRandom(seed);
+      long offset = random.nextLong() >> random.nextInt(64);
+      long divisor = random.nextLong() >>> random.nextInt(64);
+      long[] values =
+          random
+              .longs(100, 0, 2L << random.nextInt(40))
+              .map(code -> offset + divisor * code)
+              .toArray();
+      var builder = new RecordBatchBuilder(TestRows.SCHEMA);
+      for (int row = 0; row < values.length; row++) {
+        builder.addRow("A", row, 0, row, false).setLong(1, values[row]);
+      }
+      EncodedSegment encoded = SegmentWriter.write(builder.build());
+
+      double[] actual = new double[values.length];
+      requireNonNull(Segment.open(encoded.bytes(), encoded.statistics()).findColumn("size"))
+          .readNumbers(0, values.length, actual, 0, new DecodeBuffer());
+
+      assertThat(actual)
+          .as("seed %d", seed)
+          .isEqualTo(Arrays.stream(values).asDoubleStream().toArray());
     }
   }
 
