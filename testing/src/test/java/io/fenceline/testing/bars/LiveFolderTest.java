@@ -23,13 +23,15 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LiveFolderTest {
-  private static final Schema SCHEMA = Schema.of(new Schema.Column("size", ColumnType.INT64));
-  private static final Plan PLAN =
-      TestCatalog.of(new TestDataset("trades", SCHEMA, List.of()))
-          .compileFlow("flow test\ninput trades\nbar 1s\noutput x = lag(sum(trades.size), 2)");
+  private static final Schema SCHEMA =
+      Schema.of(
+          new Schema.Column("size", ColumnType.INT64),
+          new Schema.Column("price", ColumnType.FLOAT64));
+  private static final Plan PLAN = compileOutput("lag(sum(trades.size), 2)");
 
   private int allocationCount;
-  private final LiveFolder folder = new LiveFolder(-3 * SECOND, new TestSegments(), this::allocate);
+  private final TestSegments segments = new TestSegments();
+  private final LiveFolder folder = new LiveFolder(-3 * SECOND, segments, this::allocate);
   private final LiveBarSource source = folder.subscribe(PLAN, Map.of());
 
   @Test
@@ -62,10 +64,30 @@ class LiveFolderTest {
   }
 
   @Test
+  void revisesALargeBarRightAfterAnotherStreamAddsAColumnToTheView() {
+    var rows = new RecordBatchBuilder(SCHEMA);
+    for (int row = 1; row <= 1000; row++) {
+      rows.addRow("A", row, 0, SECOND, false).setLong(0, 1);
+    }
+    appendRows(rows, 1);
+    segments.addSegment("trades", SegmentWriter.write(rows.build()));
+
+    folder.subscribe(compileOutput("last(trades.price)"), segments.getManifests());
+    appendRows(new RecordBatchBuilder(SCHEMA).addRow("A", 500, 0, 2 * SECOND, true), 2);
+
+    assertThat(readCells(2)).isEqualTo(Map.of(new Cell("A", 1), 999.0));
+  }
+
+  @Test
   void refusesToReadAStepBeyondTheFrontier() {
     appendRows(new RecordBatchBuilder(SCHEMA).addRow("A", 1, 0, 1, false).setLong(0, 1), 1);
 
     assertThatThrownBy(() -> readCells(2)).hasMessageContaining("step=2");
+  }
+
+  private static Plan compileOutput(String expression) {
+    return TestCatalog.of(new TestDataset("trades", SCHEMA, List.of()))
+        .compileFlow("input trades\nbar 1s\noutput x = " + expression);
   }
 
   private void appendRows(RecordBatchBuilder rows, long step) {

@@ -50,6 +50,8 @@ final class LiveDataset {
         .sorted(Comparator.comparingLong(segment -> segment.statistics().maxEventTime()))
         .map(segment -> new PendingSegment(loader.load(segment), Long.MIN_VALUE, keys, strings))
         .forEach(segment -> segment.drainRows(time, newView, newView::addVersion));
+    // A scan subtracts a revised record from its summary before the next flush.
+    newView.flush();
     view = newView;
   }
 
