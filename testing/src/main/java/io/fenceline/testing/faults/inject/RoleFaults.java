@@ -111,7 +111,7 @@ final class RoleFaults {
 
   static void requireRunning(NodeProcess node) {
     if (!node.isRunning()) {
-      throw new IllegalStateException(node + " exited by itself: " + node.readLogTail());
+      throw new IllegalStateException(node + " exited by itself; see its log");
     }
   }
 
