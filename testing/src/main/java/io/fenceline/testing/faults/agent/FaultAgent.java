@@ -73,6 +73,9 @@ public final class FaultAgent {
         && ThreadLocalRandom.current().nextBoolean()) {
       throw new IOException("Injected fault: input/output error");
     }
+    while (conditions.delaysCommits() && methodId.equals(Step.WORKER_COMMIT.getMethodId())) {
+      Futures.sleep(POLL_INTERVAL);
+    }
     triggerBreakpoint(methodId, false);
   }
 

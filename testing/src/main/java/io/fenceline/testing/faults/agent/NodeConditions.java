@@ -6,9 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** The content of a node's control file, which its {@link FaultAgent} polls. */
-public record NodeConditions(long clockOffsetNanos, Disk disk, @Nullable Breakpoint breakpoint) {
-  public static final NodeConditions HEALTHY = new NodeConditions(0, Disk.HEALTHY, null);
+/**
+ * The content of a node's control file, which its {@link FaultAgent} polls. While {@code
+ * delaysCommits} is set, a worker keeps its leases but sends no commit.
+ */
+public record NodeConditions(
+    long clockOffsetNanos, Disk disk, @Nullable Breakpoint breakpoint, boolean delaysCommits) {
+  public static final NodeConditions HEALTHY = new NodeConditions(0, Disk.HEALTHY, null, false);
 
   /** How a store's or a coordinator's writes behave. */
   public enum Disk {

@@ -30,7 +30,12 @@ enum FaultKind {
   OLD_DISK,
   EMPTY_DISK,
   CRASH_AT_STEP,
-  PAUSE_AT_STEP;
+  PAUSE_AT_STEP,
+  /**
+   * Resumes a worker with a staged commit after its successor has the lease, but before that
+   * commits.
+   */
+  ZOMBIE_COMMIT;
 
   /** Returns how often the fault occurs in one round of the role's faults. */
   int getWeight(NodeRole role) {
@@ -38,6 +43,7 @@ enum FaultKind {
       case CRASH_AT_STEP -> 6;
       case PAUSE_AT_STEP -> role == NodeRole.WORKER ? 5 : 2;
       case KILL -> 2;
+      case ZOMBIE_COMMIT -> role == NodeRole.WORKER ? 4 : 0;
       case REPEATED_ELECTIONS, MAJORITY_CLOCK_JUMP -> role == COORDINATOR ? 1 : 0;
       case FAILING_DISK -> role == STORE ? 1 : 0;
       case SLOW_DISK, FULL_DISK, FLIPPED_BITS, OLD_DISK, EMPTY_DISK ->

@@ -82,9 +82,12 @@ final class RoleFaults {
       case CLOCK_BACKWARD -> shiftClocks(List.of(node), -Times.SECOND << random.nextInt(26));
       case MAJORITY_CLOCK_JUMP ->
           shiftClocks(nodes, random.nextLong(-3 * Times.SECOND, 3 * Times.SECOND));
-      case SLOW_DISK -> holdConditions(List.of(node), new NodeConditions(0, Disk.SLOW, null));
-      case FULL_DISK -> holdConditions(List.of(node), new NodeConditions(0, Disk.FULL, null));
-      case FAILING_DISK -> holdConditions(List.of(node), new NodeConditions(0, Disk.FAILING, null));
+      case SLOW_DISK ->
+          holdConditions(List.of(node), new NodeConditions(0, Disk.SLOW, null, false));
+      case FULL_DISK ->
+          holdConditions(List.of(node), new NodeConditions(0, Disk.FULL, null, false));
+      case FAILING_DISK ->
+          holdConditions(List.of(node), new NodeConditions(0, Disk.FAILING, null, false));
       case FLIPPED_BITS -> {
         DiskDamage.flipBits(node.getDataDirectory(), random.split());
         Futures.sleep(drawDuration());
@@ -93,7 +96,7 @@ final class RoleFaults {
       }
       case OLD_DISK -> restoreOldDisk(node);
       case EMPTY_DISK -> cluster.getCluster().wipeNode(node);
-      case CRASH_AT_STEP, PAUSE_AT_STEP -> {
+      case CRASH_AT_STEP, PAUSE_AT_STEP, ZOMBIE_COMMIT -> {
         return interruptStep(kind);
       }
     }
@@ -115,29 +118,49 @@ final class RoleFaults {
     }
   }
 
-  /** The first node that reaches the step is the target. */
   private Optional<Fault> interruptStep(FaultKind kind) throws IOException {
-    Path marker = cluster.createTemporaryPath();
-    var breakpoint =
-        new Breakpoint(
-            drawElement(Step.listSteps(role)),
-            random.nextBoolean(),
-            kind == FaultKind.CRASH_AT_STEP,
-            marker.toString());
-    setConditions(nodes, new NodeConditions(0, Disk.HEALTHY, breakpoint));
-    FaultCluster.waitUntil(() -> Files.isSymbolicLink(marker), STEP_TIMEOUT);
-    if (breakpoint.claimMarker("timeout")) {
+    String marker = cluster.createTemporaryPath().toString();
+    Breakpoint breakpoint =
+        kind == FaultKind.ZOMBIE_COMMIT
+            ? new Breakpoint(Step.WORKER_GATE_CALL, false, false, marker)
+            : new Breakpoint(
+                drawElement(Step.listSteps(role)),
+                random.nextBoolean(),
+                kind == FaultKind.CRASH_AT_STEP,
+                marker);
+    NodeProcess node = awaitBreakpoint(breakpoint).orElse(null);
+    if (node == null) {
       return Optional.empty();
     }
-    NodeProcess node = cluster.getCluster().getNode(Files.readSymbolicLink(marker).toString());
     if (breakpoint.halts()) {
       node.kill();
+    } else if (kind == FaultKind.ZOMBIE_COMMIT) {
+      resumeBeforeSuccessor(node);
     } else {
       Futures.sleep(drawDuration().plusMillis(1_500));
       node.resume();
     }
     return Optional.of(
         new Fault(kind, node, breakpoint.step() + (breakpoint.isAfter() ? " exit" : " entry")));
+  }
+
+  /** Returns the first node that reaches the breakpoint. */
+  private Optional<NodeProcess> awaitBreakpoint(Breakpoint breakpoint) throws IOException {
+    Path marker = Path.of(breakpoint.markerFile());
+    setConditions(nodes, new NodeConditions(0, Disk.HEALTHY, breakpoint, false));
+    FaultCluster.waitUntil(() -> Files.isSymbolicLink(marker), STEP_TIMEOUT);
+    return breakpoint.claimMarker("timeout")
+        ? Optional.empty()
+        : Optional.of(cluster.getCluster().getNode(Files.readSymbolicLink(marker).toString()));
+  }
+
+  /** The zombie's windows are then the next ones, so only the token check can reject its commit. */
+  private void resumeBeforeSuccessor(NodeProcess zombie) throws IOException {
+    setConditions(nodes, new NodeConditions(0, Disk.HEALTHY, null, true));
+    Futures.sleep(drawDuration().plusSeconds(3));
+    zombie.resume();
+    Futures.sleep(Duration.ofSeconds(1));
+    setConditions(nodes, NodeConditions.HEALTHY);
   }
 
   private void restartRole(NodeProcess firstNode) {
@@ -176,7 +199,7 @@ final class RoleFaults {
   }
 
   private void shiftClocks(List<NodeProcess> targets, long offsetNanos) throws IOException {
-    holdConditions(targets, new NodeConditions(offsetNanos, Disk.HEALTHY, null));
+    holdConditions(targets, new NodeConditions(offsetNanos, Disk.HEALTHY, null, false));
   }
 
   private void holdConditions(List<NodeProcess> targets, NodeConditions conditions)
