@@ -9,6 +9,7 @@ import io.fenceline.testing.faults.history.History;
 import io.fenceline.testing.faults.history.Span;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,34 +39,49 @@ record Recovery(Attempt attempt, long startTime, long endTime) {
     Map<String, List<RunStatus>> statuses = history.groupEvents(RunStatus.class, RunStatus::runId);
     Map<FlowSpec, List<Provenance>> provenances =
         history.groupEvents(Provenance.class, Provenance::flow);
+    Map<String, List<Attempt>> attempts = history.groupEvents(Attempt.class, Attempt::runId);
     List<Recovery> recoveries = new ArrayList<>();
-    history
-        .groupEvents(Attempt.class, Attempt::runId)
-        .forEach((runId, attempts) -> {
-          for (Attempt attempt : attempts) {
-            if (attempt.isFenced() && !attempt.kind().equals("roll_up")) {
-              long startTime = Objects.requireNonNull(attempt.endTime());
-              Stream<Long> finishTimes =
-                  statuses.getOrDefault(runId, List.of()).stream()
-                      .flatMap(status -> Stream.ofNullable(status.finishTime()))
-                      .filter(time -> time >= startTime);
-              Stream<Long> publicationTimes =
-                  attempts.stream()
-                      .filter(next ->
-                          next.taskId() == attempt.taskId()
-                              && next.fenceToken() > attempt.fenceToken())
-                      .flatMap(next ->
-                          listPublicationTimes(
-                              next, provenances.getOrDefault(next.flow(), List.of())));
-              long endTime =
-                  Stream.concat(finishTimes, publicationTimes)
-                      .min(Long::compare)
-                      .orElse(Long.MAX_VALUE);
-              recoveries.add(new Recovery(attempt, startTime, Math.max(startTime, endTime)));
-            }
-          }
-        });
+    for (Attempt attempt : history.listEvents(Attempt.class)) {
+      if (attempt.isFenced() && !attempt.kind().equals("roll_up")) {
+        List<Attempt> successors =
+            attempts.getOrDefault(attempt.runId(), List.of()).stream()
+                .filter(next ->
+                    next.taskId() == attempt.taskId() && next.fenceToken() > attempt.fenceToken())
+                .toList();
+        recoveries.add(
+            measureRecovery(
+                attempt,
+                successors,
+                statuses.getOrDefault(attempt.runId(), List.of()),
+                provenances.getOrDefault(attempt.flow(), List.of())));
+      }
+    }
     return recoveries;
+  }
+
+  private static Recovery measureRecovery(
+      Attempt attempt,
+      List<Attempt> successors,
+      List<RunStatus> statuses,
+      List<Provenance> provenances) {
+    long startTime = Objects.requireNonNull(attempt.endTime());
+    List<Long> endTimes = new ArrayList<>(List.of(Long.MAX_VALUE));
+    statuses.stream()
+        .flatMap(status -> Stream.ofNullable(status.finishTime()))
+        .filter(time -> time >= startTime)
+        .forEach(endTimes::add);
+    Attempt previous = null;
+    for (Attempt next : successors) {
+      listPublicationTimes(next, provenances).forEach(endTimes::add);
+      // A verified window keeps its provenance, so only the next attempt's start shows that commit.
+      if (previous != null
+          && previous.endTime() != null
+          && !Objects.equals(previous.firstWindowEnd(), next.firstWindowEnd())) {
+        endTimes.add(previous.endTime());
+      }
+      previous = next;
+    }
+    return new Recovery(attempt, startTime, Math.max(startTime, Collections.min(endTimes)));
   }
 
   Duration getDuration() {

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each check accepts a correct history, and rejects that history with one defect. */
@@ -172,6 +173,38 @@ class CheckTest {
   void detectsLateRepublication() {
     replaceEvent(REPUBLICATION, createProvenance(2, 73));
     assertViolated(Check.TASKS_RECOVER_WITHIN_DEADLINE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"72, 3, 0", "73, 3, 1", "72, 2, 1"})
+  void countsOnlyTimelyVerificationAsRecovery(
+      long secondEndTime, long thirdWindowEnd, int expectedViolationCount) {
+    events.add(
+        new Attempt("replay", FLOW, 2, "range", 3, 2 * SECOND, 12 * SECOND, "expired", List.of()));
+    events.add(
+        new Attempt(
+            "replay",
+            FLOW,
+            2,
+            "range",
+            4,
+            2 * SECOND,
+            secondEndTime * SECOND,
+            "expired",
+            List.of()));
+    events.add(
+        new Attempt(
+            "replay",
+            FLOW,
+            2,
+            "range",
+            5,
+            thirdWindowEnd * SECOND,
+            100 * SECOND,
+            "completed",
+            List.of()));
+    assertThat(Check.TASKS_RECOVER_WITHIN_DEADLINE.findViolations(new History(events)))
+        .hasSize(expectedViolationCount);
   }
 
   @Test
