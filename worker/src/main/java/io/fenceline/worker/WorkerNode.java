@@ -18,6 +18,7 @@ import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.live.ViewMemory;
+import io.fenceline.worker.task.BatchThreads;
 import io.fenceline.worker.task.BlobResultFormat;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -41,8 +42,7 @@ public final class WorkerNode implements AutoCloseable {
   private static final long REPLAY_VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 2;
 
   private final ExecutorService taskThreads =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform().daemon().priority(Thread.MIN_PRIORITY).name("task-", 0).factory());
+      Executors.newCachedThreadPool(BatchThreads.createFactory("task-"));
   private final ExecutorService streamThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
   private final BarService barService;

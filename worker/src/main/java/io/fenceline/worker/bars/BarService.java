@@ -22,6 +22,7 @@ import io.fenceline.worker.bars.GetBarBlocks.GroupDefinition;
 import io.fenceline.worker.bars.GetBarBlocks.Reply;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
+import io.fenceline.worker.task.BatchThreads;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -68,10 +69,7 @@ public final class BarService implements AutoCloseable {
     int threadCount =
         Math.clamp(
             runtime.maxMemory() / HEAP_BYTES_PER_SCAN_THREAD, 1, runtime.availableProcessors());
-    scanThreads =
-        Executors.newFixedThreadPool(
-            threadCount,
-            Thread.ofPlatform().daemon().priority(Thread.MIN_PRIORITY).name("scan-", 0).factory());
+    scanThreads = Executors.newFixedThreadPool(threadCount, BatchThreads.createFactory("scan-"));
     scanPermits = new Semaphore(2 * threadCount, true);
     computedBlockCount = context.getMetrics().getCounter("computed_bar_block_count");
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
