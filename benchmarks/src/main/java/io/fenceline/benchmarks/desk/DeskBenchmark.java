@@ -79,7 +79,7 @@ public final class DeskBenchmark implements Callable<Integer> {
   private int workerCount = 8;
 
   @Option(names = "--slots", description = "The task slots of each of those workers.")
-  private int slotCount = 3;
+  private int slotCount = 4;
 
   @Option(names = "--worker-heap", description = "The heap of each of those workers, in MB.")
   private int workerHeapMegabytes = 4_096;
