@@ -36,6 +36,9 @@ public final class KeyFolder {
   private final long maxReach;
   private @Nullable BarRange currentRange;
 
+  /** Whether the key was reloaded after an aggregate had evaluated its timelines on fewer rows. */
+  private boolean hasStaleTimelines;
+
   /**
    * Compiles aggregates that have the same input.
    *
@@ -83,12 +86,14 @@ public final class KeyFolder {
   /** Emits the key's cells in {@code range}, and their revisions, to the sinks. */
   public void foldKey(int slot, BarRange range) {
     currentRange = range;
+    hasStaleTimelines = false;
     int earlierRowCount = INITIAL_EARLIER_ROW_COUNT;
     if (!loadKey(slot, range, earlierRowCount)) {
       return;
     }
-    for (AggregateFolder folder : folders) {
-      while (!folder.tryFoldKey(slot, range)) {
+    for (int index = 0; index < folders.length; index++) {
+      while (!folders[index].tryFoldKey(slot, range)) {
+        hasStaleTimelines |= index > 0;
         earlierRowCount = Math.multiplyExact(earlierRowCount, EARLIER_ROW_GROWTH_FACTOR);
         loadKey(slot, range, earlierRowCount);
       }
@@ -141,8 +146,12 @@ public final class KeyFolder {
     long endTime = requireNonNull(currentRange).getEndTime();
     boolean isResolved = readers[0].getTable().rowCount > 0;
     for (int index = 0; isResolved && index < timelines.size(); index++) {
-      timelines.get(index).sweepThroughTime(endTime);
-      isResolved = !timelines.get(index).needsEarlierRows(0, endTime);
+      LatestTimeline timeline = timelines.get(index);
+      if (hasStaleTimelines) {
+        timeline.restart();
+      }
+      timeline.sweepThroughTime(endTime);
+      isResolved = !timeline.needsEarlierRows(0, endTime);
     }
     long bound = Long.MAX_VALUE;
     for (int index = 0; index < readers.length; index++) {
