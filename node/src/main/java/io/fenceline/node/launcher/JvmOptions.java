@@ -35,9 +35,12 @@ final class JvmOptions {
           "-XX:Tier3MinInvocationThreshold=5",
           "-XX:Tier3CompileThreshold=200");
 
-  /** Batch threads have the lowest Java priority, so streams and lease renewals preempt them. */
+  /**
+   * Batch threads have the lowest Java priority, so streams and lease renewals preempt them. It is
+   * only nice 5, because a starved thread delays every safepoint.
+   */
   private static final List<String> THREAD_PRIORITY_OPTIONS =
-      List.of("-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10");
+      List.of("-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=5");
 
   private static final int MAX_SMALL_CLUSTER_CORE_COUNT = 8;
 

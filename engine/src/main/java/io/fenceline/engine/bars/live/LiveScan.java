@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -32,6 +33,7 @@ final class LiveScan {
   private final List<Node.Aggregate> aggregates;
   private final Schedule schedule;
   private final ShardKeys keys;
+  private final IntPredicate isSelectedSlot;
   private final Map<String, Long> reaches = new HashMap<>();
   private final List<LiveDataset> inputs;
   private final List<SingleCell> cells;
@@ -56,6 +58,7 @@ final class LiveScan {
     this.aggregates = aggregates;
     this.schedule = schedule;
     this.keys = keys;
+    isSelectedSlot = keys.createFilter(aggregates.getFirst().input().keys());
     Map<Input, Long> reachByInput = new InputUsage(aggregates).getReaches();
     reachByInput.forEach((input, reach) -> reaches.put(input.name(), reach));
     inputs = reachByInput.keySet().stream().map(datasets).toList();
@@ -133,7 +136,7 @@ final class LiveScan {
 
   /** Notes a change before the view applies it. */
   void markChanged(int slot, long eventTime) {
-    if (eventTime > releasedTime) {
+    if (eventTime > releasedTime || !isSelectedSlot.test(slot)) {
       return;
     }
     LongOpenHashSet times = changedTimesBySlot.computeIfAbsent(slot, _ -> new LongOpenHashSet(2));
@@ -152,6 +155,9 @@ final class LiveScan {
     Arrays.setAll(updates, _ -> new BarUpdate(nextStep, lastCellCount + lastCellCount / 8));
     var range = new BarRange(schedule, nextStep, 1, 0);
     for (int slot = 0; slot < keys.getSlotCount(); slot++) {
+      if (!isSelectedSlot.test(slot)) {
+        continue;
+      }
       folder.foldKey(slot, range);
       summaries.recordFold(slot, nextStep);
       for (int index = 0; index < updates.length; index++) {
