@@ -1,0 +1,90 @@
+# Checking the promises from clients' histories
+
+The simulation drives the state machines, but not JRaft, RocksDB, the sockets, the pack files or the
+engine. The promises are about what clients see from all of them together. This check was written by
+someone who wrote none of the system.
+
+## What is promised
+
+Besides the six promises ([guarantees](../docs/guarantees.md)), the manual promises these, and the
+campaign checks them:
+
+| promise | check |
+|---|---|
+| A repeated idempotency key returns the first run | `RESULTS_STAY_VISIBLE` |
+| A succeeded run has all its windows; a broken download is never taken for a whole one | `RESULTS_STAY_VISIBLE`, `VALUES_ARE_POINT_IN_TIME` |
+| Provenance survives a roll-up | `RESULTS_ARE_IMMUTABLE` |
+| An import is atomic and can be repeated; a repeated batch gets its first known time; a refused batch is not stored | `INPUT_IS_RECORDED_ONCE` |
+| Compaction keeps every version, its order and old snapshots | `INPUT_IS_RECORDED_ONCE`, `VALUES_ARE_POINT_IN_TIME` |
+| Nothing is added at or before a frontier | `SNAPSHOTS_ARE_COMPLETE` |
+| A cancelled or failed run can be retried | `CLIENTS_FINISH` |
+| A node with an old, empty or corrupt disk only needs starting | `NODES_RECOVER`, reported by the injector |
+
+## Design
+
+- **The recorder has its own HTTP client.** The Java client hides its retries, and the checker must know
+  whether a refusal followed a transmission with an unknown outcome.
+- **Expected values come from what clients sent**, not from the export. The export only decides whether
+  a batch with an unknown outcome was recorded. Values are integers, so the comparison is exact.
+- **Partitions are a loopback proxy** that holds bytes and delivers them after healing, as TCP would.
+  That needs no privileges, and produces the late messages that zombies send.
+- **Crash points are a Java agent** that instruments 22 named steps, so production code has no switches.
+  `StepTest` fails when a rename would silently disable one.
+- **Each role has its own sequence of faults**, so up to four overlap. The cluster is then seldom
+  healthy: 9 commits a fault, against 34 with two at once. Both were run.
+
+## Runs
+
+The machine's 32 cores were shared with builds and benchmarks, at load averages of 50 to 330, so the
+times say little about an idle cluster. Clusters have 3 or 5 coordinators, 4 stores, 2 gateways and 3
+workers.
+
+| seeds | seconds | faults | result |
+|---|---|---|---|
+| 1, 2 | 60 | 131 | no violation |
+| 3 to 5 | 330 | about 660 | **two clusters lost their quorum for good** (finding 1) and were stopped; seed 4 passed |
+| 6 to 8, two faults at once | 240 | 243 | finding 1 again; **two streams failed needlessly** (finding 2); finding 3 |
+| 3 to 5, after fix 1 | 400 | 695 | one false alarm (below), no violation; finding 2 in responses |
+| 9, 10, after fix 2 | 270 | 388 | no violation, failed run or internal error |
+
+## Findings
+
+No run showed a wrong value, a lost or repeated input, a changed result or an accepted stale write.
+
+1. **One flipped bit stopped a cluster.** In a coordinator's one-byte `format_version`, it looked like a
+   newer release, so the node refused to start instead of discarding its state. The vote gate then kept
+   the next restarted peer out too. The file is now redundant, and damage is quarantined.
+2. **Unreachable was reported as lost.** With four stores, one never had the blob and said so, while the
+   three holders were restarting. The read failed with the permanent `BLOB_NOT_FOUND`: clients got status
+   500, and three such attempts failed a live stream. A test with three stores and three copies cannot
+   show this. A blob is now lost only if every store has answered.
+3. **A compaction read its manifest before it had the lease**, so it could read blobs that another had
+   just retired, and answered 500. The cause was inferred from the code and the timing.
+
+## Mistakes of the harness
+
+- **It passed a build without the token checks** (29 faults). Zombies woke after their successors had
+  committed, so the order check rejected them anyway: a count of rejected zombies does not show that
+  fencing works. `ZOMBIE_COMMIT` now pauses a worker before its commit, holds the successor before its
+  own, and resumes the zombie first. The same mutation then failed with four such faults: it published
+  blobs that the stores collected, and `CLIENTS_FINISH` reported the unreadable windows. A build without
+  the known-time filter failed at once, with 565 violations.
+- **It read a missing metric as 0.** A starting coordinator has no `recovering_group_count` yet, so the
+  next fault began before it had caught up, which the manual forbids.
+- **It reported a recovery of 62.6 s** that took at most 21.3 s. A recomputation had confirmed 423
+  windows, which leaves no provenance, and the checker measured to the end of the whole task. A later
+  attempt's start now counts as evidence of that commit. The limit is unchanged, and the saved histories
+  were checked again, not rerun.
+
+## Not covered
+
+- SIGKILL keeps the page cache, so a missing fsync is invisible here. That needs `FaultHistory` and a
+  real power loss.
+- Full and slow disks are injected at the write calls of stores and coordinators. Workers' and gateways'
+  disks get no faults.
+- A worker verifies a cached segment when it downloads it, and then maps it. Later corruption of that
+  file would not be noticed.
+- A majority's clocks jump by at most 3 s; a minority's by up to a year. A large forward jump of the
+  majority stalls live frontiers until real time catches up.
+- The load is small (6 keys, about 150 records a second) and has one flow shape over one input. Kafka,
+  backfills, membership changes and restores have only their own tests.
