@@ -161,8 +161,7 @@ final class AttemptCommands {
         .tasks
         .findOldestRecoveringTask()
         .filter(task ->
-            time.elapsedNanos() - requireNonNull(task.recovery()).startNanos()
-                >= RECOVERY_TIMEOUT_NANOS);
+            requireNonNull(task.recovery()).getDurationNanos(time) >= RECOVERY_TIMEOUT_NANOS);
   }
 
   private static RunFailure describeFailure(ErrorCode errorCode, Task task, String problem) {

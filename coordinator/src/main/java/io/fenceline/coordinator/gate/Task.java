@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.gate;
 
+import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
@@ -34,16 +35,23 @@ public record Task(
    * The consecutive attempts that ended without progress.
    *
    * @param startNanos the end of the first, from which the recovery deadline counts
+   * @param startWallNanos the same moment as a wall time, which also runs while all replicas are
+   *     down
    * @param errorCount those that reported an error other than a transient one
    * @param lostLeaseCount those that expired or were revoked
    */
   public record Recovery(
       long startNanos,
+      long startWallNanos,
       int attemptCount,
       int errorCount,
       int lostLeaseCount,
       Attempt lastAttempt,
-      String lastMessage) {}
+      String lastMessage) {
+    long getDurationNanos(LogTime time) {
+      return Math.max(time.elapsedNanos() - startNanos, time.wallNanos() - startWallNanos);
+    }
+  }
 
   public int getAttemptIndex() {
     return recovery == null ? 0 : recovery.attemptCount();

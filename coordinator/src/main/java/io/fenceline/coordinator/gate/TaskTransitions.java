@@ -45,13 +45,15 @@ final class TaskTransitions {
       Task task, AttemptEvent.Type type, RunFailure cause, long endNanos, LogTime time) {
     endAttempt(task, type, cause.message(), time);
     Task.Attempt attempt = requireNonNull(task.attempt());
+    long endWallNanos = time.wallNanos() - (time.elapsedNanos() - endNanos);
     Task.Recovery previous =
         Objects.requireNonNullElse(
-            task.recovery(), new Task.Recovery(endNanos, 0, 0, 0, attempt, ""));
+            task.recovery(), new Task.Recovery(endNanos, endWallNanos, 0, 0, 0, attempt, ""));
     boolean isReported = type == AttemptEvent.Type.FAILED;
     var recovery =
         new Task.Recovery(
             previous.startNanos(),
+            previous.startWallNanos(),
             previous.attemptCount() + 1,
             previous.errorCount() + (isReported && !cause.errorCode().isRetryable() ? 1 : 0),
             previous.lostLeaseCount() + (isReported ? 0 : 1),

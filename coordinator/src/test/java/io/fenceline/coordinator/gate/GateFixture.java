@@ -63,6 +63,7 @@ public final class GateFixture implements TimeSource {
   public final InMemoryGroup<GateEntry, GateMachine> group;
   public final GateShard shard;
   private long nowNanos;
+  private long downtimeNanos;
   private int runCount;
 
   GateFixture() {
@@ -81,7 +82,7 @@ public final class GateFixture implements TimeSource {
 
   @Override
   public long getWallNanos() {
-    return 1_800_000_000 * Times.SECOND + nowNanos;
+    return 1_800_000_000 * Times.SECOND + nowNanos + downtimeNanos;
   }
 
   @Override
@@ -97,6 +98,11 @@ public final class GateFixture implements TimeSource {
   /** Advances time as during a loss of quorum: no entry is logged. */
   void advanceTimeWithoutEntries(Duration duration) {
     nowNanos += duration.toNanos();
+  }
+
+  /** Advances only the wall clock, as while every replica is down. */
+  void addDowntime(Duration duration) {
+    downtimeNanos += duration.toNanos();
   }
 
   public <R> R call(GroupRequest<R> request) {

@@ -96,6 +96,17 @@ class RecoveryTest {
   }
 
   @Test
+  void downtimeOfAllReplicasCountsTowardDeadline() {
+    gate.revokeLease(lease);
+
+    gate.addDowntime(Duration.ofSeconds(15));
+    gate.advanceTime(Duration.ofSeconds(41));
+
+    assertThat(gate.getRun(runId).failure().errorCode())
+        .isEqualTo(ErrorCode.TASK_DEADLINE_EXCEEDED);
+  }
+
+  @Test
   void settlesOverdueTasksBeforeFirstCommandAfterLossOfQuorum() {
     gate.advanceTimeWithoutEntries(Duration.ofMinutes(5));
 
