@@ -24,7 +24,10 @@ All failures were in one invariant, `RECOVERY_MEETS_DEADLINE`.
    traced, the only reachable replica restarted and resumed the clock from its last entry. So the
    first guess did describe a real defect, for a restart of every reachable replica. The ticks are back (63c5b01).
 
+Seeds 0 to 1,000,999 then passed. The scheduler's fair queue and the wall-clock deadline (ee567b6)
+changed after that sweep.
+
 ## Can it fail?
-`bin/check-mutations` removes one check at a time from a copy of the tree. Removing the commit's token
-check takes two edits: with the plain check deleted, a zombie's commit finds no task and halts the
-machine, which proves nothing about the invariant.
+`bin/check-mutations` removes one check at a time from a copy of the tree; all 8 mutations are
+caught. Removing the commit's token check takes two edits: with the plain check deleted, a zombie's
+commit would find no task and halt the machine, which proves nothing about the invariant.
