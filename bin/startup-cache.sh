@@ -20,5 +20,8 @@ add_startup_cache() {
   if [[ -r $cache_file ]]; then
     # The JVM would report a cache that it cannot use on stdout, among the command's data.
     java_options+=("-XX:AOTCache=$cache_file" '-Xlog:aot*=off,cds*=off')
+    # The JVM would compile all that was hot in the training, which a short command never repays.
+    java_options+=(-XX:+IgnoreUnrecognizedVMOptions -XX:+UnlockDiagnosticVMOptions)
+    java_options+=(-XX:-AOTReplayTraining)
   fi
 }

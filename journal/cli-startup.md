@@ -34,8 +34,29 @@ cached, but 169 of its classes were loaded from the jar, presumably because thei
 too old. Jackson and the URL handler now load on two other threads meanwhile; that gain was not
 measured by itself.
 
-## Result
+Through `bin/fenceline`, three trials then gave 470, 548 and 520 ms at load averages of 45 to 49.
 
-Through `bin/fenceline`, three trials gave 470, 548 and 520 ms at load averages of 45 to 49. That
-misses the target, and an idle machine has not been measured. The next step would be to repackage
-picocli with a newer class file version.
+## Caching picocli, and compiling less
+
+The guess about picocli was right. After `ClassVersionUpgrade` gave its classes stack maps (ee55c7f),
+none was loaded from the jar, and its position on the class path no longer mattered. A call still used
+1.7 s of CPU in 0.47 s, so the compilers were next: the cache also holds the training's profiles, which
+make the JVM compile eagerly.
+
+`cluster status` through `bin/fenceline`, run alternately on 24 shared vCPUs:
+
+| Trial | Variant | Wall ms | CPU ms |
+| --- | --- | --- | --- |
+| 9 calls, load average 60 | picocli as published | 558 (497-885) | 1,888 |
+| | picocli upgraded | 465 (395-496) | 1,692 |
+| | a later build of the same | 481 (430-515) | 1,672 |
+| | and C1 only | 493 (386-531) | 1,329 |
+| 7 calls, load average 30 | picocli upgraded | 470 (378-640) | 1,645 |
+| | and no replay of the profiles | 408 (346-459) | 1,274 |
+| | and a fixed archive address | 447 (372-503) | 1,343 |
+| | and C1 only | 374 (345-451) | 1,007 |
+| | the script and a JVM that maps the cache and exits: the floor | 147 (106-167) | 263 |
+
+The launcher keeps the upgrade, turns the replay off, and uses C1 only for commands that transfer
+little data. The fixed address again gained nothing. Of what remains, about 100 ms pass between
+picocli's initialization and the end of its first `CommandLine` constructor.

@@ -25,6 +25,20 @@ sends. A loopback socket carries about 2 GB/s for each core, four times what Arr
 is still decoded to a `String` and encoded again, and each value is copied several times; writing
 Arrow buffers straight from the blob would remove both, at the price of a second path for one format.
 
+## Into a Python frame
+
+`benchmarks/python_download.py` downloads 4 million rows, 228 MB of Arrow. I expected Python's HTTP
+stack to be the limit, but it used 0.23 s of CPU and curl was hardly faster. In a profile of the
+gateway's sending thread, about half the samples were in gathering and encoding keys. Since 7345050,
+windows with the same keys share dictionary entries, and each is encoded once a batch.
+
+| MB/s, median of 7, on 8 vCPUs of a saturated machine | Arrow | Polars | pandas |
+| --- | --- | --- | --- |
+| Before | 399; 389 | 361; 412 | 418; 441 |
+| After | 431 | 404 | 413 |
+
+Single downloads ranged from 231 to 601 MB/s, so this does not establish a gain.
+
 ## A tiny run
 
 A submission made five calls in sequence: read the snapshot, read the cluster's load, submit, register
