@@ -26,3 +26,20 @@ The property `fenceline.compaction.manual` exists because a test cannot otherwis
 
 ## Kafka
 A source is an ordinary producer whose batches carry its offsets as a checkpoint. There is no consumer group: rendezvous hashing picks a gateway, and the fence token makes a wrong pick harmless. One gateway reads all of a topic's partitions, which bounds a source's rate by one core's JSON parsing.
+
+## Where a window's lag goes
+Median milliseconds after the as-of time, from temporary timestamps in `LiveBenchmark` (150,000 events/s, 8,000 keys, the whole cluster on 8 vCPUs of a busy host, 40 to 80 s after its start):
+
+| Step | One folder thread | Four shards |
+|---|---|---|
+| The frontier reaches the worker | 7 | 11 |
+| The step is folded | 73 | 73 |
+| Evaluated | 80 | 84 |
+| Staged on three stores | 97 | 104 |
+| Committed | 107 | 120 |
+| Sent to the subscriber | 117 | 129 |
+
+The expected gain of sharding did not show, but the host's load doubled between the two runs. A cluster that young took about 6.5 of its 8 cores, and 2.1 after six minutes, so a short run probably measures the JIT compiler. In the warm profile, closing a step is 31% flushing buffered rows, 28% revisions and 41% new cells; only the last has to wait for the as-of time.
+
+## Thirty minutes
+The blobs on a store stayed between 491 and 1,124, but its files grew from 31 to 387, because each compacted segment is a file: one for every 15 MB of recording. A flat count would need ever larger segments, which stage 1 does not want.
