@@ -63,7 +63,8 @@ public final class BarBlockComputer {
           requireNonNull(group.extent().segments().get(name)).stream().map(loader::load).toList();
       segments.put(
           name,
-          SmallSegments.combine(loaded, range.getStartTime(reach.getValue()), range.getEndTime()));
+          SmallSegments.combine(
+              loaded, reach.getKey(), range.getStartTime(reach.getValue()), range.getEndTime()));
     }
     return segments;
   }
