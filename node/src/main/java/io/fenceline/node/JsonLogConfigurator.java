@@ -21,6 +21,10 @@ import java.util.Map;
  * and libraries at WARN. The system property {@code logback.configurationFile} replaces all this.
  */
 public final class JsonLogConfigurator extends ContextAwareBase implements Configurator {
+  /** Caffeine prints each failed load, which its caller reports too, as a plain stack trace. */
+  private static final java.util.logging.Logger CACHE_LOGGER =
+      java.util.logging.Logger.getLogger("com.github.benmanes.caffeine");
+
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
     if (System.getProperty("logback.configurationFile") != null) {
@@ -38,6 +42,7 @@ public final class JsonLogConfigurator extends ContextAwareBase implements Confi
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(appender);
     root.setLevel(Level.WARN);
+    CACHE_LOGGER.setUseParentHandlers(false);
     loggerContext.getLogger("com.alipay.sofa.jraft").setLevel(Level.ERROR);
     loggerContext
         .getLogger("io.fenceline")

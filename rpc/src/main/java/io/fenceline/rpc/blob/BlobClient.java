@@ -107,7 +107,7 @@ public final class BlobClient {
             new ReadBlob(blobRef.blobId(), blobRef.byteCount()),
             ranked,
             READ_HEDGE_DELAY.plusSeconds(blobRef.byteCount() / MIN_READ_BYTES_PER_SECOND))) {
-      while (ensurePendingRead(call)) {
+      while (!isProbablyRetired(blobRef, stores, call) && ensurePendingRead(call)) {
         var reply = call.pollReply();
         if (reply.isPresent() && verifyCopy(blobRef, call, reply.get())) {
           return reply.get().value().getBytes();
@@ -117,6 +117,15 @@ public final class BlobClient {
           classifyReadFailure(blobRef, ranked, call),
           "No store returned blob %s: %s".formatted(blobRef.blobId(), call.describeFailures()));
     }
+  }
+
+  /** Spares the reader of an outdated manifest the connection timeouts of stores that are down. */
+  private static boolean isProbablyRetired(
+      BlobRef blobRef, List<NodeStatus> stores, HedgedCall<Payload> call) {
+    List<NodeInfo> upStores =
+        stores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
+    return upStores.stream().allMatch(call::lacksCopy)
+        && upStores.stream().anyMatch(store -> blobRef.storeIds().contains(store.nodeId()));
   }
 
   /** A blob counts as lost only if every store has answered. */

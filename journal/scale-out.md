@@ -1,0 +1,70 @@
+# Scale-out: 3 billion records and 1,000 nodes
+
+All runs used separate 8-vCPU virtual machines with TLS. Their network is tunnelled, with a round trip
+of at least 2 ms, and the tunnel takes up to 1.3 cores of a busy machine. Each figure is one run.
+
+## The first cold run over 3 billion rows failed
+
+The import took 131 s. The daily flow then published nothing, and failed at its deadline with 126
+revocations. The workers' virtual-thread carriers had spent their time on TLS, hashing and cache files.
+Pings were late, so the owners of bar blocks looked dead, and every worker began to download whole
+lookbacks itself. The fallback that made one paused worker harmless multiplied the load when all were
+busy. After the change in [shared-bar-blocks](shared-bar-blocks.md), and with one worker a machine
+instead of two, the run took 19.6 s cold and 5.1 to 5.6 s with segments cached.
+
+## Commit rate on 1,000 nodes
+
+Each commit here is a whole run: submission, grant, computation, 3 copies and commit.
+
+| step | machines | result |
+|---|---|---|
+| first attempt | 16 | run p99 2.1 s at 500 runs/s. At 1,000 the rate fell to 1 run/s and did not recover |
+| fewer connection attempts, and no optimizing compiler in dense workers (f77d1d0) | 16 | run p99 117 ms at 500. At 1,000 it collapsed for a minute, failed 35 runs, then held 1,200 |
+| slow start, at most 32 cache lookups a placement (2ee1cb7) | 16 | no collapse, but only 800 to 1,280 |
+| candidates chosen once a dispatch; gateways on their own machines | 28 | still behind at 1,000 |
+| the same build, without the machine that had 57% CPU steal | 27 | 2,000 held, 2,600 at most |
+
+The changes in one row were not measured separately.
+
+- **A handshake storm.** 96 workers shared 8 cores, so a TLS handshake took longer than the 250 ms after
+  which a store counts as unresponsive. The caller tried the next store, which needed another handshake,
+  and after 8 s the transport restarted handshakes that were in progress. Now a call starts with 4
+  candidates and gains one a second or at a definite failure, and a late ping does not end a handshake.
+- **Cold workers.** A rise in latency made the scheduler use more workers. Each new one cost seconds of
+  CPU before its first millisecond task, which raised latency again. At most 16 cold workers now take
+  short tasks at once.
+- **Placement cost.** At 1,200 runs/s no machine was busy. Five of six stack samples of the scheduler
+  were in the cache affinity of each of 960 workers.
+- **Our own regression.** The first slow start rescanned all workers for each refused run in each cycle.
+- **A wrong guess.** A coordinator heap of 909 MB looked like a leak. After a collection it held 111 MB.
+- **The last limit was not in the code.** The catalog's leader ran on a machine that lost 56 to 58% of its
+  time to other tenants. We changed the topology once before we believed that column.
+
+At 2,600 runs/s the coordinators' machines were 58 to 78% busy, and commit p99 was between 50 and 100 ms
+at every rate from 1,000 up. One commit crosses the tunnel four times and waits for an fsync; at 500
+runs/s, 99.6% took under 25 ms. Slow start also means that this load used only part of the 2,880 slots.
+
+## Faults at 1,000 runs/s
+
+Pausing 317 workers for 25 s left the rate above 97%, and cutting off 3 machines above 86%. Destroying
+the scheduler's coordinator and a machine with 3 stores halved it for 4 s. Repair made 442,755 copies in
+215 s: each store sends one blob at a time, after a 30 s delay.
+
+The history checker found no violation, but two of its runs failed at their deadline a minute after the
+stores were gone. The logs show each owner of a bar block being abandoned after 5 s without progress. Our
+reading is that the segment had been compacted away, and that learning so took two 3 s connection
+timeouts to the destroyed machine, so nobody reloaded the manifest. A read now stops once every store that
+is up lacks the blob. We did not repeat the 1,000-node run after that change.
+
+## The desk on separate machines
+
+The first run on 32 cores was saturated: interactive p50 6.8 s and p99 161 s, and a sweep of 209 s. The
+feed and 50 streams alone took about 11 cores. On 128 cores the same load gave 0.46 s and 4.8 s, with the
+tail in the runs that download a value for each instrument. At 2 runs/s on 32 cores without sweeps, p50
+fell from 2.0 to 0.45 s and p99 from 21 to 4.6 s after a set of changes that included tighter packing of
+streams, lower priority for batch threads and the optimizing compiler in coordinators; the second run
+also warmed up 30 s longer.
+
+Skipping the keys that a narrow stream does not select took the median lag of 1,000 streams from 382 to
+276 ms, and p99 from 599 to 542 ms. The machines were two thirds idle: all 1,000 windows close in the
+same instant and queue through staging and commit together.
