@@ -39,5 +39,5 @@ commits/s at its peak.
 ## 25 million publications
 One coordinator, 8 shards, no roll-ups. Over ten intervals of 2.5 million commits, the live heap stayed
 at 40 to 46 MB and the CPU time at 97 to 114 µs a commit, without a trend. Latency followed the CPU
-that the run could get: p50 was 23 to 25 ms at 15 and at 25 million on 8 reserved cores, and up to
+that the run could get: p50 was 23 to 25 ms at 15 and at 25 million on 8 pinned cores, and up to
 125 ms on shared ones. The restart after SIGKILL took 12.4 s.

@@ -37,3 +37,5 @@ as the stores do (56 files of 4 MiB, 16 threads, file and directory fsync), thre
 
 Only its first, discarded round was slow when buffered (343 ms), which suggests that `dd` measured the
 virtual machine's first touch of each page. Direct writes would also send the first read to the disk.
+
+[Garbage collection](garbage-collection.md) has the measured heap per blob and reclaim times.

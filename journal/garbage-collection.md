@@ -1,0 +1,43 @@
+# Garbage collection under load
+
+**Problem.** With 30% of the writers killed mid-write, 99% of their staged bytes must leave the disk
+within 60 s of their leases' end, and commit p99 may at most double meanwhile.
+
+`GarbageBenchmark` runs real coordinators and stores. Seven writers commit 210 windows a second,
+open-loop. Three others are processes that stage as fast as they can until SIGKILL. Every run below is
+a single one, on 8 pinned vCPUs of a machine with a load average of 90 to 300, and they did not
+alternate. Reclaim times are therefore better established than latency ratios.
+
+## What was wrong
+
+| Finding | How we knew | Change (3ad427f) |
+|---|---|---|
+| A store asked for the verdict of every pending blob each second, and summed their sizes for each heartbeat | reading the code | Parts commit in order, so after a pending part the rest of that attempt is skipped. The sum is a counter |
+| Blobs were deleted in hash order, so all packs crossed the rewrite threshold while they still held dead blobs | reading the code | Delete in staging order |
+| Packs that mix orphans with committed windows can stay below 80% garbage, and waited for the 30 s pass | the ratio of the two write rates | 50% and 20 s |
+| At most 32 small blobs shared an fsync, and a writer could wait for fsyncs after its own | 150,000 blobs were not staged within a run's limit of 118 s | Virtual threads, and the fsync outside the lock |
+
+I blamed the fsyncs for the slow staging, but one took only 0.9 ms. With that change alone the blobs
+were staged in 47 s, at less than half the load average, so its own gain is not established.
+
+## Runs
+
+| Orphans | Collector | 99% reclaimed | Commit p99 ms: before | staging | reclaiming | after |
+|---|---|---|---|---|---|---|
+| 150,000 of 1 kB | old | 17.7 s | 80 | 234 | 751 | 73 |
+| 150,000 of 1 kB | new | 26.3 s | 99 | 269 | 60 | 21 |
+| 1,000,000 of 1 kB | new | 17.5 s | 145 | 229 | 128 | 40 |
+| 3 rounds of 6.9 GB on disk | new | 3.4, 3.4, 3.6 s | 77 | 184, 133, 165 | 88, 45, 38 | 23 |
+
+The first baseline comes after only 10 s of warm-up. Against it, the new collector stays within
+double; against the last one, which is the fair comparison, p99 is 1.6 to 3.8 times as high. The
+collector sends its batches back to back, so the next step is to pace them, within the 30 s or more
+that the limit leaves. That has not been tried.
+
+Two further runs on unpinned cores were starved: 100,000 blobs took 206 s to stage and 34 s to reclaim
+while commits fell more than a minute behind, and a run of a million was abandoned.
+
+## Heap
+
+Three stores held 3.15 million copies in 990 MB after a full collection: 314 bytes a blob. The index is
+ordinary objects in three collections; primitive arrays for each attempt would need about a tenth.
