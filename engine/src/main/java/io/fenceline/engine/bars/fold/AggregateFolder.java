@@ -5,12 +5,7 @@ interface AggregateFolder {
   /** Returns false, having emitted nothing, if the result needs earlier rows than were loaded. */
   boolean tryFoldKey(int slot, BarRange range);
 
-  /** Turns a non-finite value into null, and -0 into 0. */
-  static double normalizeValue(double value) {
-    return Double.isFinite(value) ? value + 0.0 : Double.NaN;
-  }
-
-  /** Compares normalized values. */
+  /** Compares canonical values. */
   static boolean isSameValue(double left, double right) {
     return Double.doubleToRawLongBits(left) == Double.doubleToRawLongBits(right);
   }

@@ -1,7 +1,7 @@
 package io.fenceline.engine.bars.fold;
 
+import static io.fenceline.core.result.WindowResult.canonicalizeValue;
 import static io.fenceline.engine.bars.fold.AggregateFolder.isSameValue;
-import static io.fenceline.engine.bars.fold.AggregateFolder.normalizeValue;
 
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 import io.fenceline.flow.kernel.aggregate.FoldSummary;
@@ -40,7 +40,8 @@ final class CellFolder implements AggregateFolder {
     maskInvisibleRows(values);
     for (int cell = 0; cell < table.cellCount; cell++) {
       double value =
-          normalizeValue(kernel.fold(values, table.cellStarts[cell], table.cellStarts[cell + 1]));
+          canonicalizeValue(
+              kernel.fold(values, table.cellStarts[cell], table.cellStarts[cell + 1]));
       lastResult = value;
       if (!Double.isNaN(value)) {
         sink.addCell(slot, table.cellBars[cell], value);
@@ -106,7 +107,8 @@ final class CellFolder implements AggregateFolder {
         applyChange((int) table.changes[position++], values);
       } while (position < end && table.changes[position] >>> 32 == step);
       double value =
-          normalizeValue(kernel.refold(values, table.cellStarts[cell], table.cellStarts[cell + 1]));
+          canonicalizeValue(
+              kernel.refold(values, table.cellStarts[cell], table.cellStarts[cell + 1]));
       if (!isSameValue(value, previousValue)) {
         sink.addRevision(slot, table.cellBars[cell], step, value);
         previousValue = value;

@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars.fold;
 
+import io.fenceline.core.result.WindowResult;
 import io.fenceline.flow.kernel.aggregate.FoldSummary;
 import java.util.List;
 
@@ -17,6 +18,6 @@ public record CellSummary(long firstTime, long lastTime, List<FoldSummary> aggre
   }
 
   public double getValue(int aggregateIndex) {
-    return AggregateFolder.normalizeValue(aggregates.get(aggregateIndex).getResult());
+    return WindowResult.canonicalizeValue(aggregates.get(aggregateIndex).getResult());
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.fold;
 
 import static io.fenceline.engine.bars.fold.BarRange.NEVER;
 
+import io.fenceline.core.result.WindowResult;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 
 /** Computes an aggregate of the last record at or before each bar end. Not thread-safe. */
@@ -55,6 +56,6 @@ final class LatestFolder implements AggregateFolder {
       return Double.NaN;
     }
     long ageNanos = barEnd - timeline.getEventTime(interval);
-    return AggregateFolder.normalizeValue(kernel.computeValue(value, ageNanos));
+    return WindowResult.canonicalizeValue(kernel.computeValue(value, ageNanos));
   }
 }
