@@ -6,7 +6,7 @@ The targets are 25,000 fenced commits/s on one shard and 110,000 over all. The f
 
 Each row below is one run: the range of three intervals, 1,000 closed-loop streams, three coordinators
 and the client together on 8 virtual cores. The machine's other 24 cores were busy, with a load average
-of up to 180, and rows 2 to 4 ran under a profiler. The versions were not alternated, so small
+of up to 260, and rows 2 to 4 ran under a profiler. The versions were not alternated, so small
 differences mean little.
 
 | version | commits/s | CPU of the 3 coordinators, µs a commit |
@@ -15,6 +15,7 @@ differences mean little.
 | leases, tasks and cursors written only at checkpoints: 2 puts (f60241a) | 14,700 to 15,400 | 385 to 432 |
 | binary hashes, array-shaped records, size-tiered compaction, larger memtables (35da497) | 16,300 to 17,800 | 273 to 290 |
 | puts in background batches, half as many snapshots (eb0c19f) | 17,700 to 19,400 | 253 to 278 |
+| the same gate code without the profiler (a231a24) | 22,000 to 23,500 | 224 to 238 |
 
 ## What the profiles showed
 - **Wrong guess: the puts dominate.** Removing five of seven gained almost nothing. Puts fell only from
