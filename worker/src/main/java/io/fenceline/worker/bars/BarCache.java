@@ -23,6 +23,7 @@ final class BarCache {
    */
   enum Origin {
     COMPUTATION,
+    LIVE_COMPUTATION,
     FETCH
   }
 

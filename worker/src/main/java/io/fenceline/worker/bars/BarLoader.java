@@ -7,6 +7,7 @@ import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.worker.task.TaskContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 public final class BarLoader {
   /** Bounds how long one task can keep others waiting for the scan threads. */
   private static final int MAX_PENDING_GROUP_COUNT = 32;
+
+  /** A stream that is further behind shares its scans among the workers, as a batch run does. */
+  private static final int MAX_URGENT_WINDOW_COUNT = 120;
 
   /** The size of a bar of 8,192 keys, which is assumed until a block has arrived. */
   private static final long ASSUMED_BAR_BYTE_COUNT = 64 << 10;
@@ -45,8 +49,11 @@ public final class BarLoader {
     Plan plan = task.getPlan();
     List<BarBlockGroup> groups =
         BarBlockPlanner.planGroups(plan, segments, firstWindow, maxLastWindow);
+    boolean isUrgent =
+        task.getRun().mode() == RunMode.LIVE
+            && maxLastWindow - firstWindow < MAX_URGENT_WINDOW_COUNT;
     List<List<BarBlock>> blocks =
-        loadPrefix(task, groups, plan.getSchedule().getLastBarOfWindow(minLastWindow));
+        loadPrefix(task, groups, plan.getSchedule().getLastBarOfWindow(minLastWindow), isUrgent);
     long lastWindow = maxLastWindow;
     if (blocks.size() < groups.size()) {
       long firstMissingBar = groups.get(blocks.size()).extent().firstBar();
@@ -58,7 +65,7 @@ public final class BarLoader {
   }
 
   private List<List<BarBlock>> loadPrefix(
-      TaskContext task, List<BarBlockGroup> groups, long lastRequiredBar) {
+      TaskContext task, List<BarBlockGroup> groups, long lastRequiredBar, boolean isUrgent) {
     List<List<BarBlock>> blocks = new ArrayList<>();
     Queue<List<CompletableFuture<BarBlock>>> pendingGroups = new ArrayDeque<>();
     long byteCount = 0;
@@ -68,7 +75,10 @@ public final class BarLoader {
           && pendingGroups.size() < MAX_PENDING_GROUP_COUNT
           && byteCount < maxByteCount) {
         BarBlockGroup group = groups.get(nextIndex);
-        pendingGroups.add(service.getBlocks(task.getRun().flow(), group));
+        pendingGroups.add(
+            isUrgent
+                ? service.getLiveBlocks(group)
+                : service.getBlocks(task.getRun().flow(), group));
         byteCount += group.extent().firstBar() > lastRequiredBar ? estimateByteCount(group) : 0;
       } else if (pendingGroups.isEmpty()) {
         return blocks;

@@ -4,10 +4,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
-import io.fenceline.core.segment.SegmentLoader;
-import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.block.BarBlock;
-import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
@@ -26,9 +23,6 @@ import io.fenceline.worker.task.BatchThreads;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -50,8 +44,8 @@ public final class BarService implements AutoCloseable {
   private final SegmentCache segments;
   private final BarCache cache;
   private final BlockOwners owners;
-  private final ExecutorService scanThreads;
-  private final Semaphore scanPermits;
+  private final ScanPool batchScans;
+  private final ScanPool liveScans;
   private final LongAdder computedBlockCount;
   private final LongAdder fetchedBlockCount;
 
@@ -69,9 +63,17 @@ public final class BarService implements AutoCloseable {
     int threadCount =
         Math.clamp(
             runtime.maxMemory() / HEAP_BYTES_PER_SCAN_THREAD, 1, runtime.availableProcessors());
-    scanThreads = Executors.newFixedThreadPool(threadCount, BatchThreads.createFactory("scan-"));
-    scanPermits = new Semaphore(2 * threadCount, true);
+
     computedBlockCount = context.getMetrics().getCounter("computed_bar_block_count");
+    batchScans =
+        new ScanPool(
+            segments, threadCount, BatchThreads.createFactory("scan-"), computedBlockCount);
+    liveScans =
+        new ScanPool(
+            segments,
+            Math.ceilDiv(threadCount, 2),
+            Thread.ofPlatform().daemon().name("live-scan-", 0).factory(),
+            computedBlockCount);
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
     context.getMetrics().registerGauge("bar_cache_bytes", cache::getByteCount);
     context.getRouter().register(GetBarBlocks.class, this::serveBlocks);
@@ -81,10 +83,17 @@ public final class BarService implements AutoCloseable {
   /** Returns a future for each of the group's blocks. Never blocks. */
   List<CompletableFuture<BarBlock>> getBlocks(FlowDescriptor flow, BarBlockGroup group) {
     long rowCount =
-        listSegments(group).stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
+        ScanPool.listSegments(group).stream()
+            .mapToLong(segment -> segment.statistics().rowCount())
+            .sum();
     return rowCount < MIN_SHARED_ROW_COUNT
         ? getLocalBlocks(group)
         : cache.getBlocks(group, Origin.FETCH, missing -> fetchOrComputeBlocks(flow, missing));
+  }
+
+  /** Like {@link #getBlocks}, but computes here, and waits behind no batch work. */
+  List<CompletableFuture<BarBlock>> getLiveBlocks(BarBlockGroup group) {
+    return cache.getBlocks(group, Origin.LIVE_COMPUTATION, liveScans::computeBlocks);
   }
 
   /** Returns a count that grows while this worker's stage 1 advances for any task. */
@@ -94,7 +103,8 @@ public final class BarService implements AutoCloseable {
 
   @Override
   public void close() {
-    scanThreads.shutdownNow();
+    batchScans.close();
+    liveScans.close();
   }
 
   private long getLocalProgressCount() {
@@ -102,21 +112,7 @@ public final class BarService implements AutoCloseable {
   }
 
   private List<CompletableFuture<BarBlock>> getLocalBlocks(BarBlockGroup group) {
-    return cache.getBlocks(group, Origin.COMPUTATION, this::computeBlocks);
-  }
-
-  /** The permits let downloads run ahead of the scans, but not far. */
-  private List<BarBlock> computeBlocks(BarBlockGroup group) {
-    scanPermits.acquireUninterruptibly();
-    try {
-      SegmentLoader loader = segments.loadAll(listSegments(group));
-      List<BarBlock> blocks =
-          Futures.await(scanThreads.submit(() -> BarBlockComputer.computeBlocks(group, loader)));
-      computedBlockCount.add(blocks.size());
-      return blocks;
-    } finally {
-      scanPermits.release();
-    }
+    return cache.getBlocks(group, Origin.COMPUTATION, batchScans::computeBlocks);
   }
 
   private List<BarBlock> fetchOrComputeBlocks(FlowDescriptor flow, BarBlockGroup group) {
@@ -176,9 +172,5 @@ public final class BarService implements AutoCloseable {
 
   private static List<ContentHash> listBlockIds(BarBlockGroup group) {
     return group.aggregates().stream().map(group::getBlockId).toList();
-  }
-
-  private static List<SegmentRef> listSegments(BarBlockGroup group) {
-    return group.extent().segments().values().stream().flatMap(List::stream).toList();
   }
 }
