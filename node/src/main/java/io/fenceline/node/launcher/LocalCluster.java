@@ -151,8 +151,15 @@ public final class LocalCluster {
   /** Sends SIGKILL to all nodes at once, and waits for them to end. */
   public void kill() {
     List<NodeProcess> nodes = listNodes();
-    nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+    List<ProcessHandle> processes =
+        nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
     nodes.forEach(NodeProcess::kill);
+    // A dying process loses its command line, by which a node is found, before it has exited.
+    ProcessHandle.current()
+        .children()
+        .filter(processes::contains)
+        .forEach(child -> Futures.await(child.onExit()));
   }
 
   private static boolean hasExecutedJvm(NodeProcess node) {
