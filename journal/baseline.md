@@ -25,3 +25,6 @@ micromamba create -y -q -p .benchmark-env -c conda-forge python=3.12 polars pyar
 | import, once | 34.9 | 27.6 |
 
 A tiny run through HTTP took 0.050 (0.037 to 0.089), and a CLI call 1.04.
+
+Use this commit only for timing. Later testing found wrong results in its engine for flows other than
+these two ([evaluator](evaluator.md)), and later commits do not read its stored formats.
