@@ -47,6 +47,10 @@ workers.
 | 3 to 5, after fix 1 | 400 | 695 | one false alarm (below), no violation; finding 2 in responses |
 | 9, 10, after fix 2 | 270 | 388 | no violation, failed run or internal error |
 
+`FaultHistory` also ran for 480 s against three separate 2-core machines with TLS (commit f77d1d0),
+through 4 partitions, a power loss of one machine, and 3 of all machines that dropped unsynced writes.
+It found no violation or warning in 6,859 commits, and the longest recovery took 19.6 s.
+
 ## Findings
 
 No run showed a wrong value, a lost or repeated input, a changed result or an accepted stale write.
@@ -59,7 +63,11 @@ No run showed a wrong value, a lost or repeated input, a changed result or an ac
    500, and three such attempts failed a live stream. A test with three stores and three copies cannot
    show this. A blob is now lost only if every store has answered.
 3. **A compaction read its manifest before it had the lease**, so it could read blobs that another had
-   just retired, and answered 500. The cause was inferred from the code and the timing.
+   just retired, and answered 500. The cause was inferred from the code and the timing. It now checks
+   the manifest again under the lease.
+4. **The 60 s deadline ignored the time in which all coordinators were down**, so a 15 s restart extended
+   it to 70 s. This was found by reading, after recoveries of 52 and 54 s. The deadline now also counts
+   wall time.
 
 ## Mistakes of the harness
 
@@ -74,12 +82,12 @@ No run showed a wrong value, a lost or repeated input, a changed result or an ac
 - **It reported a recovery of 62.6 s** that took at most 21.3 s. A recomputation had confirmed 423
   windows, which leaves no provenance, and the checker measured to the end of the whole task. A later
   attempt's start now counts as evidence of that commit. The limit is unchanged, and the saved histories
-  were checked again, not rerun.
+  were checked again, not rerun. The gate's author reviewed the change and found it too lenient for
+  runs that reuse others' windows, so it applies only to replays and recomputations.
 
 ## Not covered
 
-- SIGKILL keeps the page cache, so a missing fsync is invisible here. That needs `FaultHistory` and a
-  real power loss.
+- SIGKILL keeps the page cache, so only those 4 power losses could have shown a missing fsync.
 - Full and slow disks are injected at the write calls of stores and coordinators. Workers' and gateways'
   disks get no faults.
 - A worker verifies a cached segment when it downloads it, and then maps it. Later corruption of that

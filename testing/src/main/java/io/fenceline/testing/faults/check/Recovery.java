@@ -70,11 +70,16 @@ record Recovery(Attempt attempt, long startTime, long endTime) {
         .flatMap(status -> Stream.ofNullable(status.finishTime()))
         .filter(time -> time >= startTime)
         .forEach(endTimes::add);
+    // Any other run also skips the windows that were published between two of its attempts.
+    boolean verifiesWindows =
+        statuses.stream()
+            .anyMatch(status -> List.of("replay", "recompute").contains(status.mode()));
     Attempt previous = null;
     for (Attempt next : successors) {
       listPublicationTimes(next, provenances).forEach(endTimes::add);
       // A verified window keeps its provenance, so only the next attempt's start shows that commit.
-      if (previous != null
+      if (verifiesWindows
+          && previous != null
           && previous.endTime() != null
           && !Objects.equals(previous.firstWindowEnd(), next.firstWindowEnd())) {
         endTimes.add(previous.endTime());

@@ -176,9 +176,12 @@ class CheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"72, 3, 0", "73, 3, 1", "72, 2, 1"})
+  @CsvSource({"replay, 72, 3, 0", "replay, 73, 3, 1", "replay, 72, 2, 1", "batch, 72, 3, 1"})
   void countsOnlyTimelyVerificationAsRecovery(
-      long secondEndTime, long thirdWindowEnd, int expectedViolationCount) {
+      String mode, long secondEndTime, long thirdWindowEnd, int expectedViolationCount) {
+    events.add(
+        new RunStatus(
+            createSpan(8), "other", "replay", FLOW, mode, 0, null, "running", 0, null, ""));
     events.add(
         new Attempt("replay", FLOW, 2, "range", 3, 2 * SECOND, 12 * SECOND, "expired", List.of()));
     events.add(
