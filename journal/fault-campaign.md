@@ -46,6 +46,7 @@ workers.
 | 6 to 8, two faults at once | 240 | 243 | finding 1 again; **two streams failed needlessly** (finding 2); finding 3 |
 | 3 to 5, after fix 1 | 400 | 695 | one false alarm (below), no violation; finding 2 in responses |
 | 9, 10, after fix 2 | 270 | 388 | no violation, failed run or internal error |
+| 3 to 7, commit a231a24, on 12 saturated cores | 400 | 855 | **one `CLIENTS_FINISH` violation** (finding 5); 2 runs failed at the deadline and were retried |
 
 `FaultHistory` also ran for 480 s against three separate 2-core machines with TLS (commit f77d1d0),
 through 4 partitions, a power loss of one machine, and 3 of all machines that dropped unsynced writes.
@@ -68,6 +69,9 @@ No run showed a wrong value, a lost or repeated input, a changed result or an ac
 4. **The 60 s deadline ignored the time in which all coordinators were down**, so a 15 s restart extended
    it to 70 s. This was found by reading, after recoveries of 52 and 54 s. The deadline now also counts
    wall time.
+5. **Open: a replay of 12,708 windows missed the client's 4-minute timeout** (seed 5). It had finished
+   41% of them and was still advancing, under continuous faults at a load average of up to 300. Whether
+   overload explains all of that is not known.
 
 ## Mistakes of the harness
 
