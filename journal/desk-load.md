@@ -35,8 +35,14 @@ In three profiles from that run, 25% to 53% of a worker's samples were in `Small
 
 I expected the filter to remove most of the cost, but it still decodes every row. The full run was not repeated with this change.
 
+## A scan pool for streams
+
+A stream's catch-up waited in the same low-priority queue as batch scans, often on another worker. It now
+scans locally on threads of its own. In 4 minutes on four saturated 8-core machines, with 4 workers killed
+and 4 paused, no stream stopped and the greatest lag was 6.8 s. The hardware and the length differ from the
+full run's, so this does not measure the change's own gain.
+
 ## What is left
 
-- A stream's catch-up scans wait in the same low-priority queue as batch scans.
 - Every worker with a stream or a standby folds the whole feed.
 - Flows share bars but no later node, so each run of a sweep computes `cs_rank(ret)` again.
