@@ -36,7 +36,7 @@ Categorical splits are refused. Both libraries can recode categories in their Py
 
 | design | µs a value | ns a split |
 |---|---|---|
-| one row at a time over node objects (commit baa104d) | 16.6 to 27.8 | 14 to 23 |
+| one row at a time over node objects (commit 568c724) | 16.6 to 27.8 | 14 to 23 |
 | 128 rows descend one level at a time, over flat arrays without branches | 2.6 to 4.8 | 2.1 to 4.0 |
 
 The first design waits on a mispredicted branch and dependent loads at each split. In the second, a missing value is replaced in advance by the infinity that selects its child, and the sign bit of threshold - feature is the child's index. Its floor is 5 loads and a store for each split, about 0.7 ns.
