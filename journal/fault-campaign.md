@@ -100,3 +100,12 @@ No run showed a wrong value, a lost or repeated input, a changed result or an ac
   majority stalls live frontiers until real time catches up.
 - The load is small (6 keys, about 150 records a second) and has one flow shape over one input. Kafka,
   backfills, membership changes and restores have only their own tests.
+
+## A further campaign, on 574662e
+
+Five clusters for 430 s on 20 cores. Four finished: 1,364 faults, no violation. In the fifth, a flipped bit
+hit the class name in a snapshot's metadata. JRaft throws for that, where it returns false for other damage,
+so the coordinator exited at each start instead of setting its state aside, and the next restart of a peer
+cost the quorum. That exception now counts as corruption. With the change, a coordinator started on a copy
+of the damaged directory. The change has no regression test, the campaign was not repeated after it, and
+other exceptions from a damaged metadata file may still prevent a start.

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.MessageClassNotFoundException;
 import io.fenceline.coordinator.raft.storage.GroupLogStorage;
 import io.fenceline.coordinator.raft.storage.GroupMetaStorage;
 import io.fenceline.coordinator.raft.storage.LogPosition;
@@ -102,11 +103,24 @@ public final class RaftMember {
       options.setInitialConf(toConfiguration(host.founders()));
     }
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    if (!node.init(options)) {
+    if (!initializeNode(options)) {
       throw new StorageException(
           "The snapshot and log of %s are inconsistent".formatted(groupId), true, null);
     }
     applier.markStarted();
+  }
+
+  /**
+   * JRaft throws for a damaged class name in a snapshot's metadata, and returns false for other
+   * damage.
+   */
+  private boolean initializeNode(GroupOptions options) {
+    try {
+      return node.init(options);
+    } catch (MessageClassNotFoundException e) {
+      throw new StorageException(
+          "The snapshot metadata of %s is corrupt".formatted(groupId), true, e);
+    }
   }
 
   void stopNode() {
