@@ -107,5 +107,6 @@ Five clusters for 430 s on 20 cores. Four finished: 1,364 faults, no violation. 
 hit the class name in a snapshot's metadata. JRaft throws for that, where it returns false for other damage,
 so the coordinator exited at each start instead of setting its state aside, and the next restart of a peer
 cost the quorum. That exception now counts as corruption. With the change, a coordinator started on a copy
-of the damaged directory. The change has no regression test, the campaign was not repeated after it, and
+of the damaged directory. A shorter campaign on that commit (c1d9756) had 712 faults and no violation.
+The change has no regression test, and
 other exceptions from a damaged metadata file may still prevent a start.
