@@ -11,12 +11,14 @@ import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.transport.Transport;
 import io.fenceline.worker.bars.GetBarBlocks.GroupDefinition;
 import io.fenceline.worker.bars.GetBarBlocks.Reply;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,19 +49,27 @@ final class BlockOwners {
   /** Returns empty if this worker should compute the blocks. */
   Optional<List<Payload>> fetchBlocks(
       long placementKey, List<ContentHash> blockIds, GroupDefinition definition) {
-    for (NodeInfo owner : listRemoteOwners(placementKey)) {
-      try {
-        List<Payload> blocks = pollOwner(owner, blockIds, definition);
-        failedOwners.remove(owner.nodeId());
-        return Optional.of(blocks);
-      } catch (FencelineException e) {
-        if (e.getErrorCode().isMissingBlob()
-            || e.getErrorCode().getCategory() == ErrorCode.Category.USER) {
-          throw e;
+    List<NodeInfo> owners = listOwners(placementKey);
+    int ownerCount = owners.size();
+    // A restarted owner has lost its blocks, but its substitute or another reader still has them.
+    for (NodeInfo owner : List.copyOf(owners)) {
+      if (!owner.nodeId().equals(localId)) {
+        var request = new GetBarBlocks(blockIds, null, ownerCount - owners.size());
+        Optional<List<Payload>> blocks =
+            callOwner(owner, () -> transport.call(owner.address(), request).blocks());
+        if (blocks.isEmpty()) {
+          owners.remove(owner);
+        } else if (!blocks.get().isEmpty()) {
+          return blocks;
         }
-        if (failedOwners.add(owner.nodeId())) {
-          LOGGER.info("Cannot fetch bar blocks from {}: {}", owner.nodeId(), e.getMessage());
-        }
+      }
+    }
+    for (; !owners.isEmpty() && !owners.getFirst().nodeId().equals(localId); owners.removeFirst()) {
+      var request = new GetBarBlocks(blockIds, definition, ownerCount - owners.size());
+      Optional<List<Payload>> blocks =
+          callOwner(owners.getFirst(), () -> pollOwner(owners.getFirst(), request));
+      if (blocks.isPresent()) {
+        return blocks;
       }
     }
     return Optional.empty();
@@ -71,7 +81,7 @@ final class BlockOwners {
   }
 
   /** A late ping alone excludes no owner, because under load every owner is sometimes late. */
-  private List<NodeInfo> listRemoteOwners(long placementKey) {
+  private List<NodeInfo> listOwners(long placementKey) {
     List<NodeInfo> candidates =
         workers.get().stream()
             .filter(worker -> worker.isUp() && !worker.isDraining())
@@ -81,25 +91,40 @@ final class BlockOwners {
             .toList();
     return Rendezvous.rankNodes(placementKey, candidates).stream()
         .limit(MAX_OWNER_COUNT)
-        .takeWhile(node -> !node.nodeId().equals(localId))
-        .toList();
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  /** The definition can hold a calendar and operator jars, so it is sent only after a miss. */
-  private List<Payload> pollOwner(
-      NodeInfo owner, List<ContentHash> blockIds, GroupDefinition definition) {
-    Reply reply = transport.call(owner.address(), new GetBarBlocks(blockIds, null));
-    for (int stalledPollCount = 0; reply.blocks().isEmpty(); ) {
-      if (stalledPollCount == MAX_STALLED_POLL_COUNT) {
-        throw new FencelineException(
-            ErrorCode.TIMEOUT, "It made no progress in %d polls".formatted(stalledPollCount));
+  /** Returns empty if {@code owner} failed in a way that another one may not. */
+  private Optional<List<Payload>> callOwner(NodeInfo owner, Supplier<List<Payload>> call) {
+    try {
+      List<Payload> blocks = call.get();
+      failedOwners.remove(owner.nodeId());
+      return Optional.of(blocks);
+    } catch (FencelineException e) {
+      if (e.getErrorCode().isMissingBlob()
+          || e.getErrorCode().getCategory() == ErrorCode.Category.USER) {
+        throw e;
       }
-      long oldProgressCount = reply.progressCount();
-      reply = transport.call(owner.address(), new GetBarBlocks(blockIds, definition));
+      if (failedOwners.add(owner.nodeId())) {
+        LOGGER.info("Cannot fetch bar blocks from {}: {}", owner.nodeId(), e.getMessage());
+      }
+      return Optional.empty();
+    }
+  }
+
+  private List<Payload> pollOwner(NodeInfo owner, GetBarBlocks request) {
+    long oldProgressCount = -1;
+    for (int stalledPollCount = 0; stalledPollCount < MAX_STALLED_POLL_COUNT; ) {
+      Reply reply = transport.call(owner.address(), request);
+      if (!reply.blocks().isEmpty()) {
+        return reply.blocks();
+      }
       boolean hasProgressed = reply.progressCount() != oldProgressCount;
+      oldProgressCount = reply.progressCount();
       stalledPollCount = hasProgressed ? 0 : stalledPollCount + 1;
       progressCount.add(hasProgressed ? 1 : 0);
     }
-    return reply.blocks();
+    throw new FencelineException(
+        ErrorCode.TIMEOUT, "It made no progress in %d polls".formatted(MAX_STALLED_POLL_COUNT));
   }
 }

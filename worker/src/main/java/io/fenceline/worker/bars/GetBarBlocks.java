@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Polls another worker for the blocks of one group.
  *
- * @param definition null asks only for cached blocks
+ * @param definition null asks only for cached blocks, because a definition can hold a calendar and
+ *     operator jars
+ * @param failedOwnerCount the owners that the caller has already given up on
  */
-record GetBarBlocks(List<ContentHash> blockIds, @Nullable GroupDefinition definition)
+record GetBarBlocks(
+    List<ContentHash> blockIds, @Nullable GroupDefinition definition, int failedOwnerCount)
     implements Request<GetBarBlocks.Reply> {
   static final Duration POLL_WAIT = Duration.ofSeconds(1);
 
@@ -25,10 +28,14 @@ record GetBarBlocks(List<ContentHash> blockIds, @Nullable GroupDefinition defini
   record GroupDefinition(
       FlowDescriptor flow, List<Integer> aggregateIndexes, BarBlockGroup.Extent extent) {}
 
-  /** An owner that has accepted a computation is busy, and costly to replace. */
+  /**
+   * An owner that has accepted a computation is costly to replace, and several silent owners
+   * indicate overload rather than a fault.
+   */
   @Override
   public Duration getSilenceTimeout() {
-    return Duration.ofSeconds(definition == null ? 1 : 3);
+    return Duration.ofMillis(definition == null ? 250 : 800)
+        .multipliedBy(failedOwnerCount == 0 ? 1 : 4);
   }
 
   @Override

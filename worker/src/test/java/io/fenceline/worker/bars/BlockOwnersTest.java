@@ -31,7 +31,18 @@ class BlockOwnersTest {
       Rendezvous.rankNodes(
           PLACEMENT_KEY, IntStream.range(0, 5).mapToObj(BlockOwnersTest::createWorker).toList());
 
+  /** The owners that were asked to compute. */
   private final List<Integer> askedRanks = new ArrayList<>();
+
+  private int cachingRank = -1;
+
+  @Test
+  void restartedOwnerFetchesItsBlocksFromItsSubstitute() {
+    cachingRank = 1;
+
+    assertThat(fetchBlocks(createFailingOwners(0, ErrorCode.TIMEOUT))).contains(BLOCKS);
+    assertThat(askedRanks).isEmpty();
+  }
 
   @Test
   void waitsForBusyOwnerThatMakesProgress() {
@@ -68,7 +79,8 @@ class BlockOwnersTest {
   }
 
   private static Optional<List<Payload>> fetchBlocks(BlockOwners owners) {
-    return owners.fetchBlocks(PLACEMENT_KEY, List.of(), null);
+    return owners.fetchBlocks(
+        PLACEMENT_KEY, List.of(), new GetBarBlocks.GroupDefinition(null, List.of(), null));
   }
 
   private BlockOwners createFailingOwners(int localRank, ErrorCode errorCode) {
@@ -85,9 +97,13 @@ class BlockOwnersTest {
           @Override
           @SuppressWarnings("unchecked")
           public <R> CompletableFuture<R> send(Address address, Request<R> request) {
-            askedRanks.add(
-                RANKED_WORKERS.stream().map(NodeInfo::address).toList().indexOf(address));
-            return CompletableFuture.completedFuture((R) replyByRank.apply(askedRanks.getLast()));
+            int rank = RANKED_WORKERS.stream().map(NodeInfo::address).toList().indexOf(address);
+            if (((GetBarBlocks) request).definition() == null) {
+              return CompletableFuture.completedFuture(
+                  (R) new Reply(rank == cachingRank ? BLOCKS : List.of(), 0));
+            }
+            askedRanks.add(rank);
+            return CompletableFuture.completedFuture((R) replyByRank.apply(rank));
           }
 
           @Override
