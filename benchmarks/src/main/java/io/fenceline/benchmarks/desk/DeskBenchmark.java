@@ -235,6 +235,8 @@ public final class DeskBenchmark implements Callable<Integer> {
               outcome -> (int) outcome.dueSecond() / REPORT_INTERVAL_SECONDS == interval),
           lags.formatSummary(startTime, startTime + REPORT_INTERVAL_SECONDS * Times.SECOND));
     }
+    report.printSlowestRuns(Kind.INTERACTIVE, 15);
+    report.printSlowestRuns(Kind.MONTH, 3);
     report.printTable();
     DeskReport.printRow(
         "live lag", lags.formatSummary(originTime, originTime + durationSeconds * Times.SECOND));

@@ -57,6 +57,14 @@ record DeskReport(List<RunOutcome> outcomes) {
     printRow("failed runs", countFailures() + " of " + outcomes.size());
   }
 
+  void printSlowestRuns(Kind kind, int runCount) {
+    selectOutcomes(kind)
+        .sorted(Comparator.comparingDouble(RunOutcome::seconds).reversed())
+        .limit(runCount)
+        .forEach(
+            outcome -> System.out.println("Slow " + kind + " run: " + outcome.formatTimeline()));
+  }
+
   private void printPhase(String measure, ToDoubleFunction<RunOutcome> seconds) {
     printRow(measure, formatSeconds(selectOutcomes(Kind.INTERACTIVE).mapToDouble(seconds)));
   }

@@ -11,6 +11,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.reference.TestCatalog;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,33 @@ record RunOutcome(
     return attempts.stream()
         .mapToDouble(attempt -> subtractTimes(attempt.endTime(), attempt.startTime()))
         .sum();
+  }
+
+  /** Describes where its time went. The times of attempts count from the submission. */
+  String formatTimeline() {
+    Instant submitTime = published == null ? null : published.submitTime();
+    return "%.2f s, due at %.1f s, %d sessions%s, published after %.2f s by %d attempts; the longest: %s"
+        .formatted(
+            seconds,
+            dueSecond,
+            run.sessionCount(),
+            run.isPerKey() ? " per instrument" : "",
+            getPublicationSeconds(),
+            attempts.size(),
+            attempts.stream()
+                .sorted(
+                    Comparator.comparingDouble(
+                        attempt -> subtractTimes(attempt.startTime(), attempt.endTime())))
+                .limit(4)
+                .map(attempt ->
+                    "%s %.2f-%.2f %s"
+                        .formatted(
+                            attempt.workerId(),
+                            subtractTimes(attempt.startTime(), submitTime),
+                            subtractTimes(attempt.endTime(), submitTime),
+                            attempt.detail())
+                        .strip())
+                .toList());
   }
 
   private static double subtractTimes(@Nullable Instant end, @Nullable Instant start) {
