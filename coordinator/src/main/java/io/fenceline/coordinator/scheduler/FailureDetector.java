@@ -16,11 +16,12 @@ import java.util.function.Function;
  */
 final class FailureDetector {
   private static final long RECONNECT_TIMEOUT_NANOS = 100 * Times.MILLISECOND;
-  private static final long SUSPICION_TIMEOUT_NANOS = Times.SECOND;
-  private static final long REPORT_TIMEOUT_NANOS = 1_500 * Times.MILLISECOND;
+  private static final long STANDBY_TIMEOUT_NANOS = Times.SECOND;
   private static final long STALL_TIMEOUT_NANOS = 10 * Times.SECOND;
   private static final long STRAGGLER_MIN_NANOS = 4 * Times.SECOND;
   private static final double STRAGGLER_RATE_RATIO = 20;
+  private static final long COLD_GRACE_NANOS = 300 * Times.MILLISECOND;
+  private static final double COLD_DURATION_RATIO = 2;
   private static final int MAX_BACKOFF_EXPONENT = 3;
   private static final long SESSION_TIMEOUT_NANOS =
       SchedulerRequest.POLL_WAIT.toNanos() + 3 * Times.SECOND;
@@ -43,15 +44,20 @@ final class FailureDetector {
     refillBudget(nowNanos);
     int suspectedCount = 0;
     int availableCount = 0;
+    boolean hasWarmWorker = false;
     for (WorkerState worker : workers.listWorkers()) {
       worker.isSuspected |= isSilent(worker, nowNanos);
       suspectedCount += worker.isSuspected && !worker.listAttempts().isEmpty() ? 1 : 0;
       availableCount += worker.isAvailable() ? 1 : 0;
+      hasWarmWorker |= worker.isAvailable() && worker.isWarm();
     }
     boolean isSuspicionCredible =
         availableCount > 0 && suspectedCount <= Math.max(2, availableCount);
     for (WorkerState worker : workers.listWorkers()) {
       revokeAttempts(worker, attempt -> findCertainFailure(attempt, nowNanos));
+      if (hasWarmWorker && !worker.isWarm()) {
+        revokeAttempts(worker, FailureDetector::findColdStraggler);
+      }
       if (isSuspicionCredible
           && revocationBudget >= 1
           && revokeAttempts(worker, attempt -> findSuspectedFailure(attempt, nowNanos))) {
@@ -88,13 +94,34 @@ final class FailureDetector {
   }
 
   /** An idle worker is expected only to poll; one with an attempt, to report its progress. */
-  private static boolean isSilent(WorkerState worker, long nowNanos) {
+  private boolean isSilent(WorkerState worker, long nowNanos) {
     long silenceNanos = nowNanos - worker.lastContactNanos;
     if (worker.listAttempts().isEmpty()) {
       return silenceNanos > SESSION_TIMEOUT_NANOS;
     }
     long oldestAttemptNanos = nowNanos - worker.listAttempts().iterator().next().startNanos;
-    return Math.min(silenceNanos, oldestAttemptNanos) > SUSPICION_TIMEOUT_NANOS;
+    return Math.min(silenceNanos, oldestAttemptNanos)
+        > getReportTimeoutNanos(worker, nowNanos) * 2 / 3;
+  }
+
+  private long getReportTimeoutNanos(WorkerState worker, long nowNanos) {
+    return worker.reportTiming.computeTimeoutNanos(workers.listWorkers().size(), nowNanos);
+  }
+
+  /**
+   * A worker that is still compiling its code must not hold up a run that is otherwise finished.
+   */
+  private static Optional<String> findColdStraggler(Placement attempt) {
+    boolean isStraggler =
+        attempt.kind == TaskKind.RANGE
+            && attempt.attemptIndex == 0
+            && attempt.run.isMostlyFinished()
+            && attempt.lastReportNanos - attempt.startNanos
+                > COLD_GRACE_NANOS
+                    + COLD_DURATION_RATIO * attempt.run.predictDurationNanos(attempt.windows);
+    return isStraggler
+        ? Optional.of("the worker started recently, and is far slower than its peers")
+        : Optional.empty();
   }
 
   private static Optional<String> findCertainFailure(Placement attempt, long nowNanos) {
@@ -110,16 +137,18 @@ final class FailureDetector {
     return isDisconnected ? Optional.of("the worker's connection closed") : Optional.empty();
   }
 
-  private static Optional<String> findSuspectedFailure(Placement attempt, long nowNanos) {
+  private Optional<String> findSuspectedFailure(Placement attempt, long nowNanos) {
     long backoffFactor = 1L << Math.min(attempt.attemptIndex, MAX_BACKOFF_EXPONENT);
     // A retry that has reported for a whole lease duration is no longer part of a revocation loop.
     boolean isEstablished = attempt.lastReportNanos - attempt.startNanos > Lease.DURATION.toNanos();
     long reportTimeoutNanos =
-        REPORT_TIMEOUT_NANOS * (isEstablished ? 1 : Math.max(1, backoffFactor / 2));
+        isEstablished || attempt.attemptIndex == 0
+            ? getReportTimeoutNanos(attempt.worker, nowNanos)
+            : ReportTiming.MAX_TIMEOUT_NANOS * backoffFactor / 2;
     // A successor without a standby must rebuild the lookback, which can take longer than a lease.
     if (attempt.run.spec.mode() == RunMode.LIVE
         && attempt.kind == TaskKind.STREAM
-        && attempt.run.standbyReportNanos < nowNanos - SUSPICION_TIMEOUT_NANOS) {
+        && attempt.run.standbyReportNanos < nowNanos - STANDBY_TIMEOUT_NANOS) {
       reportTimeoutNanos = Lease.DURATION.toNanos();
     }
     // A worker needs longer to find a new scheduler.

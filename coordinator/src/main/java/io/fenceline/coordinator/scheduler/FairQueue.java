@@ -94,7 +94,12 @@ final class FairQueue {
    * arrivals.
    */
   int computeOwnerLimit(int slotCount, long nowNanos) {
-    return nowNanos < contendedUntilNanos ? slotCount - slotCount / 4 : slotCount;
+    return isContended(nowNanos) ? slotCount - slotCount / 4 : slotCount;
+  }
+
+  /** Returns whether owners have recently competed for slots. */
+  boolean isContended(long nowNanos) {
+    return nowNanos < contendedUntilNanos;
   }
 
   /** Returns a range run's part of its owner's share of the slots, which is 0 for one of many. */

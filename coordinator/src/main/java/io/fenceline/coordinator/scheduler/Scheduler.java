@@ -12,6 +12,7 @@ import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
+import io.fenceline.rpc.gate.SchedulerRequest.ReportInterval;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
@@ -82,13 +83,14 @@ public final class Scheduler {
     notifiedWorkerIds.add(poll.workerId());
   }
 
-  public void recordProgress(ReportProgress report) {
+  public ReportInterval recordProgress(ReportProgress report) {
     getWorker(report.workerId()).recordProgress(report, clock.getAsLong());
     for (RunId runId : report.readyStandbyRunIds()) {
       getShard(runId.getGroupId())
           .findRun(runId)
           .ifPresent(run -> run.standbyReportNanos = clock.getAsLong());
     }
+    return new ReportInterval(ReportTiming.computeIntervalNanos(workers.listWorkers().size()));
   }
 
   /** Records that the connection of a worker's latest poll has closed. */
@@ -184,7 +186,10 @@ public final class Scheduler {
     }
     WindowRange windows =
         TaskSizer.chooseWindows(
-            run, queue.computeRunShare(run, slotCount, nowNanos), getShard(run).getGrantNanos());
+            run,
+            queue.computeRunShare(run, slotCount, nowNanos),
+            queue.isContended(nowNanos),
+            getShard(run).getGrantNanos());
     return placeTask(
         run,
         new Task(Grant.NEW_TASK, run.spec.runId(), TaskKind.RANGE, windows, null, null),

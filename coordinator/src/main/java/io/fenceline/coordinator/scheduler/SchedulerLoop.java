@@ -14,7 +14,6 @@ import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.GetClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
-import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Caller;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +39,7 @@ import org.slf4j.LoggerFactory;
 final class SchedulerLoop implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SchedulerLoop.class);
   private static final long TICK_NANOS = 50 * Times.MILLISECOND;
-  private static final long MAX_CLOCK_STEP_NANOS = 4 * TICK_NANOS;
+  private static final long MAX_CLOCK_STEP_NANOS = 2 * TICK_NANOS;
   private static final Duration DISPATCH_RETRY_TIMEOUT = Duration.ofMillis(200);
 
   private record Poll(CompletableFuture<Object> reply, long deadlineNanos) {}
@@ -132,10 +131,7 @@ final class SchedulerLoop implements AutoCloseable {
         scheduler.recordPoll(poll);
         watchConnection(poll.workerId(), caller);
       }
-      case ReportProgress report -> {
-        scheduler.recordProgress(report);
-        reply.complete(Ack.INSTANCE);
-      }
+      case ReportProgress report -> reply.complete(scheduler.recordProgress(report));
       case GetClusterLoad _ -> reply.complete(scheduler.getLoad());
     }
   }

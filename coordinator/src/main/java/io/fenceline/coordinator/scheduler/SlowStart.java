@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlowStart {
   private static final double MAX_SHORT_TASK_NANOS = 20e6;
-  private static final int WARM_TASK_COUNT = 30;
+
   private static final int MAX_WARMING_WORKER_COUNT = 16;
 
   private final Collection<WorkerState> workers;
@@ -35,9 +35,7 @@ final class SlowStart {
   }
 
   Collection<WorkerState> listCandidates(FlowDescriptor flow, Task task) {
-    double taskNanos =
-        flow.cost().setupNanos()
-            + (double) flow.cost().windowNanos() * task.windows().getWindowCount();
+    double taskNanos = flow.cost().estimateTaskNanos(task.windows());
     if (task.kind() != TaskKind.RANGE || taskNanos > MAX_SHORT_TASK_NANOS) {
       return workers;
     }
@@ -50,7 +48,7 @@ final class SlowStart {
   }
 
   private List<WorkerState> selectWorkers() {
-    warmingWorkers.removeIf(worker -> !worker.isAvailable() || isWarm(worker));
+    warmingWorkers.removeIf(worker -> !worker.isAvailable() || worker.isWarm());
     if (warmingWorkers.size() < MAX_WARMING_WORKER_COUNT) {
       // The order is scrambled, because one host's workers have consecutive ids.
       workers.stream()
@@ -66,10 +64,6 @@ final class SlowStart {
   }
 
   private boolean isAdmitted(WorkerState worker) {
-    return isWarm(worker) || warmingWorkers.contains(worker);
-  }
-
-  private static boolean isWarm(WorkerState worker) {
-    return worker.completedTaskCount >= WARM_TASK_COUNT;
+    return worker.isWarm() || warmingWorkers.contains(worker);
   }
 }

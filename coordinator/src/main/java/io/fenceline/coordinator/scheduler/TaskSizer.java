@@ -7,6 +7,9 @@ final class TaskSizer {
   /** Below this, the grant, the staging and the commit cost more than the computation. */
   private static final double MIN_TASK_NANOS = 10e6;
 
+  /** The same bound while other users could use the CPU time that this overhead takes. */
+  private static final double MIN_CONTENDED_TASK_NANOS = 60e6;
+
   /** Bounds the wait for a slot and the work that a fault loses, unless the setup is longer. */
   private static final double MAX_TASK_NANOS = 500e6;
 
@@ -14,9 +17,12 @@ final class TaskSizer {
   private static final double MAX_QUEUED_TASK_NANOS = 200e6;
 
   /**
-   * The least ratio of window time to setup time, when most slots are free and when they are not.
+   * The least ratio of window time to setup time: for the only user, for one of several, and for a
+   * run with few slots.
    */
   private static final double IDLE_SETUP_RATIO = 0.5;
+
+  private static final double CONTENDED_SETUP_RATIO = 2;
 
   private static final double BUSY_SETUP_RATIO = 4;
   private static final int MIN_IDLE_SLOT_SHARE = 4;
@@ -26,11 +32,15 @@ final class TaskSizer {
 
   private TaskSizer() {}
 
-  static WindowRange chooseWindows(RunDemand run, int slotShare, double grantNanos) {
+  static WindowRange chooseWindows(
+      RunDemand run, int slotShare, boolean isContended, double grantNanos) {
     int unusedShare = slotShare - run.getPlacementCount();
     double remainingNanos = run.countUnreservedWindows() * run.getWindowNanos();
-    double setupRatio = slotShare >= MIN_IDLE_SLOT_SHARE ? IDLE_SETUP_RATIO : BUSY_SETUP_RATIO;
-    double minNanos = Math.max(MIN_TASK_NANOS, run.getSetupNanos() * setupRatio);
+    double setupRatio = selectSetupRatio(slotShare, isContended);
+    double minNanos =
+        Math.max(
+            isContended ? MIN_CONTENDED_TASK_NANOS : MIN_TASK_NANOS,
+            run.getSetupNanos() * setupRatio);
     double maxNanos =
         Math.max(
             slotShare == 0 ? MAX_QUEUED_TASK_NANOS : MAX_TASK_NANOS,
@@ -45,5 +55,12 @@ final class TaskSizer {
         Math.max(1, Math.round(gap.getWindowCount() * run.getWindowNanos() / taskNanos));
     return new WindowRange(
         gap.start(), gap.start() + Math.ceilDiv(gap.getWindowCount(), taskCount));
+  }
+
+  private static double selectSetupRatio(int slotShare, boolean isContended) {
+    if (slotShare < MIN_IDLE_SLOT_SHARE) {
+      return BUSY_SETUP_RATIO;
+    }
+    return isContended ? CONTENDED_SETUP_RATIO : IDLE_SETUP_RATIO;
   }
 }

@@ -33,6 +33,7 @@ final class WorkerState {
   private static final int MAX_CACHED_INPUT_COUNT = 16;
   private static final int MAX_CACHED_RANGE_COUNT = 64;
   private static final int MAX_ASSIGNMENTS_PER_REPLY = 8;
+  private static final int WARM_TASK_COUNT = 30;
 
   /** The least cost of a stream's window, which covers its staging and commit. */
   private static final long MIN_STREAM_NANOS = Times.MILLISECOND;
@@ -41,6 +42,7 @@ final class WorkerState {
 
   final NodeId workerId;
   final WorkerStandbys standbys = new WorkerStandbys();
+  final ReportTiming reportTiming;
   long incarnation;
   long lastContactNanos;
   long completedTaskCount;
@@ -66,12 +68,14 @@ final class WorkerState {
   WorkerState(NodeId workerId, long nowNanos) {
     this.workerId = workerId;
     lastContactNanos = nowNanos;
+    reportTiming = new ReportTiming(nowNanos);
   }
 
   void recordPoll(PollDirectives poll, long nowNanos) {
     if (incarnation != poll.incarnation()) {
       cachedWindowsByInput.clear();
       completedTaskCount = 0;
+      reportTiming.resetTimeout(nowNanos);
     }
     incarnation = poll.incarnation();
     capacity = poll.capacity();
@@ -88,6 +92,7 @@ final class WorkerState {
     for (AttemptProgress progress : report.attempts()) {
       Placement placement = attempts.get(progress.lease());
       if (placement != null) {
+        reportTiming.recordGap(nowNanos - placement.lastReportNanos, nowNanos);
         placement.recordProgress(progress.workUnitCount(), nowNanos);
       }
     }
@@ -96,6 +101,16 @@ final class WorkerState {
   /** Returns whether a poll has told this scheduler the worker's incarnation. */
   boolean isRegistered() {
     return isRegistered;
+  }
+
+  /** Returns whether its process has completed enough tasks to have compiled their code. */
+  boolean isWarm() {
+    return completedTaskCount >= WARM_TASK_COUNT;
+  }
+
+  /** Returns 1 for a new process, falling to 0 for a warm one. */
+  double getColdFraction() {
+    return Math.max(0, 1 - (double) completedTaskCount / WARM_TASK_COUNT);
   }
 
   boolean isAvailable() {

@@ -71,6 +71,39 @@ class PlacementTest {
   }
 
   @Test
+  void contentionMakesTasksFewerAndLonger() {
+    cluster.addWorkers(4, 3);
+    cluster.submitBatch("alice", 1);
+    cluster.submitBatch("bob", 1);
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    cluster.submitBatch("alice", 240);
+
+    assertThat(cluster.listAssignments()).hasSize(4);
+  }
+
+  @Test
+  void lastTaskOfRunMovesFromSlowColdWorkerToWarmOne() {
+    cluster.addWorkers(1, 1);
+    for (int index = 0; index < 30; index++) {
+      cluster.submitBatch("alice", 1);
+      cluster.listAssignments().forEach(cluster::finishTask);
+    }
+    cluster.addWorkers(1, 1);
+    cluster.submitBatch("alice", 200);
+    cluster.advanceMillis(100);
+    cluster.finishTask(cluster.listAssignments().getFirst());
+
+    cluster.advanceMillis(300);
+    assertThat(cluster.countRevocations()).isZero();
+    cluster.advanceMillis(300);
+
+    assertThat(cluster.workers.getFirst().assignments.values())
+        .extracting(Assignment::attemptIndex)
+        .containsExactly(1);
+  }
+
+  @Test
   void slowGrantsMakeTasksFewerAndLonger() {
     cluster.addWorkers(4, 3);
     cluster.grantLatency = Duration.ofMillis(100);

@@ -49,11 +49,31 @@ class RevocationTest {
   }
 
   @Test
+  void punctualWorkerLosesTaskSoonAfterPause() {
+    cluster.advanceMillis(20_000);
+
+    pauseVictim(400);
+
+    assertThat(listRetries()).hasSize(1);
+  }
+
+  @Test
+  void workerWithRecentLateReportsKeepsTask() {
+    for (int index = 0; index < 30; index++) {
+      pauseVictim(600);
+      cluster.advanceMillis(1_000);
+    }
+
+    assertThat(cluster.countRevocations()).isZero();
+  }
+
+  @Test
   void pausedWorkerLosesTaskAfterReportTimeout() {
     victim.isPaused = true;
 
     cluster.advanceMillis(1_200);
     assertThat(listRetries()).isEmpty();
+
     cluster.advanceMillis(600);
 
     assertThat(listRetries()).hasSize(1);
@@ -108,6 +128,12 @@ class RevocationTest {
     cluster.advanceMillis(30_000);
 
     assertThat(cluster.listAssignments()).extracting(Assignment::lease).isEqualTo(leases);
+  }
+
+  private void pauseVictim(long millis) {
+    victim.isPaused = true;
+    cluster.advanceMillis(millis);
+    victim.isPaused = false;
   }
 
   private List<Assignment> listRetries() {

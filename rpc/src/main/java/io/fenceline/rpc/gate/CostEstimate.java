@@ -8,4 +8,8 @@ package io.fenceline.rpc.gate;
  * @param windowNanos the CPU time of each window
  * @param memoryBytes the heap that one task or stream needs
  */
-public record CostEstimate(long setupNanos, long windowNanos, long memoryBytes) {}
+public record CostEstimate(long setupNanos, long windowNanos, long memoryBytes) {
+  public double estimateTaskNanos(WindowRange windows) {
+    return setupNanos + (double) windowNanos * windows.getWindowCount();
+  }
+}

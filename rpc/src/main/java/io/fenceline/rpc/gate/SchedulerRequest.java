@@ -2,9 +2,9 @@ package io.fenceline.rpc.gate;
 
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.cluster.GroupRequest;
 import io.fenceline.rpc.lease.Lease;
-import io.fenceline.rpc.transport.Ack;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +15,6 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
 
   /** The time after which the scheduler answers a poll without directives. */
   Duration POLL_WAIT = Duration.ofSeconds(10);
-
-  /** The interval between the progress reports of a worker that has attempts or standbys. */
-  Duration PROGRESS_INTERVAL = Duration.ofMillis(300);
 
   @Override
   default GroupId groupId() {
@@ -69,7 +66,12 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
   /** Shows that a worker is alive, and lists its attempts and the standbys that have caught up. */
   record ReportProgress(
       NodeId workerId, List<AttemptProgress> attempts, List<RunId> readyStandbyRunIds)
-      implements SchedulerRequest<Ack> {}
+      implements SchedulerRequest<ReportInterval> {}
+
+  /** The time until the next report of a worker that has attempts or standbys. */
+  record ReportInterval(long nanos) {
+    public static final long MIN_NANOS = 60 * Times.MILLISECOND;
+  }
 
   /** The work that an attempt has done, in units that are comparable within one run. */
   record AttemptProgress(Lease lease, long workUnitCount) {}

@@ -10,7 +10,7 @@ import java.util.UUID;
 /** Mutual challenge and response that proves possession of the cluster secret. */
 final class Handshake {
   /** "FLR" and the protocol version. */
-  private static final int PROTOCOL_MAGIC = 0x464c5201;
+  private static final int PROTOCOL_MAGIC = 0x464c5202;
 
   private Handshake() {}
 

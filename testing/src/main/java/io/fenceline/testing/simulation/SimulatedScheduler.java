@@ -11,7 +11,6 @@ import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.GetClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
-import io.fenceline.rpc.transport.Ack;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -38,10 +37,8 @@ final class SimulatedScheduler {
   CompletableFuture<?> handleRequest(SchedulerRequest<?> request, SimulatedProcess worker) {
     return switch (request) {
       case PollDirectives poll -> answerPoll(poll, worker);
-      case ReportProgress report -> {
-        scheduler.recordProgress(report);
-        yield CompletableFuture.completedFuture(Ack.INSTANCE);
-      }
+      case ReportProgress report ->
+          CompletableFuture.completedFuture(scheduler.recordProgress(report));
       case GetClusterLoad _ -> CompletableFuture.completedFuture(scheduler.getLoad());
     };
   }

@@ -1,10 +1,10 @@
 package io.fenceline.rpc.gate.session;
 
+import io.fenceline.core.Futures;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.SchedulerRequest;
 import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
@@ -22,6 +22,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
@@ -43,6 +44,7 @@ public final class WorkerSession implements AutoCloseable {
   private final StandbyStreams standbys;
   private final Map<Lease, AttemptLease> attempts = new ConcurrentHashMap<>();
   private final List<PeriodicTask> loops = new CopyOnWriteArrayList<>();
+  private final Semaphore workSignal = new Semaphore(0);
   private volatile boolean isClosed;
 
   // Confined to the polling thread.
@@ -76,8 +78,7 @@ public final class WorkerSession implements AutoCloseable {
     session.loops.add(
         PeriodicTask.start("directive-poll", POLL_RETRY_INTERVAL, session::pollDirectives));
     session.loops.add(
-        PeriodicTask.start(
-            "progress-report", SchedulerRequest.PROGRESS_INTERVAL, session::reportProgress));
+        PeriodicTask.start("progress-report", POLL_RETRY_INTERVAL, session::reportProgress));
     return session;
   }
 
@@ -90,6 +91,7 @@ public final class WorkerSession implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+    workSignal.release();
     loops.forEach(PeriodicTask::close);
     leaseKeeper.close();
     standbys.listRunIds().forEach(standbys::stopStandby);
@@ -103,6 +105,7 @@ public final class WorkerSession implements AutoCloseable {
       directives.assignments().forEach(this::startAttempt);
       directives.stoppedStandbys().forEach(standbys::stopStandby);
       directives.startedStandbys().forEach(standbys::startStandby);
+      workSignal.release();
       if (!directives.endedLeases().isEmpty()) {
         leaseKeeper.renewLeases(Set.copyOf(directives.endedLeases())::contains);
       }
@@ -159,11 +162,18 @@ public final class WorkerSession implements AutoCloseable {
   }
 
   private void reportProgress() {
-    List<AttemptProgress> progress =
-        attempts.values().stream().map(AttemptLease::getProgress).toList();
-    List<RunId> readyRunIds = standbys.listReadyRunIds();
-    if (!progress.isEmpty() || !readyRunIds.isEmpty()) {
-      context.getGroupClient().call(new ReportProgress(context.getNodeId(), progress, readyRunIds));
+    long intervalNanos = SchedulerRequest.ReportInterval.MIN_NANOS;
+    while (!isClosed) {
+      workSignal.drainPermits();
+      List<AttemptProgress> progress =
+          attempts.values().stream().map(AttemptLease::getProgress).toList();
+      if (!progress.isEmpty() || !standbys.listRunIds().isEmpty()) {
+        var report = new ReportProgress(context.getNodeId(), progress, standbys.listReadyRunIds());
+        intervalNanos = context.getGroupClient().call(report).nanos();
+      } else if (!isClosed) {
+        workSignal.acquireUninterruptibly();
+      }
+      Futures.sleep(Duration.ofNanos(intervalNanos));
     }
   }
 }

@@ -1,0 +1,58 @@
+package io.fenceline.coordinator.scheduler;
+
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.SchedulerRequest;
+
+/**
+ * How long one worker may be silent. The timeout follows the longest recent gap between its
+ * reports, so it is short for a punctual worker, and long for a new or overloaded one.
+ */
+final class ReportTiming {
+  static final long MAX_TIMEOUT_NANOS = 1_500 * Times.MILLISECOND;
+
+  private static final long MAX_INTERVAL_NANOS = 300 * Times.MILLISECOND;
+  private static final long REPORTS_PER_SECOND = 1_000;
+
+  /** Covers a garbage collection. */
+  private static final long MIN_SLACK_NANOS = 200 * Times.MILLISECOND;
+
+  private static final double GAP_RATIO = 2.5;
+  private static final double GAP_HALF_LIFE_NANOS = 5e9;
+
+  private double longestGapNanos;
+  private long updateNanos;
+
+  ReportTiming(long nowNanos) {
+    resetTimeout(nowNanos);
+  }
+
+  /** Many workers report less often, which bounds the scheduler's load. */
+  static long computeIntervalNanos(int workerCount) {
+    return Math.clamp(
+        workerCount * Times.SECOND / REPORTS_PER_SECOND,
+        SchedulerRequest.ReportInterval.MIN_NANOS,
+        MAX_INTERVAL_NANOS);
+  }
+
+  void resetTimeout(long nowNanos) {
+    longestGapNanos = MAX_TIMEOUT_NANOS;
+    updateNanos = nowNanos;
+  }
+
+  void recordGap(long gapNanos, long nowNanos) {
+    longestGapNanos =
+        Math.max(getLongestGapNanos(nowNanos), (double) Math.min(gapNanos, MAX_TIMEOUT_NANOS));
+    updateNanos = nowNanos;
+  }
+
+  long computeTimeoutNanos(int workerCount, long nowNanos) {
+    return Math.clamp(
+        (long) (GAP_RATIO * getLongestGapNanos(nowNanos)),
+        MIN_SLACK_NANOS + 2 * computeIntervalNanos(workerCount),
+        MAX_TIMEOUT_NANOS);
+  }
+
+  private double getLongestGapNanos(long nowNanos) {
+    return longestGapNanos * Math.pow(0.5, (nowNanos - updateNanos) / GAP_HALF_LIFE_NANOS);
+  }
+}
