@@ -267,10 +267,15 @@ public final class TestCluster implements AutoCloseable {
         LocalCluster.initialize(directory, counts, gateShardCount);
         directory.writeTopology(
             directory.readTopology().withWorkerSettings(slotCount, workerHeapMegabytes));
-        return new TestCluster(new LocalCluster(directory, null, this::resolveOptions));
+        return open(directory);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+
+    /** Takes ownership of an existing directory, whose topology applies. Starts no node. */
+    public TestCluster open(ClusterDirectory directory) {
+      return new TestCluster(new LocalCluster(directory, null, this::resolveOptions));
     }
 
     private ExtraOptions resolveOptions(NodeSpec node) {

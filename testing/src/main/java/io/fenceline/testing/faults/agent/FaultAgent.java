@@ -50,6 +50,7 @@ public final class FaultAgent {
 
   /** {@code controlFile} is named after the node. */
   public static void premain(String controlFile, Instrumentation instrumentation) {
+    readConditions(Path.of(controlFile));
     nodeName = Path.of(controlFile).getFileName().toString();
     instrumentation.addTransformer(new HookTransformer(listMethodIds()));
     Thread.ofPlatform()
@@ -110,11 +111,15 @@ public final class FaultAgent {
   }
 
   private static void pollConditions(Path controlFile) {
+    while (true) {
+      Futures.sleep(POLL_INTERVAL);
+      readConditions(controlFile);
+    }
+  }
+
+  private static void readConditions(Path controlFile) {
     try {
-      while (true) {
-        conditions = Codec.decode(Files.readAllBytes(controlFile), NodeConditions.class);
-        Futures.sleep(POLL_INTERVAL);
-      }
+      conditions = Codec.decode(Files.readAllBytes(controlFile), NodeConditions.class);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,0 +1,236 @@
+package io.fenceline.testing.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.github.luben.zstd.ZstdInputStream;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.core.Codec;
+import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.testing.faults.agent.FaultAgent;
+import io.fenceline.testing.faults.agent.NodeConditions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.commons.compress.archivers.examples.Expander;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Starts this build on the directory of a released cluster that was killed under load. {@code
+ * bin/create-upgrade-fixture} writes a release's archive, which then never changes.
+ */
+@Timeout(600)
+class UpgradeIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(4);
+
+  /** An archive's nodes have the ports that follow this one. Binding it excludes other builds. */
+  private static final int LOCK_PORT = 10_700;
+
+  @TempDir Path agentDirectory;
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.1.0")
+  void opensReleasedDataAndContinuesItsWork(String release) throws IOException {
+    try (var _ = lockPorts();
+        TestCluster cluster = extractCluster(release)) {
+      cluster.startAllNodes();
+
+      assertRecordedOutputs(cluster);
+      assertUserKeepsToken(cluster);
+      assertRepeatedBatchGetsFirstResponse(cluster);
+      continueFeedAndStream(cluster);
+      assertRecomputationsAgree(cluster);
+
+      cluster.runCli("dataset", "compact", "prices").requireOutput();
+      cluster.killAllNodes();
+      cluster.startAllNodes();
+      assertRecordedData(cluster);
+      assertRecomputationsAgree(cluster);
+    }
+  }
+
+  private static ServerSocket lockPorts() {
+    return await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () -> new ServerSocket(LOCK_PORT, 1, InetAddress.getLoopbackAddress()),
+            Objects::nonNull);
+  }
+
+  /**
+   * The nodes' clocks resume at the crash, so that the running stream has few windows to catch up.
+   */
+  private TestCluster extractCluster(String release) throws IOException {
+    Path directory = Files.createTempDirectory("fenceline-");
+    try (var archive =
+        new TarArchiveInputStream(
+            new ZstdInputStream(
+                getClass().getResourceAsStream("/upgrade/" + release + ".tar.zst")))) {
+      new Expander().expand(archive, directory);
+    }
+    Instant crashTime = Instant.parse(Files.readString(directory.resolve("crash_time")).strip());
+    long offsetNanos = Duration.between(Instant.now(), crashTime).toNanos();
+    Path controlFile =
+        Files.write(
+            agentDirectory.resolve("conditions"),
+            Codec.encode(
+                new NodeConditions(offsetNanos, NodeConditions.Disk.HEALTHY, null, false)));
+    Path agentFile = agentDirectory.resolve("agent.jar");
+    FaultAgent.writeJar(agentFile);
+    var options =
+        new ExtraOptions(
+            List.of("-javaagent:" + agentFile + "=" + controlFile),
+            List.of("--snapshot-entries=100"));
+    return TestCluster.builder().extraOptions(_ -> options).open(new ClusterDirectory(directory));
+  }
+
+  private static void assertRecordedOutputs(TestCluster cluster) throws IOException {
+    assertRecordedData(cluster);
+    for (RecordedCommand command : readCommands(cluster)) {
+      if (command.printsJson()) {
+        assertContainsFields(
+            command.run(cluster).requireJson(), parseJson(command.output), command.arguments);
+      }
+    }
+  }
+
+  private static void assertRecordedData(TestCluster cluster) throws IOException {
+    for (RecordedCommand command : readCommands(cluster)) {
+      if (!command.printsJson()) {
+        assertThat(command.run(cluster).requireOutput())
+            .as(command.arguments)
+            .isEqualTo(command.output);
+      }
+    }
+  }
+
+  /** Later releases may add fields. */
+  private static void assertContainsFields(JsonNode actual, JsonNode expected, String path) {
+    if (expected.isObject()) {
+      expected.forEachEntry(
+          (name, value) -> assertContainsFields(actual.path(name), value, path + "/" + name));
+    } else if (expected.isArray()) {
+      assertThat(actual.size()).as(path).isEqualTo(expected.size());
+      for (int index = 0; index < expected.size(); index++) {
+        assertContainsFields(actual.get(index), expected.get(index), path + "/" + index);
+      }
+    } else {
+      assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
+    }
+  }
+
+  private static void assertUserKeepsToken(TestCluster cluster) {
+    List<Object> command =
+        List.of("user", "whoami", "--config", cluster.getDirectory().path().resolve("alice.json"));
+    assertThat(CliResult.runCommand(InputStream.nullInputStream(), command).requireOutput())
+        .contains("alice");
+  }
+
+  private static void assertRepeatedBatchGetsFirstResponse(TestCluster cluster) throws IOException {
+    String token = ApiCluster.readConfig(cluster).token();
+    String producer = "/v1/datasets/orders/producers/desk/";
+    JsonNode session =
+        parseJson(
+            ApiCluster.sendRequest(
+                    cluster,
+                    token,
+                    "POST",
+                    producer + "open",
+                    "{\"session_id\": \"fixture\", \"resume\": true}")
+                .body());
+    String target =
+        "%sbatches?fence_token=%s&sequence=%d"
+            .formatted(
+                producer, session.get("fence_token"), session.get("next_sequence").asLong() - 1);
+
+    String response =
+        ApiCluster.sendRequest(cluster, token, "POST", target, readFile(cluster, "batch_body"))
+            .body();
+
+    assertContainsFields(
+        parseJson(response), parseJson(readFile(cluster, "batch_response")), response);
+    assertThat(cluster.getClient().getDataset("orders").rowCount()).isOne();
+  }
+
+  private static void continueFeedAndStream(TestCluster cluster) throws IOException {
+    FencelineClient client = cluster.getClient();
+    String runId = readFile(cluster, "running_stream").strip();
+    String rows =
+        "symbol,event_time,record_id,price\nNEW,%s,0,7.5\n"
+            .formatted(client.getDataset("prices").frontier());
+    cluster.runCli("feed", "send", "prices", cluster.writeFile("prices.csv", rows)).requireOutput();
+
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofSeconds(1))
+        .untilAsserted(() ->
+            assertThat(cluster.runCli("results", "get", runId, "--key", "NEW").requireOutput())
+                .endsWith(",NEW,7.5"));
+    client.stopStream(runId);
+    var hashes = client.readHashes(runId);
+    assertThat(Duration.between(hashes.firstKey(), hashes.lastKey()))
+        .isEqualTo(Duration.ofMillis(100).multipliedBy(hashes.size() - 1));
+  }
+
+  private static void assertRecomputationsAgree(TestCluster cluster) {
+    Map<String, String> runIdsByFlow = new HashMap<>();
+    for (JsonNode run : cluster.runCli("runs", "list", "--json").requireJson()) {
+      runIdsByFlow.put(run.get("flow_id").asString(), run.get("run_id").asString());
+    }
+    assertThat(runIdsByFlow).hasSize(6);
+    runIdsByFlow
+        .values()
+        .forEach(runId -> cluster.runCli("results", "verify", runId).requireOutput());
+  }
+
+  private static List<RecordedCommand> readCommands(TestCluster cluster) throws IOException {
+    List<RecordedCommand> commands = new ArrayList<>();
+    try (Stream<Path> files = Files.list(cluster.getDirectory().path().resolve("expected"))) {
+      for (Path file : files.sorted().toList()) {
+        String[] parts = Files.readString(file).split("\n", 2);
+        commands.add(new RecordedCommand(parts[0], parts[1].strip()));
+      }
+    }
+    assertThat(commands).isNotEmpty();
+    return commands;
+  }
+
+  private static String readFile(TestCluster cluster, String name) throws IOException {
+    return Files.readString(cluster.getDirectory().path().resolve(name));
+  }
+
+  private static JsonNode parseJson(String text) {
+    return Codec.getJsonMapper().readTree(text);
+  }
+
+  /** A command line, and what the release printed for it. */
+  private record RecordedCommand(String arguments, String output) {
+    boolean printsJson() {
+      return arguments.endsWith("--json");
+    }
+
+    CliResult run(TestCluster cluster) {
+      return cluster.runCli((Object[]) arguments.split(" "));
+    }
+  }
+}
