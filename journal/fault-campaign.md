@@ -108,5 +108,4 @@ hit the class name in a snapshot's metadata. JRaft throws for that, where it ret
 so the coordinator exited at each start instead of setting its state aside, and the next restart of a peer
 cost the quorum. That exception now counts as corruption. With the change, a coordinator started on a copy
 of the damaged directory. A shorter campaign on that commit (c1d9756) had 712 faults and no violation.
-The change has no regression test, and
-other exceptions from a damaged metadata file may still prevent a start.
+That change covered one exception. [The vote gate](vote-gate.md#damaged-snapshots) has the general fix.

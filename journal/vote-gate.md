@@ -17,13 +17,49 @@ node has also forgotten its term and its vote, so it can acknowledge a deposed l
 
 A starting replica answers only probes. Once it has heard all members, or the leader and enough
 recovered members to intersect every quorum, it adopts their highest term and takes their newest log
-position as a bound. It then supports only candidates that reach the bound, in later terms. A leader
+position as a bound. It votes once its own log reaches the bound, and only in later terms. A leader
 reports entries that are not yet on its own disk, because it may already count an acknowledgement of
 them. The same rule founds a new group and restarts a whole one.
 
-The replica can thus vote for a complete candidate while it is still copying entries. That is as safe
-as catching up first, and keeps the quorum if the leader dies during the copy. It answers no client
-and is no candidate until its own log reaches the bound.
+## Catching up without a leader
+
+Release 0.1.0 let a replica that was still below its bound vote for a candidate that reached it. That
+is safe, but the promise says that a node catches up *before* it votes. Refusing those votes is one
+changed word, and by itself it deadlocks: after all members crash, the old leader usually has a few
+entries that the others lack. Nobody can tell whether those were committed with a forgotten
+acknowledgement, so they are part of the bound. One member is then open, two wait for a leader, and
+the election needs two votes. A restore, which seeds one member, is the same case.
+
+| Option | Outcome |
+|---|---|
+| Keep voting while behind, and reword the promise | Rejected: the promises are fixed, and obeying this one is possible |
+| Bound only by the entries known to be committed | Unsafe: the commit index is not durable, and the old disk may have been the second copy |
+| Run JRaft's replicator on a follower | Not built. It needs reflection into the node, and races with a real election |
+| Copy the newest peer's log, as appends that commit nothing | Chosen: `LogCopier` and `LogSource` |
+
+A replica that is behind and has seen no leader for 200 ms raises its term, searches backward for an
+entry that it shares with the newest peer, and hands its own JRaft node that peer's entries, or its
+snapshot first. It then opens and votes. Whoever it could have voted for under the old rule is a peer
+that it can copy from, so no recovery becomes impossible.
+
+The copy can overwrite a conflicting suffix. That is safe for two reasons:
+
+- The source's last term is then greater than the replica's. Its log is a prefix of that term's
+  leader's, and so has every entry that was committed in an earlier term. The replica's own
+  acknowledgements count only toward such terms.
+- A later leader may have told the replica to apply old entries that the source lacks. So the copy
+  never starts below an index that the replica knows to be committed, and it ends at the first message
+  from a leader. Raising the term voids acknowledgements that were still waiting for the disk.
+
+## Damaged snapshots
+
+Reading JRaft for the copy showed three gaps that the random bit flips had not hit. It allocates as many
+bytes as a length in the metadata file says, up to 2 GiB, and nodes exit when their heap is exhausted.
+It deletes a snapshot whose metadata it cannot parse, which for a sole coordinator is the only copy. And
+nothing covered the snapshot's term and members, or a RocksDB manifest that is cut short.
+`RaftSnapshots` now parses the metadata before JRaft does, and keeps a checksum of it with each file
+that is not a table. `RaftDamageTest` flips every bit of the metadata, and flips, truncates and deletes
+each file of a replica (45 cases).
 
 ## Cost
 

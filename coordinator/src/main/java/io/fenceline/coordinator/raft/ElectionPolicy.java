@@ -25,24 +25,25 @@ final class ElectionPolicy {
   /** Returns whether a quorum is without a leader, and {@code self} is its best candidate. */
   static boolean shouldStartElection(
       GroupId groupId, ReplicaState self, List<ReplicaState> replicas) {
-    List<ReplicaState> voters =
+    List<ReplicaState> participants =
         self.filterMembers(replicas).stream()
             .filter(replica -> replica.phase() != VoteGate.Phase.CLOSED)
             .toList();
     if (self.phase() != VoteGate.Phase.OPEN
-        || voters.size() < self.getQuorumSize()
-        || voters.stream().anyMatch(ReplicaState::hasLeader)) {
+        || participants.stream().filter(replica -> replica.phase() == VoteGate.Phase.OPEN).count()
+            < self.getQuorumSize()
+        || participants.stream().anyMatch(ReplicaState::hasLeader)) {
       return false;
     }
     // If all members report, a closed gate is about to open; it would refuse the first entries.
     int memberCount = self.members().size();
-    if (voters.size() < memberCount && self.filterMembers(replicas).size() == memberCount) {
+    if (participants.size() < memberCount && self.filterMembers(replicas).size() == memberCount) {
       return false;
     }
     List<Address> ranked = rankMembers(groupId, self.members());
     Comparator<ReplicaState> preference =
         Comparator.comparing(ReplicaState::lastPosition)
             .thenComparingInt(replica -> -ranked.indexOf(replica.address()));
-    return Collections.max(voters, preference).equals(self);
+    return Collections.max(participants, preference).equals(self);
   }
 }

@@ -5,6 +5,8 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import java.nio.file.Path;
 
 /** JRaft's settings for one group; journal/raft-adapter.md gives the reasons. */
@@ -17,6 +19,7 @@ final class GroupOptions extends NodeOptions {
   private static final int HEARTBEAT_INTERVAL_MILLIS = 1_000;
 
   private final RaftEndpoint endpoint;
+  private final SnapshotStorage snapshots;
 
   GroupOptions(
       RaftEndpoint endpoint, LogStorage log, RaftMetaStorage meta, Path snapshotDirectory) {
@@ -28,6 +31,7 @@ final class GroupOptions extends NodeOptions {
     setRpcProcessorThreadPoolSize(6);
     setSnapshotIntervalSecs(600);
     setSnapshotUri(snapshotDirectory.toString());
+    snapshots = new LocalSnapshotStorage(getSnapshotUri(), null, getRaftOptions());
     setLogUri("shared");
     setRaftMetaUri("shared");
     setServiceFactory(
@@ -41,6 +45,11 @@ final class GroupOptions extends NodeOptions {
           public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
             return meta;
           }
+
+          @Override
+          public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+            return snapshots;
+          }
         });
     RaftOptions raft = getRaftOptions();
     raft.setElectionHeartbeatFactor(ELECTION_TIMEOUT_MILLIS / HEARTBEAT_INTERVAL_MILLIS);
@@ -51,6 +60,10 @@ final class GroupOptions extends NodeOptions {
     raft.setMaxAppendBufferSize(1 << 20);
     raft.setMaxReplicatorInflightMsgs(32);
     raft.setSyncMeta(true);
+  }
+
+  SnapshotStorage getSnapshotStorage() {
+    return snapshots;
   }
 
   RaftEndpoint getEndpoint() {

@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The periodic work on a host's replicas: it announces leadership, opens vote gates, starts
- * elections, returns leadership to preferred members and triggers snapshots. Confined to one
- * thread.
+ * The periodic work on a host's replicas: it announces leadership, opens vote gates, starts log
+ * copies and elections, returns leadership to preferred members and triggers snapshots. Confined to
+ * one thread.
  */
 final class GroupSupervisor {
   static final Duration INTERVAL = Duration.ofMillis(25);
@@ -22,6 +22,7 @@ final class GroupSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupSupervisor.class);
   private static final int ROUNDS_PER_SECOND = 40;
   private static final int ROUNDS_PER_ANNOUNCEMENT = 8;
+  private static final int ROUNDS_BEFORE_LOG_COPY = 8;
   private static final int ROUNDS_PER_WARNING = 10 * ROUNDS_PER_SECOND;
   private static final long MAX_ELECTION_REPORT_AGE_NANOS = 200 * Times.MILLISECOND;
   private static final long MAX_TRANSFER_REPORT_AGE_NANOS = 100 * Times.MILLISECOND;
@@ -34,6 +35,7 @@ final class GroupSupervisor {
   private final PeerMonitor peers;
   private final RaftSettings settings;
   private final Map<GroupId, Long> nextTransferRounds = new HashMap<>();
+  private final Map<GroupId, Integer> leaderlessRoundCounts = new HashMap<>();
   private long roundCount;
 
   GroupSupervisor(List<RaftMember> members, PeerMonitor peers, RaftSettings settings) {
@@ -83,6 +85,7 @@ final class GroupSupervisor {
     ReplicaState self = member.getState();
     List<ReplicaState> replicas = listReplicas(groupId, self, Long.MAX_VALUE);
     member.getGate().updatePhase(self, replicas, member::adoptTerm);
+    copyLogIfLeaderless(member, self, replicas);
     if (ElectionPolicy.shouldStartElection(
         groupId, self, listReplicas(groupId, self, MAX_ELECTION_REPORT_AGE_NANOS))) {
       self.filterMembers(replicas).forEach(replica -> member.adoptTerm(replica.term()));
@@ -95,6 +98,23 @@ final class GroupSupervisor {
           replicas.stream()
               .map(replica -> replica.address() + "=" + replica.lastPosition().index())
               .toList());
+    }
+  }
+
+  /**
+   * Waits a few rounds, in which the members that are up to date elect a leader if they are a
+   * quorum.
+   */
+  private void copyLogIfLeaderless(
+      RaftMember member, ReplicaState self, List<ReplicaState> replicas) {
+    ReplicaState newest = ReplicaState.findNewest(replicas);
+    if (member.getGate().getPhase() != VoteGate.Phase.CATCHING_UP
+        || self.lastPosition().isAtLeast(newest.lastPosition())
+        || replicas.stream().anyMatch(ReplicaState::hasLeader)) {
+      leaderlessRoundCounts.remove(member.getGroupId());
+    } else if (leaderlessRoundCounts.merge(member.getGroupId(), 1, Integer::sum)
+        >= ROUNDS_BEFORE_LOG_COPY) {
+      member.getLogCopier().startCopy(newest);
     }
   }
 

@@ -145,7 +145,8 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
     try {
-      runExclusively(() -> RaftSnapshots.addCheckpoint(writer, flushStore()));
+      runExclusively(
+          () -> RaftSnapshots.addCheckpoint(writer, writer.getCurrentMeta(), flushStore()));
       done.run(Status.OK());
     } catch (StorageException | UncheckedIOException e) {
       haltProcess(e);
@@ -155,6 +156,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   @Override
   public boolean onSnapshotLoad(SnapshotReader reader) {
     try {
+      RaftSnapshots.verifySnapshot(Path.of(reader.getPath()));
       LogPosition position = RaftSnapshots.readPosition(reader);
       // JRaft truncates the log next, but has not synced the subdirectory of a downloaded snapshot.
       RaftDirectory.syncTree(Path.of(reader.getPath()));

@@ -128,7 +128,7 @@ final class RaftEndpoint {
     };
   }
 
-  private CompletableFuture<Message> dispatchRequest(Message request) {
+  CompletableFuture<Message> dispatchRequest(Message request) {
     var response = new CompletableFuture<Message>();
     var done =
         new RpcRequestClosure(null) {

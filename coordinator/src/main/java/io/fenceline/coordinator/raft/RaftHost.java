@@ -180,6 +180,9 @@ public final class RaftHost implements AutoCloseable {
                 .getEndpoint()
                 .receiveRequest(call.message(), caller));
     router.register(
+        LogSource.FetchLog.class,
+        fetch -> getGroup(fetch.groupId()).getMember().getLogSource().fetchPage(fetch));
+    router.register(
         PeerMonitor.ProbeHost.class,
         _ ->
             new PeerMonitor.HostState(

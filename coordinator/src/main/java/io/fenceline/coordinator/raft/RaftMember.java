@@ -6,10 +6,10 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.error.MessageClassNotFoundException;
 import io.fenceline.coordinator.raft.storage.GroupLogStorage;
 import io.fenceline.coordinator.raft.storage.GroupMetaStorage;
 import io.fenceline.coordinator.raft.storage.LogPosition;
+import io.fenceline.coordinator.raft.storage.RaftSnapshots;
 import io.fenceline.coordinator.raft.storage.StorageException;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -38,6 +38,8 @@ public final class RaftMember {
   private final VoteGate gate;
   private final NodeImpl node;
   private final RaftEndpoint endpoint;
+  private final GroupOptions options;
+  private final LogCopier logCopier;
 
   // Confined to the thread of GroupSupervisor.
   private long snapshotIndex;
@@ -51,8 +53,12 @@ public final class RaftMember {
     logStorage = new GroupLogStorage(host.logDatabase(), groupId);
     metaStorage = new GroupMetaStorage(host.logDatabase(), groupId);
     gate = new VoteGate(host.directory().hasQuarantinedState());
-    node = new NodeImpl(groupId.toString(), toPeerId(host.address()));
+    logCopier = new LogCopier(this, host.transport());
+    node = logCopier.createNode(groupId, toPeerId(host.address()));
     endpoint = new RaftEndpoint(groupId, node, gate, applier.getReplica(), host.transport());
+    options =
+        new GroupOptions(
+            endpoint, logStorage, metaStorage, host.directory().getSnapshotDirectory(groupId));
   }
 
   /** Returns the voters in the last configuration of this replica's log. */
@@ -95,32 +101,17 @@ public final class RaftMember {
   }
 
   void startNode() {
-    var options =
-        new GroupOptions(
-            endpoint, logStorage, metaStorage, host.directory().getSnapshotDirectory(groupId));
+    RaftSnapshots.verifyNewestSnapshot(host.directory().getSnapshotDirectory(groupId));
     options.setFsm(applier);
     if (host.founders().contains(host.address())) {
       options.setInitialConf(toConfiguration(host.founders()));
     }
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    if (!initializeNode(options)) {
+    if (!node.init(options)) {
       throw new StorageException(
           "The snapshot and log of %s are inconsistent".formatted(groupId), true, null);
     }
     applier.markStarted();
-  }
-
-  /**
-   * JRaft throws for a damaged class name in a snapshot's metadata, and returns false for other
-   * damage.
-   */
-  private boolean initializeNode(GroupOptions options) {
-    try {
-      return node.init(options);
-    } catch (MessageClassNotFoundException e) {
-      throw new StorageException(
-          "The snapshot metadata of %s is corrupt".formatted(groupId), true, e);
-    }
   }
 
   void stopNode() {
@@ -191,6 +182,14 @@ public final class RaftMember {
       snapshotIndex = appliedIndex;
       node.snapshot(_ -> {});
     }
+  }
+
+  LogSource getLogSource() {
+    return new LogSource(logStorage, options.getSnapshotStorage(), endpoint);
+  }
+
+  LogCopier getLogCopier() {
+    return logCopier;
   }
 
   GroupId getGroupId() {

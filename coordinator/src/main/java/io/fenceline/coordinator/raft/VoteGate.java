@@ -9,8 +9,8 @@ import java.util.function.LongConsumer;
  * cannot recognize an old copy of its disk, so every start begins with a closed gate.
  *
  * <p>The replica first learns from its peers an upper bound of what it can have forgotten. It then
- * acts as if it remembered that much: it rejects leaders of earlier terms, and supports only
- * candidates whose logs reach the bound. It is a candidate itself only once its own log does.
+ * rejects leaders of earlier terms, and accepts entries. It votes and is a candidate only once its
+ * own log has reached the bound.
  *
  * <p>Invariant: if one member still has a committed entry, every later leader has it. Deterministic
  * and thread-safe.
@@ -48,7 +48,7 @@ public final class VoteGate {
   /** Returns whether the replica may vote for a candidate, itself included. */
   public synchronized boolean allowsVote(
       long term, LogPosition candidatePosition, boolean isPreVote) {
-    return phase != Phase.CLOSED
+    return phase == Phase.OPEN
         && (isPreVote || term >= minVoteTerm)
         && candidatePosition.isAtLeast(minPosition);
   }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.coordinator.state.ListMachine;
 import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.core.Directories;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
@@ -18,6 +19,7 @@ import io.fenceline.rpc.transport.Address;
 import io.fenceline.rpc.transport.ClusterSecret;
 import io.fenceline.rpc.transport.NodeCredentials;
 import io.fenceline.rpc.transport.RpcServer;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 
 /** One group of {@link ListMachine} replicas in this process, with real sockets and disks. */
 final class RaftFixture implements AutoCloseable {
@@ -75,6 +78,32 @@ final class RaftFixture implements AutoCloseable {
     RunningNode node = nodes.remove(index);
     node.context().close();
     node.host().close();
+  }
+
+  /** Starts all nodes, and waits until each has the acknowledged values. */
+  void startAllNodes() {
+    IntStream.range(0, config.coordinators().size()).forEach(index -> startNode(index, false));
+    nodes.keySet().forEach(this::awaitAcknowledgedValues);
+  }
+
+  void stopAllNodes() {
+    List.copyOf(nodes.keySet()).forEach(this::stopNode);
+  }
+
+  /** Copies the data directories of the stopped nodes under {@code name}. */
+  void saveDisks(String name) throws IOException {
+    for (int index = 0; index < config.coordinators().size(); index++) {
+      if (!nodes.containsKey(index)) {
+        FileUtils.copyDirectory(
+            getDataDirectory(index).toFile(), directory.resolve(name + index).toFile());
+      }
+    }
+  }
+
+  void restoreDisk(String name, int index) throws IOException {
+    Directories.deleteRecursively(getDataDirectory(index));
+    FileUtils.copyDirectory(
+        directory.resolve(name + index).toFile(), getDataDirectory(index).toFile());
   }
 
   void shiftWallClock(int index, long nanos) {
@@ -133,7 +162,7 @@ final class RaftFixture implements AutoCloseable {
 
   @Override
   public void close() {
-    List.copyOf(nodes.keySet()).forEach(this::stopNode);
+    stopAllNodes();
   }
 
   private Address getAddress(int index) {
@@ -148,7 +177,7 @@ final class RaftFixture implements AutoCloseable {
         .until(
             () ->
                 RpcServer.start(
-                    new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(10_000, 20_000)),
+                    new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(11_000, 20_000)),
                     credentials),
             Objects::nonNull);
   }

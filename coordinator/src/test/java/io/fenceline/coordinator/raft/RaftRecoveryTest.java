@@ -12,14 +12,14 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftRecoveryTest {
   /** Longer than two of JRaft's election timeouts. */
@@ -52,6 +52,55 @@ class RaftRecoveryTest {
       raft.startNode(1, true);
 
       assertThat(readValues(raft.getGroup(raft.awaitLeader()))).doesNotContain("value-10");
+    }
+  }
+
+  /** No member can win an election until another has copied its log, without a leader. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 150})
+  void copiesEntriesOrSnapshotToMajorityOfOldDisks(int missedValueCount) throws IOException {
+    try (var raft = new RaftFixture(directory, 3)) {
+      raft.commitValues(5);
+      raft.stopAllNodes();
+      raft.saveDisks("old");
+      raft.startAllNodes();
+      raft.commitValues(missedValueCount);
+      raft.awaitAcknowledgedValues(2);
+      raft.stopAllNodes();
+      raft.restoreDisk("old", 0);
+      raft.restoreDisk("old", 1);
+
+      raft.startAllNodes();
+      raft.commitValues(1);
+
+      IntStream.range(0, 3).forEach(raft::awaitAcknowledgedValues);
+    }
+  }
+
+  @Test
+  void replacesUncommittedEntriesWhileCopyingLog() throws IOException {
+    try (var raft = new RaftFixture(directory, 2)) {
+      raft.commitValues(5);
+      raft.stopAllNodes();
+      raft.saveDisks("common");
+      raft.startAllNodes();
+      int leader = raft.awaitLeader();
+      raft.stopNode(1 - leader);
+      IntStream.range(0, 20)
+          .forEach(index -> raft.getGroup(leader).propose("uncommitted-" + index));
+      await().until(() -> raft.findLeader().isEmpty());
+      raft.stopAllNodes();
+      raft.saveDisks("divergent");
+      raft.restoreDisk("common", leader);
+      raft.startAllNodes();
+      raft.commitValues(25);
+      raft.stopAllNodes();
+      raft.restoreDisk("divergent", leader);
+
+      raft.startAllNodes();
+      raft.commitValues(1);
+
+      IntStream.range(0, 2).forEach(raft::awaitAcknowledgedValues);
     }
   }
 
@@ -141,19 +190,18 @@ class RaftRecoveryTest {
 
   /** Leaves 110 values on node 2. Node 0 missed the last 100, and node 1's disk is an old copy. */
   private void stopWithOneIntactDisk(RaftFixture raft) throws IOException {
-    Path oldDisk = directory.resolve("old-disk");
+
     raft.commitValues(10);
     raft.awaitAcknowledgedValues(1);
     raft.stopNode(1);
-    FileUtils.copyDirectory(raft.getDataDirectory(1).toFile(), oldDisk.toFile());
+    raft.saveDisks("old");
     raft.startNode(1, false);
     raft.awaitAcknowledgedValues(1);
     raft.stopNode(0);
     raft.commitValues(100);
     raft.stopNode(1);
     raft.stopNode(2);
-    Directories.deleteRecursively(raft.getDataDirectory(1));
-    Files.move(oldDisk, raft.getDataDirectory(1));
+    raft.restoreDisk("old", 1);
   }
 
   private static List<String> readValues(RaftGroup<String, ListMachine> group) {

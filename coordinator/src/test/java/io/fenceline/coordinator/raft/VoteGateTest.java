@@ -38,18 +38,21 @@ class VoteGateTest {
   }
 
   @Test
-  void actsAsIfItRememberedHighestTermAndNewestLog() {
+  void adoptsHighestTermAndVotesOnlyAfterReachingNewestLog() {
     updateGate(
         gate, createReplica(0, OLD_LOG), createReplica(1, OLD_LOG), createReplica(2, NEW_LOG));
 
     assertThat(gate.getPhase()).isEqualTo(Phase.CATCHING_UP);
     assertThat(adoptedTerms).containsExactly(4L);
+    assertThat(gate.allowsVote(5, NEW_LOG, false)).as("vote before catching up").isFalse();
+    assertThat(gate.allowsVote(5, NEW_LOG, true)).as("pre-vote before catching up").isFalse();
+
+    updateGate(gate, createReplica(0, NEW_LOG));
+
+    assertThat(gate.getPhase()).isEqualTo(Phase.OPEN);
     assertThat(gate.allowsVote(5, OLD_LOG, false)).as("candidate lacks entries").isFalse();
     assertThat(gate.allowsVote(4, NEW_LOG, false)).as("term of a forgotten vote").isFalse();
     assertThat(gate.allowsVote(5, NEW_LOG, false)).isTrue();
-
-    updateGate(gate, createReplica(0, NEW_LOG));
-    assertThat(gate.getPhase()).isEqualTo(Phase.OPEN);
   }
 
   @Test

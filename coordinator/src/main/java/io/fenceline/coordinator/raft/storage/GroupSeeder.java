@@ -39,13 +39,14 @@ public final class GroupSeeder {
     }
     try (var store = new RocksKeyValueStore(directory.getStateDirectory(groupId), checkpoint);
         SnapshotWriter writer = snapshots.create()) {
-      RaftSnapshots.addCheckpoint(writer, store);
-      writer.saveMeta(
+      RaftOutter.SnapshotMeta meta =
           RaftOutter.SnapshotMeta.newBuilder()
               .setLastIncludedIndex(1)
               .setLastIncludedTerm(TERM)
               .addAllPeers(members.stream().map(Address::toString).toList())
-              .build());
+              .build();
+      RaftSnapshots.addCheckpoint(writer, meta, store);
+      writer.saveMeta(meta);
     }
     try (var database = new LogDatabase(directory.getLogDirectory(), false)) {
       var entry = new LogEntry(EnumOutter.EntryType.ENTRY_TYPE_DATA);
