@@ -7,6 +7,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
+import io.fenceline.rpc.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
 import io.fenceline.rpc.cluster.NodeContext;
@@ -97,6 +98,9 @@ public final class StoreNode implements AutoCloseable {
     router.registerAsync(
         ReadBlob.class,
         (request, _) -> CompletableFuture.completedFuture(getContent(request.blobId())));
+    router.registerAsync(
+        ReadBlobs.class,
+        (request, _) -> CompletableFuture.completedFuture(listContents(request.blobIds())));
     router.register(
         FindBlobs.class,
         request -> request.blobIds().stream().map(disk.getBlobIds()::contains).toList());
@@ -113,6 +117,12 @@ public final class StoreNode implements AutoCloseable {
     return disk.findContent(blobId)
         .orElseThrow(
             () -> new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The store has no copy"));
+  }
+
+  private List<Payload> listContents(List<BlobId> blobIds) {
+    return blobIds.stream()
+        .map(blobId -> disk.findContent(blobId).orElseGet(() -> Payload.of(new byte[0])))
+        .toList();
   }
 
   private void registerMetrics(NodeMetrics metrics) {

@@ -1,20 +1,20 @@
 package io.fenceline.ingest.compaction;
 
-import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.record.RecordBatch;
-import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentSlice;
+import io.fenceline.core.segment.SliceDecoder;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
-import io.fenceline.ingest.sort.EventTimePartitioner;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.DatasetInfo;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Rewrites a dataset's small segments as large ones, partitioned by event time.
@@ -40,13 +40,11 @@ final class Compaction {
 
   /** Runs on the calling thread alone, so that it takes at most one core from live appends. */
   void replaceSegments(List<SegmentRef> originals) {
-    try (var directory = context.workspace().createDirectory();
-        var partitioner = new EventTimePartitioner(dataset.schema(), directory.path())) {
-      readSegments(originals, partitioner);
-      for (Supplier<RecordBatch> partition :
-          partitioner.listPartitions(EventTimePartitioner.DEFAULT_PARTITION_ROW_COUNT, true)) {
-        StagingSession.encodeSegments(partition.get(), this::stageSegment);
-      }
+    Schema schema = dataset.schema();
+    for (List<SegmentSlice> partition :
+        PartitionPlanner.forSchema(schema).planPartitions(loadSegments(originals))) {
+      StagingSession.encodeSegments(
+          SliceDecoder.decodeSlices(schema, partition), this::stageSegment);
     }
     if (replacementChecksum.getValue() != originalChecksum.getValue()) {
       throw new FencelineException(
@@ -60,25 +58,15 @@ final class Compaction {
             session.getLease(), dataset.datasetId(), originals, segments));
   }
 
-  private void readSegments(List<SegmentRef> segments, EventTimePartitioner partitioner) {
-    int runRowCount = FeedApi.getMaxBatchRowCount(dataset.schema()) / 4;
-    var builder = new RecordBatchBuilder(dataset.schema());
-    for (SegmentRef segment : segments) {
-      RecordBatch batch = context.loadSegment(segment).readBatch();
-      originalChecksum.addBatch(batch);
-      if (batch.rowCount() >= runRowCount && batch.schema().equals(dataset.schema())) {
-        partitioner.addBatch(batch);
-      } else {
-        builder.addBatch(batch);
-      }
-      if (builder.getRowCount() >= runRowCount) {
-        partitioner.addBatch(builder.build());
-        builder = new RecordBatchBuilder(dataset.schema());
-      }
+  private List<Segment> loadSegments(List<SegmentRef> originals) {
+    Iterator<byte[]> contents =
+        context.blobs().readAll(originals.stream().map(SegmentRef::blob).toList()).iterator();
+    List<Segment> segments = new ArrayList<>();
+    for (SegmentRef original : originals) {
+      segments.add(Segment.open(contents.next(), original.statistics()));
+      originalChecksum.addBatch(segments.getLast().readBatch());
     }
-    if (builder.getRowCount() > 0) {
-      partitioner.addBatch(builder.build());
-    }
+    return segments;
   }
 
   private void stageSegment(EncodedSegment segment) {

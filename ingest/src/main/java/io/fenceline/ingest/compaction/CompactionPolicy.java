@@ -4,6 +4,7 @@ import io.fenceline.core.segment.SegmentRef;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Chooses the segments to compact: always a contiguous range of the append order, so that replay
@@ -11,10 +12,16 @@ import java.util.List;
  *
  * <p>A run is the output of one append, import or compaction. Small runs merge in groups in which
  * the oldest has at most 1/8 of the rows, so a row is rewritten about log8 times.
+ *
+ * @param minFinalRowCount the size from which a run is left alone
  */
-final class CompactionPolicy {
+record CompactionPolicy(int minFinalRowCount) {
   private static final int FAN_IN = 8;
-  private static final long LARGE_RUN_ROW_COUNT = 1 << 20;
+  private static final long MIN_FINAL_BYTE_COUNT = 24 << 20;
+
+  /** A compaction holds its group's segments on the heap. */
+  private static final long MAX_BYTE_COUNT = 64 << 20;
+
   private static final long MAX_ROW_COUNT = 8 << 20;
   private static final int MAX_RUN_COUNT = 2048;
 
@@ -22,9 +29,11 @@ final class CompactionPolicy {
     long countRows() {
       return segments.stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
     }
-  }
 
-  private CompactionPolicy() {}
+    long countBytes() {
+      return segments.stream().mapToLong(segment -> segment.blob().byteCount()).sum();
+    }
+  }
 
   /**
    * Returns the oldest group that is worth merging, or none.
@@ -32,23 +41,28 @@ final class CompactionPolicy {
    * @param endOrdinal runs that start at or after this ordinal are left alone
    * @param isEager merges any two adjacent small runs
    */
-  static List<SegmentRef> selectSegments(
-      List<SegmentRef> segments, long endOrdinal, boolean isEager) {
+  List<SegmentRef> selectSegments(List<SegmentRef> segments, long endOrdinal, boolean isEager) {
     List<Run> smallRuns = new ArrayList<>();
     long rowCount = 0;
+    long byteCount = 0;
     for (Run run : groupRuns(segments, endOrdinal)) {
-      boolean isLarge = run.countRows() >= LARGE_RUN_ROW_COUNT || run.segments().size() > 1;
-      if (!isLarge) {
+      boolean isFinal = isFinal(run);
+      if (!isFinal) {
         smallRuns.add(run);
         rowCount += run.countRows();
+        byteCount += run.countBytes();
       }
       // Such a group cannot grow any further.
-      if (isLarge || rowCount >= MAX_ROW_COUNT || smallRuns.size() == MAX_RUN_COUNT) {
+      if (isFinal
+          || rowCount >= MAX_ROW_COUNT
+          || byteCount >= MAX_BYTE_COUNT
+          || smallRuns.size() == MAX_RUN_COUNT) {
         if (smallRuns.size() > 1) {
           return listSegments(smallRuns);
         }
         smallRuns.clear();
         rowCount = 0;
+        byteCount = 0;
       }
     }
     while (!isEager
@@ -57,6 +71,21 @@ final class CompactionPolicy {
       rowCount -= smallRuns.removeFirst().countRows();
     }
     return smallRuns.size() > 1 ? listSegments(smallRuns) : List.of();
+  }
+
+  /** Returns the ordinal after the last final run that starts before {@code endOrdinal}. */
+  OptionalLong findEndOfFinalRuns(List<SegmentRef> segments, long endOrdinal) {
+    return groupRuns(segments, endOrdinal).stream()
+        .filter(this::isFinal)
+        .flatMap(run -> run.segments().stream())
+        .mapToLong(segment -> segment.statistics().maxOrdinal() + 1)
+        .max();
+  }
+
+  private boolean isFinal(Run run) {
+    return run.segments().size() > 1
+        || run.countRows() >= minFinalRowCount
+        || run.countBytes() >= MIN_FINAL_BYTE_COUNT;
   }
 
   private static List<Run> groupRuns(List<SegmentRef> segments, long endOrdinal) {

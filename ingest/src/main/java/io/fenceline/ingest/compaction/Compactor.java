@@ -1,7 +1,9 @@
 package io.fenceline.ingest.compaction;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.sort.TaskGroup;
@@ -11,6 +13,7 @@ import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.rpc.lease.Lease;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +41,10 @@ public final class Compactor implements AutoCloseable {
 
   private final IngestContext context;
   private final Map<String, Progress> progressByDataset = new ConcurrentHashMap<>();
+
+  /** By dataset id, the ordinal before which nothing is left to merge. */
+  private final Map<ContentHash, Long> tailOrdinals = new ConcurrentHashMap<>();
+
   private final Set<String> activeDatasets = ConcurrentHashMap.newKeySet();
   private final @Nullable PeriodicTask passes;
 
@@ -52,7 +59,8 @@ public final class Compactor implements AutoCloseable {
   /** Merges all of a dataset's small segments now, and returns its segment count. */
   public int compactDataset(String name) {
     DatasetInfo dataset = context.catalog().call(new CatalogQuery.GetDataset(name));
-    return compactRows(dataset, dataset.statistics().rowCount(), true);
+    compactRows(dataset, dataset.statistics().rowCount(), true);
+    return context.catalog().getManifest(dataset.datasetId()).segments().size();
   }
 
   @Override
@@ -89,32 +97,54 @@ public final class Compactor implements AutoCloseable {
     }
   }
 
-  private int compactRows(DatasetInfo dataset, long endOrdinal, boolean isEager) {
+  private void compactRows(DatasetInfo dataset, long endOrdinal, boolean isEager) {
     if (!activeDatasets.add(dataset.name())) {
       throw createBusyError(dataset);
     }
     try {
-      while (true) {
-        Manifest manifest = context.catalog().getManifest(dataset.datasetId());
-        var originals = CompactionPolicy.selectSegments(manifest.segments(), endOrdinal, isEager);
-        if (originals.isEmpty()) {
-          return manifest.segments().size();
-        }
-        Lease lease = context.catalog().acquireCompactionLease(dataset.name());
-        try (var session = new StagingSession(context, lease)) {
-          // Another gateway can have retired these segments before the lease was granted.
-          if (context.catalog().getManifest(dataset.datasetId()).compactionCount()
-              == manifest.compactionCount()) {
-            new Compaction(context, manifest.dataset(), session).replaceSegments(originals);
-            context.addToCounter("compaction_count", 1);
-          }
-        }
-      }
+      mergeGroups(dataset, endOrdinal, isEager);
     } catch (FencelineException e) {
       throw e.getErrorCode() == ErrorCode.LEASE_HELD ? createBusyError(dataset) : e;
     } finally {
       activeDatasets.remove(dataset.name());
     }
+  }
+
+  private void mergeGroups(DatasetInfo dataset, long endOrdinal, boolean isEager) {
+    while (true) {
+      Manifest tail = readManifest(dataset, tailOrdinals.getOrDefault(dataset.datasetId(), 0L));
+      var policy =
+          new CompactionPolicy(
+              PartitionPlanner.forSchema(tail.dataset().schema()).getMinFinalRowCount());
+      List<SegmentRef> originals = policy.selectSegments(tail.segments(), endOrdinal, isEager);
+      if (originals.isEmpty()) {
+        policy
+            .findEndOfFinalRuns(tail.segments(), endOrdinal)
+            .ifPresent(ordinal -> tailOrdinals.put(dataset.datasetId(), ordinal));
+        return;
+      }
+      mergeGroup(tail, originals);
+    }
+  }
+
+  private void mergeGroup(Manifest manifest, List<SegmentRef> originals) {
+    DatasetInfo dataset = manifest.dataset();
+    Lease lease = context.catalog().acquireCompactionLease(dataset.name());
+    try (var session = new StagingSession(context, lease)) {
+      // Another gateway can have retired these segments before the lease was granted.
+      if (readManifest(dataset, dataset.statistics().rowCount()).compactionCount()
+          == manifest.compactionCount()) {
+        new Compaction(context, dataset, session).replaceSegments(originals);
+        context.addToCounter("compaction_count", 1);
+      }
+    }
+  }
+
+  private Manifest readManifest(DatasetInfo dataset, long fromOrdinal) {
+    return context
+        .catalog()
+        .tailManifest(
+            dataset.datasetId(), fromOrdinal, DatasetInfo.NO_FRONTIER, false, Duration.ZERO);
   }
 
   private static FencelineException createBusyError(DatasetInfo dataset) {

@@ -16,6 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CompactionPolicyTest {
+  private static final CompactionPolicy POLICY = new CompactionPolicy(1_000_000);
+
   @ParameterizedTest
   @CsvSource({"1, 1", "10, 20", "1500, 200", "60000, 50"})
   void boundsSmallSegmentsAndRewrites(int batchRowCount, int batchCountPerPass) {
@@ -27,9 +29,9 @@ class CompactionPolicyTest {
         segments.add(createSegment(rowCount, batchRowCount));
         rowCount += batchRowCount;
       }
-      for (var group = CompactionPolicy.selectSegments(segments, rowCount, false);
+      for (var group = POLICY.selectSegments(segments, rowCount, false);
           !group.isEmpty();
-          group = CompactionPolicy.selectSegments(segments, rowCount, false)) {
+          group = POLICY.selectSegments(segments, rowCount, false)) {
         long firstOrdinal = group.getFirst().statistics().minOrdinal();
         int groupRowCount = group.stream().mapToInt(each -> each.statistics().rowCount()).sum();
         assertThat(group.getLast().statistics().maxOrdinal())
@@ -47,8 +49,7 @@ class CompactionPolicyTest {
   void leavesTheNewestRowsAlone() {
     var segments = List.of(createSegment(0, 5), createSegment(5, 5), createSegment(10, 5));
 
-    assertThat(CompactionPolicy.selectSegments(segments, 10, true))
-        .isEqualTo(segments.subList(0, 2));
+    assertThat(POLICY.selectSegments(segments, 10, true)).isEqualTo(segments.subList(0, 2));
   }
 
   private static SegmentRef createSegment(long firstOrdinal, int rowCount) {

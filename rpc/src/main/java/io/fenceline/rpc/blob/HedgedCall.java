@@ -124,9 +124,9 @@ final class HedgedCall<R> implements AutoCloseable {
     failures.put(store.nodeId(), failure);
   }
 
-  /** Returns whether {@code store} answered that it has no intact copy. */
-  boolean lacksCopy(NodeInfo store) {
-    FencelineException failure = failures.get(store.nodeId());
+  /** Returns whether the store answered that it has no intact copy. */
+  boolean lacksCopy(NodeId storeId) {
+    FencelineException failure = failures.get(storeId);
     return failure != null
         && (failure.getErrorCode() == ErrorCode.BLOB_NOT_FOUND
             || failure.getErrorCode() == ErrorCode.CORRUPT_DATA);

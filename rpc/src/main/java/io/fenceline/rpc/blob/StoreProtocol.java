@@ -52,6 +52,9 @@ public final class StoreProtocol {
   /** Returns a blob's bytes unverified, or fails with {@code BLOB_NOT_FOUND}. */
   public record ReadBlob(BlobId blobId, int byteCount) implements Transfer<Payload> {}
 
+  /** Returns each blob's bytes unverified, or no bytes if the store lacks it. */
+  public record ReadBlobs(List<BlobId> blobIds, int byteCount) implements Transfer<List<Payload>> {}
+
   /** Asks, for each blob, whether the store holds a durable copy. */
   public record FindBlobs(List<BlobId> blobIds) implements Request<List<Boolean>> {}
 

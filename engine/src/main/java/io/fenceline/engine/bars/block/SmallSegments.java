@@ -1,10 +1,11 @@
 package io.fenceline.engine.bars.block;
 
-import io.fenceline.core.record.RecordBatch;
-import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentSlice;
+import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.core.segment.SliceDecoder;
 import io.fenceline.flow.plan.Input;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,12 +13,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
- * Combines uncompacted feed batches before a scan. A scan visits every segment for each key, and in
- * a batch that costs several cache misses for one or two rows.
+ * Combines uncompacted feed batches, and compaction's segments of late rows, before a scan. A scan
+ * visits every segment for each key, and in these that costs several cache misses for a few rows.
  */
 final class SmallSegments {
-  private static final int MAX_SMALL_ROW_COUNT = 4096;
-  private static final int MAX_SMALL_BYTE_COUNT = 128 << 10;
+  private static final int MAX_SMALL_ROW_COUNT = 32_768;
+  private static final int MAX_SMALL_ROWS_PER_KEY = 8;
+
+  /** Combining copies every column, while a scan reads only those that it needs. */
+  private static final int MAX_SMALL_COLUMN_COUNT = 16;
+
   private static final int MIN_SEGMENT_COUNT = 16;
   private static final int FAN_IN = 128;
 
@@ -40,9 +45,10 @@ final class SmallSegments {
         small.stream().collect(Collectors.groupingBy(Segment::getSchema)).values()) {
       for (List<Segment> group :
           sameSchema.stream().gather(Gatherers.windowFixed(FAN_IN)).toList()) {
-        RecordBatch rows = collectRows(group, afterTime, throughTime);
-        if (rows.rowCount() > 0) {
-          EncodedSegment encoded = SegmentWriter.write(rows);
+        List<SegmentSlice> slices = SegmentSlice.selectRows(group, afterTime, throughTime);
+        if (!slices.isEmpty()) {
+          EncodedSegment encoded =
+              SegmentWriter.write(SliceDecoder.decodeSlices(group.getFirst().getSchema(), slices));
           result.add(Segment.open(encoded.bytes(), encoded.statistics()));
         }
       }
@@ -51,25 +57,9 @@ final class SmallSegments {
   }
 
   private static boolean isSmall(Segment segment) {
-    return segment.getStatistics().rowCount() <= MAX_SMALL_ROW_COUNT
-        && segment.getMemory().byteSize() <= MAX_SMALL_BYTE_COUNT;
-  }
-
-  private static RecordBatch collectRows(List<Segment> group, long afterTime, long throughTime) {
-    var builder = new RecordBatchBuilder(group.getFirst().getSchema());
-    for (Segment segment : group) {
-      RecordBatch batch = segment.readBatch();
-      int runStart = 0;
-      for (int row = 0; row <= batch.rowCount(); row++) {
-        long time = row < batch.rowCount() ? batch.eventTimes()[row] : afterTime;
-        if (time <= afterTime || time > throughTime) {
-          if (row > runStart) {
-            builder.addRows(batch, runStart, row);
-          }
-          runStart = row + 1;
-        }
-      }
-    }
-    return builder.build();
+    SegmentStatistics statistics = segment.getStatistics();
+    return statistics.rowCount() <= MAX_SMALL_ROW_COUNT
+        && statistics.rowCount() <= MAX_SMALL_ROWS_PER_KEY * statistics.keyCount()
+        && segment.getSchema().columns().size() <= MAX_SMALL_COLUMN_COUNT;
   }
 }
