@@ -5,15 +5,21 @@ import io.fenceline.core.GroupId;
 import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.cluster.GroupClient;
+import io.fenceline.store.disk.RateLimiter;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Asks a group for verdicts on its blobs, and deletes only those that it declares dead. */
 final class GarbageCollector {
   /** Small enough that one request does not delay the group's commits. */
-  private static final int BATCH_SIZE = 500;
+  private static final int BATCH_SIZE = 200;
+
+  /** A million orphans take 25 of the 60 seconds in which their space must be free. */
+  private static final int MAX_VERDICTS_PER_SECOND = 40_000;
+
+  private final RateLimiter limiter = new RateLimiter(MAX_VERDICTS_PER_SECOND);
 
   private final GroupClient groupClient;
   private final Inventory inventory;
@@ -27,9 +33,9 @@ final class GarbageCollector {
 
   void collectGarbage(GroupId groupId) {
     collectStagedBlobs(groupId);
-    inventory.listBlobsDueForRecheck(groupId).stream()
-        .gather(Gatherers.windowFixed(BATCH_SIZE))
-        .forEach(blobIds -> applyVerdicts(groupId, blobIds));
+    Stream.generate(() -> inventory.pollBlobsDueForRecheck(groupId, BATCH_SIZE))
+        .takeWhile(blobIds -> !blobIds.isEmpty())
+        .forEachOrdered(blobIds -> applyVerdicts(groupId, blobIds));
   }
 
   /** Skips the parts after a pending one, which are pending too because parts commit in order. */
@@ -49,6 +55,7 @@ final class GarbageCollector {
   }
 
   private List<Verdict> applyVerdicts(GroupId groupId, List<BlobId> blobIds) {
+    limiter.acquirePermits(blobIds.size());
     List<Verdict> verdicts = groupClient.call(new GetVerdicts(groupId, blobIds));
     for (int index = 0; index < blobIds.size(); index++) {
       if (inventory.applyVerdict(blobIds.get(index), verdicts.get(index))) {

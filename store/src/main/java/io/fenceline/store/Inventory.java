@@ -5,6 +5,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
+import io.fenceline.rpc.transport.Ack;
 import io.fenceline.store.disk.BlobDisk;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -29,10 +34,13 @@ final class Inventory {
           .thenComparingLong(BlobId::part)
           .thenComparing(BlobId::resource);
 
-  private record Commitment(long firstVerdictNanos, long nextCheckNanos) {}
+  private record Recheck(BlobId blobId, long dueNanos, long ageNanos) {}
 
+  /** {@code rechecks} is confined to the thread that collects the group's garbage. */
   private record GroupBlobs(
-      NavigableMap<BlobId, Integer> stagedByteCounts, Map<BlobId, Commitment> committed) {}
+      NavigableMap<BlobId, Integer> stagedByteCounts,
+      Set<BlobId> committed,
+      Queue<Recheck> rechecks) {}
 
   private final BlobDisk disk;
   private final TimeSource timeSource;
@@ -45,17 +53,24 @@ final class Inventory {
     disk.getBlobIds().forEach(blobId -> markStaged(blobId, disk.getByteCount(blobId)));
   }
 
-  void addBlob(BlobId blobId, byte[] content) {
-    disk.writeBlob(blobId, content);
-    markStaged(blobId, content.length);
+  CompletableFuture<Ack> addBlob(BlobId blobId, byte[] content, BlobDisk.WriteKind kind) {
+    int byteCount = content.length;
+    return disk.writeBlob(blobId, content, kind)
+        .thenApply(ack -> {
+          markStaged(blobId, byteCount);
+          return ack;
+        });
   }
 
   void deleteBlob(BlobId blobId) {
     // This order leaves a concurrently added blob tracked.
-    GroupBlobs group = getGroup(blobId.groupId());
     unmarkStaged(blobId);
-    group.committed().remove(blobId);
-    disk.deleteBlob(blobId);
+    boolean wasCommitted = getGroup(blobId.groupId()).committed().remove(blobId);
+    disk.deleteBlob(blobId, !wasCommitted);
+  }
+
+  boolean isCommitted(BlobId blobId) {
+    return getGroup(blobId.groupId()).committed().contains(blobId);
   }
 
   /** Returns a live view of the group's staged blobs, ordered by fence token and part. */
@@ -63,18 +78,26 @@ final class Inventory {
     return getGroup(groupId).stagedByteCounts().navigableKeySet();
   }
 
-  /** Returns the committed blobs whose group should be asked whether it has retired them. */
-  List<BlobId> listBlobsDueForRecheck(GroupId groupId) {
+  /**
+   * Returns committed blobs whose group should be asked whether it has retired them, and schedules
+   * their next checks for when their age has doubled.
+   */
+  List<BlobId> pollBlobsDueForRecheck(GroupId groupId, int maxCount) {
     GroupBlobs group = getGroup(groupId);
+    Queue<Recheck> rechecks = group.rechecks();
     List<BlobId> blobIds = new ArrayList<>();
     long nowNanos = timeSource.getMonotonicNanos();
-    group
-        .committed()
-        .forEach((blobId, commitment) -> {
-          if (nowNanos - commitment.nextCheckNanos() >= 0) {
-            blobIds.add(blobId);
-          }
-        });
+    while (blobIds.size() < maxCount
+        && !rechecks.isEmpty()
+        && nowNanos - rechecks.element().dueNanos() >= 0) {
+      Recheck recheck = rechecks.remove();
+      if (group.committed().contains(recheck.blobId())) {
+        blobIds.add(recheck.blobId());
+        long delayNanos = Math.min(recheck.ageNanos(), MAX_RECHECK_NANOS);
+        rechecks.add(
+            new Recheck(recheck.blobId(), nowNanos + delayNanos, recheck.ageNanos() + delayNanos));
+      }
+    }
     return blobIds;
   }
 
@@ -91,7 +114,7 @@ final class Inventory {
   }
 
   List<BlobId> listCommittedBlobs() {
-    return groups.values().stream().flatMap(group -> group.committed().keySet().stream()).toList();
+    return groups.values().stream().flatMap(group -> group.committed().stream()).toList();
   }
 
   long countStagedBlobs() {
@@ -118,25 +141,20 @@ final class Inventory {
 
   private boolean retainBlob(BlobId blobId) {
     GroupBlobs group = getGroup(blobId.groupId());
-    long nowNanos = timeSource.getMonotonicNanos();
-    group
-        .committed()
-        .compute(
-            blobId,
-            (_, previous) -> {
-              long firstNanos = previous == null ? nowNanos : previous.firstVerdictNanos();
-              return new Commitment(
-                  firstNanos,
-                  nowNanos
-                      + Math.clamp(
-                          (nowNanos - firstNanos) / 4, MIN_RECHECK_NANOS, MAX_RECHECK_NANOS));
-            });
+    if (group.committed().add(blobId)) {
+      long dueNanos = timeSource.getMonotonicNanos() + MIN_RECHECK_NANOS;
+      group.rechecks().add(new Recheck(blobId, dueNanos, MIN_RECHECK_NANOS));
+    }
     return unmarkStaged(blobId);
   }
 
   private GroupBlobs getGroup(GroupId groupId) {
     return groups.computeIfAbsent(
         groupId,
-        _ -> new GroupBlobs(new ConcurrentSkipListMap<>(STAGING_ORDER), new ConcurrentHashMap<>()));
+        _ ->
+            new GroupBlobs(
+                new ConcurrentSkipListMap<>(STAGING_ORDER),
+                ConcurrentHashMap.newKeySet(),
+                new PriorityQueue<>(Comparator.comparingLong(Recheck::dueNanos))));
   }
 }

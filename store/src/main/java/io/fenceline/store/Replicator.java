@@ -2,6 +2,8 @@ package io.fenceline.store;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.rpc.blob.BlobBatches;
 import io.fenceline.rpc.blob.BlobPlacement;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
@@ -9,16 +11,19 @@ import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.store.disk.RateLimiter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -40,7 +45,12 @@ final class Replicator {
   /** A store keeps its share through a restart that is shorter than this. */
   private static final long REPLACEMENT_DELAY_MILLIS = 30_000;
 
-  private static final int BATCH_SIZE = 1_000;
+  private static final int BATCH_SIZE = 4_000;
+
+  private static final long MAX_COPY_BYTES_PER_SECOND = 128 << 20;
+
+  /** A copy's fixed cost, as the number of bytes that cost as much. */
+  private static final long COPY_OVERHEAD_BYTE_COUNT = 16 << 10;
 
   private record StoreState(NodeInfo node, long corruptBlobCount) {}
 
@@ -49,7 +59,12 @@ final class Replicator {
   private final Inventory inventory;
   private final Scrubber scrubber;
   private final LongAdder repairedBlobCount;
+  private final RateLimiter limiter = new RateLimiter(MAX_COPY_BYTES_PER_SECOND);
   private final Set<BlobId> uncheckedBlobIds = ConcurrentHashMap.newKeySet();
+
+  /** The unchecked blobs with a copy in every failure domain, which must wait for another one. */
+  private final Set<BlobId> deferredBlobIds = new HashSet<>();
+
   private volatile Set<StoreState> lastView = Set.of();
   private volatile boolean isOutsideLastView;
 
@@ -68,6 +83,7 @@ final class Replicator {
 
   /** Returns the blobs not known to be fully replicated. A draining store can be removed at 0. */
   long countPendingBlobs() {
+
     if (!context.isDraining()) {
       return uncheckedBlobIds.size();
     }
@@ -80,6 +96,8 @@ final class Replicator {
   void repairBlobs() {
     List<NodeInfo> stores = refreshView();
     List<BlobId> blobIds = new ArrayList<>(uncheckedBlobIds);
+    deferredBlobIds.retainAll(disk.getBlobIds());
+    blobIds.removeIf(deferredBlobIds::contains);
     // The holders of a blob work in different orders, so they seldom send the same copy.
     Collections.shuffle(blobIds);
     blobIds.stream()
@@ -104,6 +122,7 @@ final class Replicator {
     }
     if (!view.equals(lastView)) {
       uncheckedBlobIds.addAll(inventory.listCommittedBlobs());
+      deferredBlobIds.clear();
     }
     lastView = view;
     isOutsideLastView = isDraining;
@@ -124,11 +143,14 @@ final class Replicator {
             target,
             targetBlobIds,
             blobId -> holders.computeIfAbsent(blobId, _ -> new ArrayList<>()).add(target)));
+    long domainCount = stores.stream().map(NodeInfo::failureDomain).distinct().count();
     for (BlobId blobId : blobIds) {
       List<NodeInfo> blobHolders = holders.getOrDefault(blobId, List.of());
       boolean isReplicated = blobHolders.size() == copyCount;
       if (isReplicated || !disk.getBlobIds().contains(blobId)) {
         uncheckedBlobIds.remove(blobId);
+      } else if (blobHolders.size() == domainCount) {
+        deferredBlobIds.add(blobId);
       }
       if (isReplicated && !isOutsideLastView && blobHolders.stream().noneMatch(this::isSelf)) {
         inventory.deleteBlob(blobId);
@@ -142,11 +164,10 @@ final class Replicator {
       blobIds.forEach(copyListener);
     } else if (context.getTransport().isResponsive(target.address())) {
       try {
-        List<Boolean> presence = findBlobs(target, blobIds);
-        for (int index = 0; index < blobIds.size(); index++) {
-          if (presence.get(index) || sendCopy(target, blobIds.get(index))) {
-            copyListener.accept(blobIds.get(index));
-          }
+        List<BlobId> missingBlobIds = findMissingBlobs(target, blobIds, copyListener);
+        for (List<BlobId> batch : BlobBatches.splitBlobs(missingBlobIds, disk::getByteCount)) {
+          // Another holder may have sent some since the first lookup.
+          sendCopies(target, findMissingBlobs(target, batch, copyListener), copyListener);
         }
       } catch (FencelineException e) {
         LOGGER.warn("Cannot repair the copies on {}: {}", target.nodeId(), e.getMessage());
@@ -154,23 +175,43 @@ final class Replicator {
     }
   }
 
-  private boolean sendCopy(NodeInfo target, BlobId blobId) {
-    // Another holder may have sent it since the batch was looked up.
-    if (findBlobs(target, List.of(blobId)).getFirst()) {
-      return true;
+  /** Sends all copies before it waits for any, so that they share the target's fsyncs. */
+  private void sendCopies(NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
+    limiter.acquirePermits(
+        blobIds.stream()
+            .mapToLong(blobId -> COPY_OVERHEAD_BYTE_COUNT + disk.getByteCount(blobId))
+            .sum());
+    Map<BlobId, CompletableFuture<Ack>> replies = new LinkedHashMap<>();
+    for (BlobId blobId : blobIds) {
+      disk.readVerifiedContent(blobId)
+          .ifPresentOrElse(
+              content -> replies.put(blobId, sendCopy(target, blobId, content)),
+              () -> scrubber.scrubBlob(blobId));
     }
-    Optional<byte[]> content = disk.readVerifiedContent(blobId);
-    if (content.isEmpty()) {
-      scrubber.scrubBlob(blobId);
-      return false;
-    }
-    context.getTransport().call(target.address(), new CopyBlob(blobId, Payload.of(content.get())));
-    repairedBlobCount.increment();
-    return true;
+    replies.forEach((blobId, reply) -> {
+      Futures.await(reply);
+      repairedBlobCount.increment();
+      copyListener.accept(blobId);
+    });
   }
 
-  private List<Boolean> findBlobs(NodeInfo target, List<BlobId> blobIds) {
-    return context.getTransport().call(target.address(), new FindBlobs(blobIds));
+  private CompletableFuture<Ack> sendCopy(NodeInfo target, BlobId blobId, byte[] content) {
+    return context.getTransport().send(target.address(), new CopyBlob(blobId, Payload.of(content)));
+  }
+
+  /** Reports the blobs that {@code target} holds, and returns the others. */
+  private List<BlobId> findMissingBlobs(
+      NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
+    List<Boolean> presence = context.getTransport().call(target.address(), new FindBlobs(blobIds));
+    List<BlobId> missingBlobIds = new ArrayList<>();
+    for (int index = 0; index < blobIds.size(); index++) {
+      if (presence.get(index)) {
+        copyListener.accept(blobIds.get(index));
+      } else {
+        missingBlobIds.add(blobIds.get(index));
+      }
+    }
+    return missingBlobIds;
   }
 
   private boolean isSelf(NodeInfo store) {

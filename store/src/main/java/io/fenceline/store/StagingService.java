@@ -9,6 +9,8 @@ import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.transport.Ack;
+import io.fenceline.store.disk.BlobDisk;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,10 +50,7 @@ final class StagingService {
     byte[] content = request.content().getBytes();
     int byteCount = content.length;
     CompletableFuture<Long> epoch = tokenChecker.confirmToken(blobId);
-    // A thread pool would limit the number of small blobs that share one fsync.
-    Executor writeExecutor = request.isBulk() ? diskExecutor : Thread::startVirtualThread;
-    CompletableFuture<Void> write =
-        CompletableFuture.runAsync(() -> inventory.addBlob(blobId, content), writeExecutor);
+    CompletableFuture<Ack> write = inventory.addBlob(blobId, content, BlobDisk.WriteKind.STAGING);
     CompletableFuture<ContentHash> hash =
         CompletableFuture.supplyAsync(
             () -> ContentHash.of(content), request.isBulk() ? diskExecutor : Runnable::run);

@@ -17,6 +17,7 @@ import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.transport.RequestRouter;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.store.disk.PackRewriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -34,10 +35,7 @@ public final class StoreNode implements AutoCloseable {
   private static final Duration TASK_INTERVAL = Duration.ofSeconds(1);
 
   /** Packs with little garbage are rewritten seldom, because a rewrite copies their live blobs. */
-  private static final Duration FULL_RECLAIM_INTERVAL = Duration.ofSeconds(20);
-
-  private static final double QUICK_RECLAIM_GARBAGE_FRACTION = 0.5;
-  private static final double FULL_RECLAIM_GARBAGE_FRACTION = 0.01;
+  private static final Duration FULL_RECLAIM_INTERVAL = Duration.ofSeconds(10);
 
   private final NodeContext context;
   private final BlobDisk disk;
@@ -50,9 +48,14 @@ public final class StoreNode implements AutoCloseable {
       Executors.newFixedThreadPool(
           DISK_THREAD_COUNT, Thread.ofPlatform().name("store-disk-", 0).daemon().factory());
 
-  private StoreNode(NodeContext context, BlobDisk disk) {
+  private StoreNode(NodeContext context, StoreOptions options) throws IOException {
     this.context = context;
-    this.disk = disk;
+    disk =
+        BlobDisk.open(
+            context.getDataDirectory().resolve("blobs"),
+            options.capacityByteCount(),
+            diskExecutor,
+            context.getTimeSource());
     inventory = new Inventory(disk, context.getTimeSource());
     scrubber = new Scrubber(disk, context.getTimeSource(), context.getMetrics());
     replicator = new Replicator(context, disk, inventory, scrubber);
@@ -64,11 +67,7 @@ public final class StoreNode implements AutoCloseable {
 
   public static StoreNode start(NodeContext context, StoreOptions options) {
     try {
-      var node =
-          new StoreNode(
-              context,
-              BlobDisk.open(
-                  context.getDataDirectory().resolve("blobs"), options.capacityByteCount()));
+      var node = new StoreNode(context, options);
       node.registerHandlers(context.getRouter());
       node.registerMetrics(context.getMetrics());
       node.startTasks();
@@ -88,13 +87,11 @@ public final class StoreNode implements AutoCloseable {
   private void registerHandlers(RequestRouter router) {
     var staging = new StagingService(context, inventory, tokenCheckers, diskExecutor);
     router.registerAsync(StageBlob.class, (request, _) -> staging.stageBlob(request));
-    router.register(
+    router.registerAsync(
         CopyBlob.class,
-        diskExecutor,
-        request -> {
-          inventory.addBlob(request.blobId(), request.content().getBytes());
-          return Ack.INSTANCE;
-        });
+        (request, _) ->
+            inventory.addBlob(
+                request.blobId(), request.content().getBytes(), BlobDisk.WriteKind.REPAIR));
     router.registerAsync(
         ReadBlob.class,
         (request, _) -> CompletableFuture.completedFuture(getContent(request.blobId())));
@@ -147,12 +144,10 @@ public final class StoreNode implements AutoCloseable {
               tokenChecker.acquireEpoch();
               collector.collectGarbage(groupId);
             }));
-    startTask(
-        "quick-reclaim", TASK_INTERVAL, () -> disk.reclaimSpace(QUICK_RECLAIM_GARBAGE_FRACTION));
-    startTask(
-        "full-reclaim",
-        FULL_RECLAIM_INTERVAL,
-        () -> disk.reclaimSpace(FULL_RECLAIM_GARBAGE_FRACTION));
+    PackRewriter rewriter = disk.getRewriter();
+    startTask("quick-reclaim", TASK_INTERVAL, () -> rewriter.reclaimSpace(false));
+    startTask("full-reclaim", FULL_RECLAIM_INTERVAL, () -> rewriter.reclaimSpace(true));
+    startTask("archive", TASK_INTERVAL, () -> rewriter.archivePacks(inventory::isCommitted));
     startTask("repair", TASK_INTERVAL, replicator::repairBlobs);
     startTask("scrub", TASK_INTERVAL, scrubber::scrubNextBlobs);
   }

@@ -24,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.awaitility.core.ThrowingRunnable;
@@ -155,6 +156,25 @@ class StoreNodeTest {
             .extracting(
                 name -> fixture.callStore(name, new ReadBlob(BLOB_ID, CONTENT.length)).getBytes())
             .containsOnly(CONTENT));
+  }
+
+  @Test
+  void readsManyBlobsPastACorruptCopyAndAStoppedStore() throws IOException {
+    List<byte[]> contents =
+        IntStream.range(0, 12)
+            .mapToObj(part -> Arrays.copyOf(CONTENT, 1 + 100_000 * part))
+            .toList();
+    List<BlobRef> blobRefs = new ArrayList<>();
+    for (byte[] content : contents) {
+      blobRefs.add(
+          client.stage(createId(StoreFixture.CURRENT_TOKEN, blobRefs.size()), content).toBlobRef());
+    }
+    PackDamage.flipBit(
+        fixture.getContext("a").getDataDirectory().resolve("blobs"), contents.get(3), 0);
+    assertThat(client.readAll(blobRefs)).containsExactlyElementsOf(contents);
+
+    fixture.stopStore("a");
+    assertThat(client.readAll(blobRefs)).containsExactlyElementsOf(contents);
   }
 
   @Test

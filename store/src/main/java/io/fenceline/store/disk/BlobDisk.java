@@ -1,9 +1,12 @@
 package io.fenceline.store.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.BlobId;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.TimeSource;
 import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Payload;
 import java.io.Closeable;
@@ -18,41 +21,76 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * The blobs in one directory of pack files.
  *
  * <p>Deletions are not logged: a blob whose pack still exists reappears after a restart, and its
- * group declares it dead again. Thread-safe, but an interrupt fails the writes that share a pack.
+ * group declares it dead again. A large blob gets its own pack, so that deleting it copies nothing.
+ * Small blobs share a pack and its fsyncs. Thread-safe.
  */
 public final class BlobDisk implements Closeable {
+  static final long SHARED_PACK_BYTE_COUNT = 32 << 20;
+  private static final int MIN_DEDICATED_BYTE_COUNT = 1 << 20;
+
   /** Left free for rewriting packs, and for other nodes' logs on the same file system. */
   private static final long RESERVED_BYTE_COUNT = 256 << 20;
 
-  private final BlobIndex index = new BlobIndex();
-  private final PackAppender appender;
-  private final PackAppender survivorAppender;
-  private final FileStore fileStore;
-  private final long capacityByteCount;
-  private final Map<BlobId, CompletableFuture<Ack>> activeWrites = new ConcurrentHashMap<>();
-
-  private BlobDisk(Path directory, long capacityByteCount) throws IOException {
-    this.capacityByteCount = capacityByteCount;
-    appender = new PackAppender(directory, index);
-    survivorAppender = new PackAppender(directory, index);
-    fileStore = Files.getFileStore(directory);
+  /** Each kind of write has its own queue and packs, so that a repair delays no commit. */
+  public enum WriteKind {
+    STAGING,
+    REPAIR
   }
 
-  /** Opens or creates {@code directory}, and indexes the blobs in it. */
-  public static BlobDisk open(Path directory, long capacityByteCount) throws IOException {
+  private final Path directory;
+  private final long capacityByteCount;
+  private final Executor bulkExecutor;
+  private final FileStore fileStore;
+  private final BlobIndex index;
+  private final PackRewriter rewriter;
+  private final ExecutorService queueExecutor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("store-write-", 0).daemon().factory());
+  private final Map<WriteKind, WriteQueue> queues = new EnumMap<>(WriteKind.class);
+  private final Map<BlobId, CompletableFuture<Ack>> activeWrites = new ConcurrentHashMap<>();
+
+  private BlobDisk(
+      Path directory, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
+      throws IOException {
+    this.directory = directory;
+    this.capacityByteCount = capacityByteCount;
+    this.bulkExecutor = bulkExecutor;
+    fileStore = Files.getFileStore(directory);
+    index = new BlobIndex(timeSource);
+    List<PackAppender> appenders = new ArrayList<>();
+    for (WriteKind kind : WriteKind.values()) {
+      var appender = new PackAppender(directory, index, SHARED_PACK_BYTE_COUNT);
+      appenders.add(appender);
+      queues.put(kind, new WriteQueue(queueExecutor, entries -> appendBlobs(appender, entries)));
+    }
+    rewriter = new PackRewriter(directory, index, appenders);
+  }
+
+  /**
+   * Opens or creates {@code directory}, and indexes the blobs in it.
+   *
+   * @param bulkExecutor writes large blobs, and compares a repeated blob with its stored copy
+   */
+  public static BlobDisk open(
+      Path directory, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
+      throws IOException {
     DurableFiles.createDirectories(directory);
-    var disk = new BlobDisk(directory, capacityByteCount);
+    var disk = new BlobDisk(directory, capacityByteCount, bulkExecutor, timeSource);
     for (PackFile pack : PackFile.listPacks(directory)) {
       disk.indexPack(pack);
     }
@@ -60,29 +98,24 @@ public final class BlobDisk implements Closeable {
     return disk;
   }
 
-  /** Returns once {@code content} is durable. Writing the same blob again changes nothing. */
-  public void writeBlob(BlobId blobId, byte[] content) {
+  /**
+   * Completes once {@code content} is durable. Writing the same blob again changes nothing. Never
+   * blocks, and neither may the future's callbacks.
+   */
+  public CompletableFuture<Ack> writeBlob(BlobId blobId, byte[] content, WriteKind kind) {
     var ownWrite = new CompletableFuture<Ack>();
-    CompletableFuture<Ack> otherWrite;
-    while ((otherWrite = activeWrites.putIfAbsent(blobId, ownWrite)) != null) {
-      otherWrite.join();
-    }
-    try {
-      if (!hasEqualCopy(blobId, content)) {
-        checkFreeSpace(content.length);
-        var header =
-            new RecordHeader(
-                blobId, content.length, RecordHeader.computeChecksum(ByteBuffer.wrap(content)));
-        appender.appendBlobs(List.of(new PackAppender.Entry(header, content)));
-      }
-    } catch (IOException e) {
-      checkFreeSpace(content.length);
-      throw new FencelineException(
-          ErrorCode.UNAVAILABLE, "Cannot write blob %s: %s".formatted(blobId, e), e);
-    } finally {
-      activeWrites.remove(blobId);
-      ownWrite.complete(Ack.INSTANCE);
-    }
+    CompletableFuture<Ack> previousWrite = activeWrites.put(blobId, ownWrite);
+    return Objects.requireNonNullElseGet(
+            previousWrite, () -> CompletableFuture.completedFuture(Ack.INSTANCE))
+        .thenCompose(_ -> checkForEqualCopy(blobId, content))
+        .thenCompose(isStored ->
+            isStored
+                ? CompletableFuture.completedFuture(Ack.INSTANCE)
+                : startWrite(blobId, content, kind))
+        .whenComplete((_, _) -> {
+          activeWrites.remove(blobId, ownWrite);
+          ownWrite.complete(Ack.INSTANCE);
+        });
   }
 
   /** Returns the blob's unverified content, which is read from disk only as it is sent. */
@@ -103,7 +136,8 @@ public final class BlobDisk implements Closeable {
           .filter(content ->
               RecordHeader.computeChecksum(ByteBuffer.wrap(content)) == record.header().checksum());
     } catch (NoSuchFileException _) {
-      return Optional.empty();
+      boolean hasMoved = !record.equals(index.findRecord(blobId));
+      return hasMoved ? readVerifiedContent(blobId) : Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -119,32 +153,17 @@ public final class BlobDisk implements Closeable {
     }
   }
 
-  /** Deletes the blob. {@link #reclaimSpace} frees its bytes. */
-  public void deleteBlob(BlobId blobId) {
-    // Excludes the rewrite of a pack, which would index the blob again.
-    synchronized (survivorAppender) {
-      PackRecord record = index.findRecord(blobId);
-      if (record != null) {
-        index.removeRecord(record);
-      }
-    }
+  /**
+   * Deletes the blob. The {@link #getRewriter rewriter} frees its bytes.
+   *
+   * @param isOrphan whether it was never committed, so that its bytes must be freed soon
+   */
+  public void deleteBlob(BlobId blobId, boolean isOrphan) {
+    index.removeBlob(blobId, isOrphan);
   }
 
-  /** Rewrites or deletes each pack in which garbage is at least {@code minGarbageFraction}. */
-  public synchronized void reclaimSpace(double minGarbageFraction) {
-    try {
-      for (PackFile pack : index.listPacksWithGarbage(minGarbageFraction)) {
-        appender.sealPack(pack);
-        survivorAppender.sealPack(pack);
-        if (!index.isPinned(pack)) {
-          moveSurvivors(pack);
-          Files.deleteIfExists(pack.path());
-          index.removePack(pack);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  public PackRewriter getRewriter() {
+    return rewriter;
   }
 
   /** Returns a live view of the stored blobs' ids. */
@@ -180,23 +199,56 @@ public final class BlobDisk implements Closeable {
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    appender.sealPack();
-    survivorAppender.sealPack();
+  public void close() throws IOException {
+    queueExecutor.close();
+    rewriter.close();
   }
 
   private void indexPack(PackFile pack) throws IOException {
     // A killed process can leave complete records that exist only in the page cache.
     DurableFiles.syncPath(pack.path());
-    index.pinPack(pack);
     for (PackRecord record : pack.scanRecords()) {
       PackRecord duplicate = index.findRecord(record.header().blobId());
-      index.putRecord(record);
-      if (duplicate != null && !record.isIntact()) {
-        index.putRecord(duplicate);
+      if (duplicate == null || record.isIntact()) {
+        index.putRecord(record, null);
+      } else {
+        index.addGarbage(record);
       }
     }
-    index.unpinPack(pack);
+    index.sealPack(pack);
+  }
+
+  private CompletableFuture<Ack> startWrite(BlobId blobId, byte[] content, WriteKind kind) {
+    RecordHeader.checkBlobId(blobId);
+    if (content.length < MIN_DEDICATED_BYTE_COUNT) {
+      return requireNonNull(queues.get(kind)).submitEntry(PackAppender.Entry.of(blobId, content));
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          appendBlobs(
+              new PackAppender(directory, index, 0),
+              List.of(PackAppender.Entry.of(blobId, content)));
+          return Ack.INSTANCE;
+        },
+        bulkExecutor);
+  }
+
+  private void appendBlobs(PackAppender appender, List<PackAppender.Entry> entries) {
+    long byteCount = entries.stream().mapToLong(entry -> entry.header().byteCount()).sum();
+    checkFreeSpace(byteCount);
+    try {
+      appender.appendBlobs(entries);
+    } catch (IOException e) {
+      checkFreeSpace(byteCount);
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE, "Cannot write to %s: %s".formatted(directory, e), e);
+    }
+  }
+
+  private CompletableFuture<Boolean> checkForEqualCopy(BlobId blobId, byte[] content) {
+    return index.findRecord(blobId) == null
+        ? CompletableFuture.completedFuture(false)
+        : CompletableFuture.supplyAsync(() -> hasEqualCopy(blobId, content), bulkExecutor);
   }
 
   private boolean hasEqualCopy(BlobId blobId, byte[] content) {
@@ -208,24 +260,13 @@ public final class BlobDisk implements Closeable {
     return existing.isPresent();
   }
 
-  private void checkFreeSpace(int byteCount) {
+  private void checkFreeSpace(long byteCount) {
     long freeByteCount = getFreeByteCount();
     if (byteCount > freeByteCount) {
       throw new FencelineException(
           ErrorCode.DISK_FULL,
-          "The disk is full: the blob has %d bytes and %d are free"
+          "The disk is full: the write has %d bytes and %d are free"
               .formatted(byteCount, freeByteCount));
-    }
-  }
-
-  private void moveSurvivors(PackFile pack) throws IOException {
-    synchronized (survivorAppender) {
-      List<PackAppender.Entry> survivors = new ArrayList<>();
-      for (PackRecord record : index.listRecords(pack)) {
-        // The header keeps its checksum, so corrupt content stays detectable.
-        survivors.add(new PackAppender.Entry(record.header(), record.readContent()));
-      }
-      survivorAppender.appendBlobs(survivors);
     }
   }
 

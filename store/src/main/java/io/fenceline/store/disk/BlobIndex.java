@@ -1,10 +1,10 @@
 package io.fenceline.store.disk;
 
 import io.fenceline.core.BlobId;
+import io.fenceline.core.TimeSource;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,21 +14,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Locates each blob, and counts the garbage in each pack. It is rebuilt from the packs at start.
  *
- * <p>Invariant: every indexed record is durable, and a pinned pack is never reported as
- * reclaimable. Thread-safe.
+ * <p>Invariant: every indexed record is durable, and no record is added to a sealed pack.
+ * Thread-safe.
  */
 final class BlobIndex {
-  private static final class PackUsage {
-    final Set<BlobId> liveBlobIds = new HashSet<>();
+  private static final class PackState {
+    /** In file order, including those that have been deleted or moved. */
+    final List<PackRecord> records = new ArrayList<>();
+
+    int liveBlobCount;
     long liveByteCount;
     long deadByteCount;
-    int pinCount;
+    long orphanByteCount;
+    long changeNanos;
+    boolean isSealed;
   }
 
+  private final TimeSource timeSource;
   private final Map<BlobId, PackRecord> records = new ConcurrentHashMap<>();
-  private final Map<PackFile, PackUsage> usages = new HashMap<>();
-  private final Set<PackFile> packsWithGarbage = new HashSet<>();
+  private final Map<PackFile, PackState> packs = new HashMap<>();
   private long storedByteCount;
+
+  BlobIndex(TimeSource timeSource) {
+    this.timeSource = timeSource;
+  }
 
   @Nullable PackRecord findRecord(BlobId blobId) {
     return records.get(blobId);
@@ -38,64 +47,87 @@ final class BlobIndex {
     return Collections.unmodifiableSet(records.keySet());
   }
 
-  /** Indexes {@code record}. An earlier record of its blob becomes garbage. */
-  synchronized void putRecord(PackRecord record) {
+  /**
+   * Indexes {@code record}, and counts an earlier record of its blob as garbage. A copy of an
+   * {@code original} that has been deleted or replaced meanwhile is garbage itself.
+   */
+  synchronized void putRecord(PackRecord record, @Nullable PackRecord original) {
+    if (original != null && !isCurrent(original)) {
+      addGarbage(record);
+      return;
+    }
+    countAsLive(record);
     PackRecord previous = records.put(record.header().blobId(), record);
     if (previous != null) {
       countAsGarbage(previous);
     }
-    PackUsage usage = getUsage(record.pack());
-    usage.liveBlobIds.add(record.header().blobId());
-    usage.liveByteCount += record.header().byteCount();
-    storedByteCount += record.header().byteCount();
+  }
+
+  /** Counts the bytes of a record that is not indexed, and may be a copy of an orphan. */
+  synchronized void addGarbage(PackRecord record) {
+    countAsLive(record);
+    countAsGarbage(record);
+    getState(record.pack()).orphanByteCount += record.header().byteCount();
   }
 
   /** Returns false if {@code record} is no longer its blob's current record. */
   synchronized boolean removeRecord(PackRecord record) {
-    boolean isRemoved = records.remove(record.header().blobId(), record);
-    if (isRemoved) {
+    boolean isCurrent = isCurrent(record);
+    if (isCurrent) {
+      removeBlob(record.header().blobId(), false);
+    }
+    return isCurrent;
+  }
+
+  synchronized void removeBlob(BlobId blobId, boolean isOrphan) {
+    PackRecord record = records.remove(blobId);
+    if (record != null) {
       countAsGarbage(record);
-    }
-    return isRemoved;
-  }
-
-  /** Protects a pack that holds, or may receive, records that are not indexed yet. */
-  synchronized void pinPack(PackFile pack) {
-    getUsage(pack).pinCount++;
-  }
-
-  synchronized void unpinPack(PackFile pack) {
-    PackUsage usage = getUsage(pack);
-    if (--usage.pinCount == 0 && usage.liveBlobIds.isEmpty()) {
-      packsWithGarbage.add(pack);
+      PackState state = getState(record.pack());
+      state.orphanByteCount += isOrphan ? record.header().byteCount() : 0;
+      state.changeNanos = timeSource.getMonotonicNanos();
     }
   }
 
-  /** Returns the packs, pinned or not, in which garbage is at least {@code minFraction}. */
-  synchronized List<PackFile> listPacksWithGarbage(double minFraction) {
-    return packsWithGarbage.stream()
-        .filter(pack -> {
-          PackUsage usage = getUsage(pack);
-          return usage.deadByteCount
-              >= minFraction * (double) (usage.deadByteCount + usage.liveByteCount);
-        })
-        .sorted(Comparator.comparingLong(pack -> getUsage(pack).liveByteCount))
-        .toList();
+  /** Declares that all records of {@code pack} have been indexed. */
+  synchronized void sealPack(PackFile pack) {
+    getState(pack).isSealed = true;
   }
 
-  synchronized boolean isPinned(PackFile pack) {
-    return getUsage(pack).pinCount > 0;
+  synchronized boolean isSealed(PackFile pack) {
+    return getState(pack).isSealed;
   }
 
-  synchronized List<PackRecord> listRecords(PackFile pack) {
-    return getUsage(pack).liveBlobIds.stream().map(records::get).toList();
+  synchronized List<PackUsage> listPacks() {
+    long nowNanos = timeSource.getMonotonicNanos();
+    List<PackUsage> usages = new ArrayList<>();
+    packs.forEach((pack, state) ->
+        usages.add(
+            new PackUsage(
+                pack,
+                state.liveBlobCount,
+                state.liveByteCount,
+                state.deadByteCount,
+                state.orphanByteCount,
+                nowNanos - state.changeNanos,
+                state.isSealed)));
+    return usages;
+  }
+
+  /** Returns the current records in {@code pack}, in file order. */
+  List<PackRecord> listRecords(PackFile pack) {
+    List<PackRecord> packRecords;
+    synchronized (this) {
+      packRecords = new ArrayList<>(getState(pack).records);
+    }
+    packRecords.removeIf(record -> !isCurrent(record));
+    return packRecords;
   }
 
   /** Forgets a pack whose file has been deleted. */
   synchronized void removePack(PackFile pack) {
-    storedByteCount -= getUsage(pack).deadByteCount;
-    usages.remove(pack);
-    packsWithGarbage.remove(pack);
+    storedByteCount -= getState(pack).deadByteCount;
+    packs.remove(pack);
   }
 
   /** Returns the content bytes on disk, garbage included. */
@@ -104,18 +136,30 @@ final class BlobIndex {
   }
 
   synchronized int getPackCount() {
-    return usages.size();
+    return packs.size();
+  }
+
+  private boolean isCurrent(PackRecord record) {
+    return record.equals(records.get(record.header().blobId()));
+  }
+
+  private void countAsLive(PackRecord record) {
+    PackState state = getState(record.pack());
+    state.records.add(record);
+    state.liveBlobCount++;
+    state.liveByteCount += record.header().byteCount();
+    state.changeNanos = timeSource.getMonotonicNanos();
+    storedByteCount += record.header().byteCount();
   }
 
   private void countAsGarbage(PackRecord record) {
-    PackUsage usage = getUsage(record.pack());
-    usage.liveBlobIds.remove(record.header().blobId());
-    usage.liveByteCount -= record.header().byteCount();
-    usage.deadByteCount += record.header().byteCount();
-    packsWithGarbage.add(record.pack());
+    PackState state = getState(record.pack());
+    state.liveBlobCount--;
+    state.liveByteCount -= record.header().byteCount();
+    state.deadByteCount += record.header().byteCount();
   }
 
-  private PackUsage getUsage(PackFile pack) {
-    return usages.computeIfAbsent(pack, _ -> new PackUsage());
+  private PackState getState(PackFile pack) {
+    return packs.computeIfAbsent(pack, _ -> new PackState());
   }
 }

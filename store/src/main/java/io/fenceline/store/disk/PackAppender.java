@@ -1,86 +1,92 @@
 package io.fenceline.store.disk;
 
+import io.fenceline.core.BlobId;
+import io.fenceline.rpc.transport.Payload;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes blobs durably and then indexes them. A large blob gets its own pack, so that deleting it
- * copies nothing; small blobs share a pack and its fsyncs. Thread-safe.
+ * Writes batches of blobs to a series of packs, with one fsync each, and then indexes them.
+ * Thread-safe.
  */
-final class PackAppender {
-  private static final int MIN_DEDICATED_BYTE_COUNT = 1 << 20;
-  private static final long SHARED_PACK_BYTE_COUNT = 32 << 20;
-
-  /** A blob to write. */
-  record Entry(RecordHeader header, byte[] content) {}
+final class PackAppender implements Closeable {
+  /**
+   * A blob to write.
+   *
+   * @param original the record that is being moved, or null for a new blob
+   */
+  record Entry(RecordHeader header, Payload.Source content, @Nullable PackRecord original) {
+    static Entry of(BlobId blobId, byte[] content) {
+      int checksum = RecordHeader.computeChecksum(ByteBuffer.wrap(content));
+      return new Entry(
+          new RecordHeader(blobId, content.length, checksum),
+          output -> output.write(content),
+          null);
+    }
+  }
 
   private final Path directory;
   private final BlobIndex index;
-  private @Nullable PackWriter sharedWriter;
+  private final long packByteCount;
+  private volatile @Nullable PackWriter openWriter;
 
-  PackAppender(Path directory, BlobIndex index) {
+  /** Creates an appender that seals a pack once it has {@code packByteCount} bytes. */
+  PackAppender(Path directory, BlobIndex index, long packByteCount) {
     this.directory = directory;
     this.index = index;
+    this.packByteCount = packByteCount;
   }
 
-  void appendBlobs(List<Entry> entries) throws IOException {
-    if (entries.size() == 1 && entries.getFirst().content().length >= MIN_DEDICATED_BYTE_COUNT) {
-      var dedicatedAppender = new PackAppender(directory, index);
-      try {
-        dedicatedAppender.appendToSharedPack(entries);
-      } finally {
-        dedicatedAppender.sealPack();
+  synchronized void appendBlobs(List<Entry> entries) throws IOException {
+    PackWriter writer = getWriter();
+    boolean canAppend = false;
+    try {
+      List<PackRecord> records = new ArrayList<>();
+      for (Entry entry : entries) {
+        records.add(writer.appendRecord(entry.header(), entry.content()));
       }
-    } else if (!entries.isEmpty()) {
-      appendToSharedPack(entries);
+      writer.syncRecords();
+      for (int position = 0; position < entries.size(); position++) {
+        index.putRecord(records.get(position), entries.get(position).original());
+      }
+      canAppend = writer.getByteCount() < packByteCount;
+    } finally {
+      if (!canAppend) {
+        close();
+      }
     }
   }
 
-  /** Ends the appends to {@code pack}, if it is the shared pack. */
-  synchronized void sealPack(PackFile pack) throws IOException {
-    if (sharedWriter != null && sharedWriter.getPack().equals(pack)) {
-      sealPack();
+  /** Ends the appends to {@code pack}, if it is the open one. */
+  void sealPack(PackFile pack) throws IOException {
+    PackWriter writer = openWriter;
+    if (writer != null && writer.getPack().equals(pack)) {
+      close();
     }
   }
 
-  synchronized void sealPack() throws IOException {
-    PackWriter writer = sharedWriter;
+  /** Seals the open pack. A later append starts another. */
+  @Override
+  public synchronized void close() throws IOException {
+    PackWriter writer = openWriter;
     if (writer != null) {
-      sharedWriter = null;
-      index.unpinPack(writer.getPack());
+      openWriter = null;
+      index.sealPack(writer.getPack());
       writer.close();
     }
   }
 
-  private void appendToSharedPack(List<Entry> entries) throws IOException {
-    PackWriter writer = null;
-    try {
-      List<PackRecord> records = new ArrayList<>();
-      synchronized (this) {
-        writer = getSharedWriter();
-        index.pinPack(writer.getPack());
-        for (Entry entry : entries) {
-          records.add(writer.appendRecord(entry.header(), entry.content()));
-        }
-      }
-      writer.syncRecords();
-      records.forEach(index::putRecord);
-    } finally {
-      if (writer != null) {
-        index.unpinPack(writer.getPack());
-      }
+  private PackWriter getWriter() throws IOException {
+    PackWriter writer = openWriter;
+    if (writer == null) {
+      writer = new PackWriter(directory);
+      openWriter = writer;
     }
-  }
-
-  private PackWriter getSharedWriter() throws IOException {
-    if (sharedWriter == null || !sharedWriter.canAppend(SHARED_PACK_BYTE_COUNT)) {
-      sealPack();
-      sharedWriter = new PackWriter(directory);
-      index.pinPack(sharedWriter.getPack());
-    }
-    return sharedWriter;
+    return writer;
   }
 }

@@ -18,15 +18,20 @@ record RecordHeader(BlobId blobId, int byteCount, int checksum) {
   static final int MAX_BYTE_COUNT = 1_024;
   private static final int FIXED_BYTE_COUNT = 42;
 
-  /** Encodes the header. It starts with {@code packId}, by which a scan finds it after damage. */
-  byte[] encode(long packId) {
-    byte[] resource = blobId.resource().getBytes(StandardCharsets.UTF_8);
-    if (FIXED_BYTE_COUNT + resource.length > MAX_BYTE_COUNT) {
+  /** Refuses an id that does not fit in a header. */
+  static void checkBlobId(BlobId blobId) {
+    int resourceByteCount = blobId.resource().getBytes(StandardCharsets.UTF_8).length;
+    if (FIXED_BYTE_COUNT + resourceByteCount > MAX_BYTE_COUNT) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
           "A blob's resource has %d bytes; the limit is %d"
-              .formatted(resource.length, MAX_BYTE_COUNT - FIXED_BYTE_COUNT));
+              .formatted(resourceByteCount, MAX_BYTE_COUNT - FIXED_BYTE_COUNT));
     }
+  }
+
+  /** Encodes the header. It starts with {@code packId}, by which a scan finds it after damage. */
+  byte[] encode(long packId) {
+    byte[] resource = blobId.resource().getBytes(StandardCharsets.UTF_8);
     ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTE_COUNT + resource.length);
     buffer.putLong(packId).putChar((char) resource.length).put(resource);
     buffer.putInt(blobId.groupId().index()).putLong(blobId.fenceToken()).putLong(blobId.part());

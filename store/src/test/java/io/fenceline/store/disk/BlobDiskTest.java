@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.transport.Payload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,20 +17,34 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BlobDiskTest {
   @TempDir Path directory;
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final TimeSource clock =
+      new TimeSource() {
+        @Override
+        public long getWallNanos() {
+          return nowNanos.get();
+        }
+
+        @Override
+        public long getMonotonicNanos() {
+          return nowNanos.get();
+        }
+      };
 
   @Test
   void readsConcurrentWritesAfterRestart() throws IOException {
     try (BlobDisk disk = openDisk()) {
       IntStream.range(0, 400)
           .parallel()
-          .forEach(index -> disk.writeBlob(createId(index / 2), createContent(index / 2, 1_000)));
-      disk.writeBlob(createId(200), createContent(200, 2 << 20));
+          .forEach(index -> writeBlob(disk, createId(index / 2), createContent(index / 2, 1_000)));
+      writeBlob(disk, createId(200), createContent(200, 2 << 20));
     }
 
     try (BlobDisk disk = openDisk()) {
@@ -73,18 +90,18 @@ class BlobDiskTest {
   @Test
   void reclaimsGarbageDuringWritesAndKeepsSurvivors() throws IOException {
     try (BlobDisk disk = openDisk()) {
-      disk.writeBlob(createId(0), createContent(0, 1_000));
+      writeBlob(disk, createId(0), createContent(0, 1_000));
       Payload queuedRead = disk.findContent(createId(0)).orElseThrow();
       IntStream.range(1, 300)
           .parallel()
           .forEach(index -> {
-            disk.writeBlob(createId(index), createContent(index, 1_000));
+            writeBlob(disk, createId(index), createContent(index, 1_000));
             if (index % 10 != 0) {
-              disk.deleteBlob(createId(index));
-              disk.reclaimSpace(0.2);
+              disk.deleteBlob(createId(index), true);
+              disk.getRewriter().reclaimSpace(true);
             }
           });
-      disk.reclaimSpace(0);
+      disk.getRewriter().reclaimSpace(true);
 
       var output = new ByteArrayOutputStream();
       queuedRead.writeTo(output);
@@ -98,10 +115,50 @@ class BlobDiskTest {
   }
 
   @Test
+  void rewritesAPackForFewOrphansButNotForFewRetiredBlobs() throws IOException {
+    writeBlobs(10);
+    try (BlobDisk disk = openDisk()) {
+      disk.deleteBlob(createId(0), false);
+      disk.getRewriter().reclaimSpace(true);
+      assertThat(disk.getStoredByteCount()).isEqualTo(10_000);
+
+      disk.deleteBlob(createId(1), true);
+      disk.getRewriter().reclaimSpace(true);
+      assertThat(disk.getStoredByteCount()).isEqualTo(8_000);
+      assertContents(disk, IntStream.range(2, 10));
+    }
+  }
+
+  @Test
+  void archivesOldPacksOfCommittedBlobs() throws IOException {
+    int byteCount = 1 << 20;
+    try (BlobDisk disk = openDisk()) {
+      for (int index = 0; index < 24; index++) {
+        writeBlob(disk, createId(index), createContent(index, byteCount));
+        nowNanos.addAndGet(Times.SECOND);
+      }
+      disk.getRewriter().archivePacks(_ -> true);
+      assertThat(disk.getFileCount()).isEqualTo(24);
+
+      nowNanos.addAndGet(Times.HOUR);
+      disk.getRewriter().archivePacks(blobId -> blobId.part() != 0);
+    }
+
+    // The 16 newest packs, that of the uncommitted blob, and the archive.
+    assertThat(PackFile.listPacks(directory)).hasSize(18);
+    try (BlobDisk disk = openDisk()) {
+      for (int index = 0; index < 24; index++) {
+        assertThat(disk.readVerifiedContent(createId(index)))
+            .contains(createContent(index, byteCount));
+      }
+    }
+  }
+
+  @Test
   void refusesOtherContentUnderOneId() throws IOException {
     writeBlobs(1);
     try (BlobDisk disk = openDisk()) {
-      assertThatThrownBy(() -> disk.writeBlob(createId(0), createContent(1, 1_000)))
+      assertThatThrownBy(() -> writeBlob(disk, createId(0), createContent(1, 1_000)))
           .hasMessageContaining("other content");
       assertContents(disk, IntStream.of(0));
     }
@@ -110,13 +167,13 @@ class BlobDiskTest {
   @Test
   void refusesWritesPastCapacityUntilSpaceIsReclaimed() throws IOException {
     writeBlobs(2);
-    try (BlobDisk disk = BlobDisk.open(directory, 2_500)) {
-      assertThatThrownBy(() -> disk.writeBlob(createId(2), createContent(2, 1_000)))
+    try (BlobDisk disk = BlobDisk.open(directory, 2_500, Runnable::run, clock)) {
+      assertThatThrownBy(() -> writeBlob(disk, createId(2), createContent(2, 1_000)))
           .hasFieldOrPropertyWithValue("errorCode", ErrorCode.DISK_FULL);
 
-      disk.deleteBlob(createId(0));
-      disk.reclaimSpace(0.1);
-      disk.writeBlob(createId(2), createContent(2, 1_000));
+      disk.deleteBlob(createId(0), true);
+      disk.getRewriter().reclaimSpace(true);
+      writeBlob(disk, createId(2), createContent(2, 1_000));
 
       assertContents(disk, IntStream.of(1, 2));
     }
@@ -131,14 +188,18 @@ class BlobDiskTest {
   }
 
   private BlobDisk openDisk() throws IOException {
-    return BlobDisk.open(directory, Long.MAX_VALUE);
+    return BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock);
   }
 
   private void writeBlobs(int blobCount) throws IOException {
     try (BlobDisk disk = openDisk()) {
       IntStream.range(0, blobCount)
-          .forEach(index -> disk.writeBlob(createId(index), createContent(index, 1_000)));
+          .forEach(index -> writeBlob(disk, createId(index), createContent(index, 1_000)));
     }
+  }
+
+  private static void writeBlob(BlobDisk disk, BlobId blobId, byte[] content) {
+    Futures.await(disk.writeBlob(blobId, content, BlobDisk.WriteKind.STAGING));
   }
 
   private static void assertContents(BlobDisk disk, IntStream indexes) {

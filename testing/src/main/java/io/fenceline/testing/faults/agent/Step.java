@@ -14,7 +14,7 @@ public enum Step {
   STORE_RECEIPT("rpc.blob.Receipt", "sign"),
   STORE_VERDICT("store.GarbageCollector", "applyVerdicts"),
   STORE_DELETE("store.disk.BlobDisk", "deleteBlob"),
-  STORE_PACK_REWRITE("store.disk.BlobDisk", "moveSurvivors"),
+  STORE_PACK_REWRITE("store.disk.PackRewriter", "moveSurvivors"),
   STORE_REPAIR("store.Replicator", "sendCopy"),
   GATEWAY_STAGE("rpc.blob.BlobStager", "stageBlob"),
   GATEWAY_APPEND("ingest.feed.FeedAppender", "appendBatch"),

@@ -1,0 +1,118 @@
+package io.fenceline.store.disk;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.rpc.blob.BlobBatches;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Empties packs by moving their live blobs, to reclaim garbage and to bound the number of files.
+ * Each call does a bounded amount of paced work, and a later one continues it.
+ *
+ * <p>Invariant: a pack is deleted only once it is sealed and holds no indexed record. Thread-safe.
+ */
+public final class PackRewriter implements Closeable {
+  private static final long RECLAIM_STEP_BYTE_COUNT = 256 << 20;
+  private static final long ARCHIVE_STEP_BYTE_COUNT = 16 << 20;
+
+  private final BlobIndex index;
+  private final FileStore fileStore;
+  private final PackAppender survivorAppender;
+  private final PackAppender archiveAppender;
+  private final List<PackAppender> appenders = new ArrayList<>();
+  private final RateLimiter copyLimiter = new RateLimiter(64 << 20);
+
+  /** Freeing blocks occupies the file system's allocator, and the device if it discards them. */
+  private final RateLimiter deletionLimiter = new RateLimiter(512 << 20);
+
+  PackRewriter(Path directory, BlobIndex index, List<PackAppender> writers) throws IOException {
+    this.index = index;
+    fileStore = Files.getFileStore(directory);
+    survivorAppender = new PackAppender(directory, index, BlobDisk.SHARED_PACK_BYTE_COUNT);
+    archiveAppender = new PackAppender(directory, index, PackSelection.ARCHIVE_BYTE_COUNT);
+    appenders.addAll(writers);
+    appenders.addAll(List.of(survivorAppender, archiveAppender));
+  }
+
+  /** Deletes the packs that {@link PackSelection#selectGarbage} returns. */
+  public synchronized void reclaimSpace(boolean isThorough) {
+    long remainingByteCount = RECLAIM_STEP_BYTE_COUNT;
+    for (PackUsage usage : PackSelection.selectGarbage(index.listPacks(), isThorough)) {
+      if (remainingByteCount > 0) {
+        PackAppender target = PackSelection.isArchive(usage) ? archiveAppender : survivorAppender;
+        remainingByteCount -= emptyPack(usage, target, remainingByteCount);
+      }
+    }
+  }
+
+  /** Merges old packs whose blobs are all committed into archives, which are large packs. */
+  public synchronized void archivePacks(Predicate<BlobId> isCommitted) {
+    long remainingByteCount = ARCHIVE_STEP_BYTE_COUNT;
+    for (PackUsage usage : PackSelection.selectForArchiving(index.listPacks())) {
+      if (remainingByteCount > 0
+          && index.listRecords(usage.pack()).stream()
+              .allMatch(record -> isCommitted.test(record.header().blobId()))) {
+        remainingByteCount -= emptyPack(usage, archiveAppender, usage.getByteCount());
+      }
+    }
+  }
+
+  /** Seals every open pack. */
+  @Override
+  public synchronized void close() throws IOException {
+    for (PackAppender appender : appenders) {
+      appender.close();
+    }
+  }
+
+  /** Returns the bytes moved. Stops early once they reach {@code maxByteCount}. */
+  private long emptyPack(PackUsage usage, PackAppender target, long maxByteCount) {
+    PackFile pack = usage.pack();
+    try {
+      for (PackAppender appender : appenders) {
+        appender.sealPack(pack);
+      }
+      if (!index.isSealed(pack) || 2 * usage.liveByteCount() > fileStore.getUsableSpace()) {
+        return 0;
+      }
+      long movedByteCount = 0;
+      for (List<PackRecord> batch :
+          BlobBatches.splitBlobs(index.listRecords(pack), record -> record.header().byteCount())) {
+        if (movedByteCount >= maxByteCount) {
+          return movedByteCount;
+        }
+        movedByteCount += moveSurvivors(pack, batch, target);
+      }
+      deletionLimiter.acquirePermits(usage.getByteCount());
+      Files.deleteIfExists(pack.path());
+      index.removePack(pack);
+      return movedByteCount;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private long moveSurvivors(PackFile pack, List<PackRecord> records, PackAppender target)
+      throws IOException {
+    long byteCount = records.stream().mapToLong(record -> record.header().byteCount()).sum();
+    copyLimiter.acquirePermits(byteCount);
+    try (FileChannel channel = pack.openForReading()) {
+      // A header keeps its checksum, so corrupt content stays detectable.
+      target.appendBlobs(
+          records.stream()
+              .map(record ->
+                  new PackAppender.Entry(
+                      record.header(), output -> record.copyContent(channel, output), record))
+              .toList());
+    }
+    return byteCount;
+  }
+}
