@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -33,7 +32,8 @@ public final class GarbageBenchmark implements Runnable {
   private static final int KILLED_WRITER_COUNT = 3;
   private static final int COMMITTING_WRITER_COUNT = 7;
   private static final int STREAMS_PER_WRITER = 6;
-  private static final Duration BASELINE_DURATION = Duration.ofSeconds(10);
+  private static final Duration BASELINE_DURATION = Duration.ofSeconds(15);
+  private static final int WARM_UP_WINDOW_COUNT = 500;
   private static final long RECLAIM_TIMEOUT_NANOS = 5 * Times.MINUTE;
 
   @Option(
@@ -66,10 +66,7 @@ public final class GarbageBenchmark implements Runnable {
               keeper,
               SHARD_COUNT,
               killedCount + COMMITTING_WRITER_COUNT * STREAMS_PER_WRITER);
-      streams.stream()
-          .skip(killedCount)
-          .forEach(
-              stream -> writers.add(new CommittingWriter(cluster.getContext(), stream, latencies)));
+      startWriters(cluster, streams.subList(killedCount, streams.size()));
       measureBaseline("warm-up");
       measureBaseline("no garbage");
       var usage = new StoreUsage(cluster);
@@ -84,10 +81,20 @@ public final class GarbageBenchmark implements Runnable {
             cluster, leases, () -> usage.measureDiskBytes() - countCommits() * diskBytesPerCommit);
       }
       measureBaseline("no garbage");
-      writers.forEach(CommittingWriter::stop);
-      writers.parallelStream().forEach(CommittingWriter::verifyPublications);
+      writers.parallelStream().forEach(CommittingWriter::stopAndVerify);
       System.out.printf("All %d published windows read back correctly%n", countCommits());
     }
+  }
+
+  /** Commits flat out first, so that the JIT compilers have finished before the baseline. */
+  private void startWriters(TestCluster cluster, List<LeasedStream> streams) {
+    List<StreamWriter> streamWriters =
+        streams.stream().map(stream -> new StreamWriter(cluster.getContext(), stream)).toList();
+    for (int round = 0; round < WARM_UP_WINDOW_COUNT; round++) {
+      StreamWriter.runConcurrently(
+          streamWriters, writer -> writer.commitWindow(CommittingWriter.BLOB_BYTE_COUNT));
+    }
+    streamWriters.forEach(writer -> writers.add(new CommittingWriter(writer, latencies)));
   }
 
   private void measureBaseline(String phase) {
@@ -148,13 +155,7 @@ public final class GarbageBenchmark implements Runnable {
   }
 
   private void printPhase(String phase, String detail) {
-    Histogram histogram = latencies.getIntervalHistogram();
     System.out.printf(
-        "%-10s %6d commits  p50 %6.1f ms  p99 %6.1f ms  %s%n",
-        phase,
-        histogram.getTotalCount(),
-        histogram.getValueAtPercentile(50) / 1e6,
-        histogram.getValueAtPercentile(99) / 1e6,
-        detail);
+        "%-10s commit %s  %s%n", phase, LatencyProbe.describeLatencies(latencies), detail);
   }
 }

@@ -7,10 +7,11 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 
-/** Measures the files and the heaps of a cluster's stores. */
+/** Measures the files, heaps and CPU time of a cluster's stores. */
 record StoreUsage(TestCluster cluster) {
   /** Asks the file system, not the stores. A file that is deleted meanwhile counts as empty. */
   long measureDiskBytes() {
@@ -35,6 +36,12 @@ record StoreUsage(TestCluster cluster) {
       }
     }
     return sumMetric("heap_used_bytes");
+  }
+
+  Duration measureCpuTime() {
+    return cluster.listNodes(NodeRole.STORE).stream()
+        .map(store -> store.findProcess().orElseThrow().info().totalCpuDuration().orElseThrow())
+        .reduce(Duration.ZERO, Duration::plus);
   }
 
   long sumMetric(String name) {
