@@ -4,7 +4,7 @@ package io.fenceline.core.segment;
 public final class DecodeBuffer {
   public static final int ROW_COUNT = 2048;
 
-  final char[] chars = new char[ROW_COUNT];
+  final short[] shorts = new short[ROW_COUNT];
   final int[] ints = new int[ROW_COUNT];
   final long[] longs = new long[ROW_COUNT];
 }

@@ -1,8 +1,8 @@
 package io.fenceline.core.segment;
 
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
@@ -72,16 +72,10 @@ public final class PackedLongs {
 
   /** Converts at most {@link DecodeBuffer#ROW_COUNT} rows to the nearest doubles. */
   void readDoubles(int fromRow, int count, double[] target, int offset, DecodeBuffer buffer) {
-    if (hasSmallValues && (bitWidth == Character.SIZE || bitWidth == Integer.SIZE)) {
-      // The compiler vectorizes this loop. Codes are centered so that they fit a signed int, and
-      // the double arithmetic is exact because no term exceeds the range of the coded values.
-      int[] alignedCodes = readAlignedCodes(fromRow, count, buffer);
-      double step = (double) multiplier;
-      int middleCode = 1 << (bitWidth - 1);
-      double middle = (double) (base + multiplier * Integer.toUnsignedLong(middleCode));
-      for (int index = 0; index < count; index++) {
-        target[offset + index] = middle + step * (alignedCodes[index] - middleCode);
-      }
+    if (hasSmallValues && bitWidth == Short.SIZE) {
+      convertShortCodes(fromRow, count, target, offset, buffer.shorts);
+    } else if (hasSmallValues && bitWidth == Integer.SIZE) {
+      convertIntCodes(fromRow, count, target, offset, buffer.ints);
     } else {
       read(fromRow, fromRow + count, buffer.longs, 0);
       for (int index = 0; index < count; index++) {
@@ -120,18 +114,30 @@ public final class PackedLongs {
     return rows;
   }
 
-  private int[] readAlignedCodes(int fromRow, int count, DecodeBuffer buffer) {
-    int[] ints = buffer.ints;
-    if (bitWidth == Integer.SIZE) {
-      MemorySegment.copy(codes, JAVA_INT_UNALIGNED, 4L * fromRow, ints, 0, count);
-      return ints;
-    }
-    char[] chars = buffer.chars;
-    MemorySegment.copy(codes, JAVA_CHAR_UNALIGNED, 2L * fromRow, chars, 0, count);
+  /**
+   * The compiler vectorizes conversions only of signed integers, so codes are centered. The double
+   * arithmetic is exact, because no term exceeds the range of the coded values.
+   */
+  private void convertShortCodes(
+      int fromRow, int count, double[] target, int offset, short[] shorts) {
+    MemorySegment.copy(codes, JAVA_SHORT_UNALIGNED, 2L * fromRow, shorts, 0, count);
     for (int index = 0; index < count; index++) {
-      ints[index] = chars[index];
+      shorts[index] ^= Short.MIN_VALUE;
     }
-    return ints;
+    double step = (double) multiplier;
+    double middle = (double) (base - multiplier * Short.MIN_VALUE);
+    for (int index = 0; index < count; index++) {
+      target[offset + index] = middle + step * shorts[index];
+    }
+  }
+
+  private void convertIntCodes(int fromRow, int count, double[] target, int offset, int[] ints) {
+    MemorySegment.copy(codes, JAVA_INT_UNALIGNED, 4L * fromRow, ints, 0, count);
+    double step = (double) multiplier;
+    double middle = (double) (base - multiplier * Integer.MIN_VALUE);
+    for (int index = 0; index < count; index++) {
+      target[offset + index] = middle + step * (ints[index] ^ Integer.MIN_VALUE);
+    }
   }
 
   private long getCode(long bitOffset) {

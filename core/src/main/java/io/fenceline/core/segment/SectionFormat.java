@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * A versioned container of byte sections that are read in place: a 4-byte magic, the version, the
@@ -24,14 +25,22 @@ public record SectionFormat(String magic, int version) {
     }
   }
 
-  public byte[] joinSections(List<MemorySegment> sections) {
-    long offset = align(HEADER_BYTES + 4L * sections.size());
-    long byteCount = offset + sections.stream().mapToLong(each -> align(each.byteSize())).sum();
-    byte[] bytes = new byte[Math.toIntExact(byteCount)];
+  /** Encodes {@code sections}, and after them sections of zeros for the caller to fill. */
+  public byte[] joinSections(List<MemorySegment> sections, long... reservedByteCounts) {
+    long[] lengths =
+        LongStream.concat(
+                sections.stream().mapToLong(MemorySegment::byteSize),
+                LongStream.of(reservedByteCounts))
+            .toArray();
+    long offset = align(HEADER_BYTES + 4L * lengths.length);
+    byte[] bytes =
+        new byte[Math.toIntExact(offset + LongStream.of(lengths).map(SectionFormat::align).sum())];
     ByteBuffer header = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    header.put(magic.getBytes(US_ASCII)).putInt(version).putInt(sections.size());
+    header.put(magic.getBytes(US_ASCII)).putInt(version).putInt(lengths.length);
+    for (long length : lengths) {
+      header.putInt((int) length);
+    }
     for (MemorySegment section : sections) {
-      header.putInt((int) section.byteSize());
       MemorySegment.ofArray(bytes).asSlice(offset).copyFrom(section);
       offset += align(section.byteSize());
     }

@@ -35,8 +35,10 @@ final class AggregateOperators {
           define("mean", "The mean of e over the bar's records.")
               .values("e")
               .kernel(_ -> SumFold.createMean()),
-          define("count", "The number of the bar's records; null, not 0, if there are none.")
-              .values("e")
+          define(
+                  "count",
+                  "The number of the bar's records whose number or string e is not null; null, not 0, if there are none.")
+              .anyValues("e")
               .kernel(_ -> new CountFold()),
           define(
                   "latest",
@@ -46,7 +48,7 @@ final class AggregateOperators {
               .keepArgumentType()
               .kernel(_ -> (Latest) (value, _) -> value),
           define("latest_age", "The seconds from the record that `latest` selects to the bar end.")
-              .values("e")
+              .anyValues("e")
               .parameters(Parameter.MAX_AGE)
               .kernel(_ -> (Latest) (_, ageNanos) -> ageNanos / 1e9),
           defineJoin("previous", "e of the last record before this one in the same dataset."),

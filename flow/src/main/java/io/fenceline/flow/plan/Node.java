@@ -3,6 +3,7 @@ package io.fenceline.flow.plan;
 import io.fenceline.core.ContentHash;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.operator.ValueType;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -42,7 +43,11 @@ public sealed interface Node {
       @Nullable RecordExpression where,
       long maxAge,
       ContentHash contentId)
-      implements Node {}
+      implements Node {
+    public ValueType getResultType() {
+      return operator.getResultType(value.type());
+    }
+  }
 
   /** An element-wise operator. */
   record Elementwise(OperatorDefinition operator, List<Integer> arguments) implements Node {}

@@ -1,17 +1,15 @@
 package io.fenceline.engine.bars.block;
 
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.core.segment.SectionFormat;
 import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.BarSource.RevisionSink;
+import io.fenceline.engine.bars.fold.StringCodes;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 
 /**
  * The versioned bars of one aggregate over a range of bars: each bar's first release, and the
@@ -19,33 +17,46 @@ import java.util.List;
  * docs/formats/bar-blocks.md specifies. Immutable and thread-safe.
  */
 public final class BarBlock {
-  static final SectionFormat FORMAT = new SectionFormat("FLBB", 2);
-  static final int MAX_BAR_COUNT = 128;
+  static final SectionFormat FORMAT = new SectionFormat("FLBB", 3);
 
-  /** A revision's position is the bits of (step, bar, key index), from the most significant. */
-  static final int BAR_SHIFT = 26;
+  /** A cell's position is {@code key index * 2^BAR_BITS + bar}, as an unsigned int. */
+  static final int BAR_BITS = 7;
 
-  static final int STEP_SHIFT = 33;
-  static final int MAX_KEY_COUNT = 1 << BAR_SHIFT;
+  static final int MAX_BAR_COUNT = 1 << BAR_BITS;
+  static final int MAX_KEY_COUNT = 1 << (Integer.SIZE - BAR_BITS);
 
   private final byte[] bytes;
   private final long firstBar;
-  private final StringTable keys;
+  private final long lastBar;
+  private final boolean isCumulative;
+  private final BlockKeys keys;
   private final StringTable strings;
-  private final MemorySegment rowIndexes;
-  private final List<MemorySegment> rows = new ArrayList<>();
-  private final MemorySegment revisions;
+  private final BlockSection rowStarts;
+  private final BlockSection steps;
+  private final BlockSection stepStarts;
+  private final BlockSection rows;
+  private final BlockSection revisedPositions;
+  private final BlockSection revisedValues;
 
   private BarBlock(byte[] bytes) {
     this.bytes = bytes;
     Iterator<MemorySegment> sections =
         FORMAT.splitSections(MemorySegment.ofArray(bytes)).iterator();
-    firstBar = sections.next().get(JAVA_LONG_UNALIGNED, 0);
-    keys = new StringTable(sections.next());
+    var header = new BlockSection(bytes, sections.next());
+    firstBar = header.getLong(0);
+    isCumulative = header.getLong(1) == 1;
+    keys =
+        new BlockKeys(
+            new StringTable(sections.next()),
+            ContentHash.fromBytes(sections.next().toArray(JAVA_BYTE)));
     strings = new StringTable(sections.next());
-    revisions = sections.next();
-    rowIndexes = sections.next();
-    sections.forEachRemaining(rows::add);
+    rowStarts = new BlockSection(bytes, sections.next());
+    steps = new BlockSection(bytes, sections.next());
+    stepStarts = new BlockSection(bytes, sections.next());
+    rows = new BlockSection(bytes, sections.next());
+    revisedPositions = new BlockSection(bytes, sections.next());
+    revisedValues = new BlockSection(bytes, sections.next());
+    lastBar = firstBar + rowStarts.getIntCount() - 2;
   }
 
   /** Inverts {@link #toBytes}, without copying. */
@@ -67,10 +78,15 @@ public final class BarBlock {
   }
 
   long getLastBar() {
-    return firstBar + rowIndexes.byteSize() / Integer.BYTES - 1;
+    return lastBar;
   }
 
-  StringTable getKeys() {
+  /** Tells whether a bar after the first stores only the cells that differ from the bar before. */
+  boolean isCumulative() {
+    return isCumulative;
+  }
+
+  BlockKeys getKeys() {
     return keys;
   }
 
@@ -79,44 +95,63 @@ public final class BarBlock {
     return strings;
   }
 
-  /** Writes the non-null first release of each key {@code k} to {@code row[slots[k]]}. */
-  void readBar(long bar, int[] slots, double[] row) {
-    MemorySegment cells = rows.get(rowIndexes.getAtIndex(JAVA_INT_UNALIGNED, bar - firstBar));
+  /** Tells whether the block stores a cell of {@code bar} for {@code keyCount} keys. */
+  boolean hasCellCount(long bar, int keyCount) {
+    int index = (int) (bar - firstBar);
+    int bitmapLength = Math.ceilDiv(keys.table().size(), Long.SIZE);
+    return rowStarts.getInt(index + 1) - rowStarts.getInt(index) - bitmapLength == keyCount;
+  }
+
+  /** Writes the stored cell of each key {@code k}, if it has one, to {@code row[slots[k]]}. */
+  void readCells(long bar, int[] slots, StringCodes codes, double[] row) {
+    int start = rowStarts.getInt((int) (bar - firstBar));
+    if (start == rowStarts.getInt((int) (bar - firstBar) + 1)) {
+      return;
+    }
+    boolean isNumeric = strings.size() == 0;
     int wordCount = Math.ceilDiv(slots.length, Long.SIZE);
-    int valueIndex = wordCount;
+    int valueIndex = start + wordCount;
     for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-      long word = cells.getAtIndex(JAVA_LONG_UNALIGNED, wordIndex);
+      long word = rows.getLong(start + wordIndex);
       int firstKey = wordIndex * Long.SIZE;
-      if (word == -1 && slots[firstKey + 63] == slots[firstKey] + 63) {
-        MemorySegment.copy(cells, JAVA_DOUBLE_UNALIGNED, 8L * valueIndex, row, slots[firstKey], 64);
-        valueIndex += 64;
+      if (word == -1 && slots[firstKey + 63] == slots[firstKey] + 63 && isNumeric) {
+        rows.readDoubles(valueIndex, row, slots[firstKey], Long.SIZE);
+        valueIndex += Long.SIZE;
         continue;
       }
       for (; word != 0; word &= word - 1) {
+        double value = rows.getDouble(valueIndex++);
         row[slots[firstKey + Long.numberOfTrailingZeros(word)]] =
-            cells.getAtIndex(JAVA_DOUBLE_UNALIGNED, valueIndex++);
+            isNumeric ? value : codes.translate(value);
       }
     }
   }
 
   /**
    * Reports the revisions at the steps [firstStep, lastStep] of the bars from {@code minBar} on, in
-   * step order, with key indexes in place of slots.
+   * step order. Key {@code k} is reported as {@code slots[k]}.
    */
-  void readRevisions(long firstStep, long lastStep, long minBar, RevisionSink sink) {
-    int count = (int) (revisions.byteSize() / 16);
-    int index = BinarySearch.findFirst(0, count, each -> getRevisionStep(each) >= firstStep);
-    for (; index < count && getRevisionStep(index) <= lastStep; index++) {
-      long position = revisions.getAtIndex(JAVA_LONG_UNALIGNED, 2L * index);
-      long bar = firstBar + ((position >>> BAR_SHIFT) & (MAX_BAR_COUNT - 1));
+  void readRevisions(
+      long firstStep,
+      long lastStep,
+      long minBar,
+      int[] slots,
+      StringCodes codes,
+      RevisionSink sink) {
+    int end = findFirstRevision(lastStep + 1);
+    for (int index = findFirstRevision(firstStep); index < end; index++) {
+      int position = revisedPositions.getInt(index);
+      long bar = firstBar + (position & (MAX_BAR_COUNT - 1));
       if (bar >= minBar) {
-        double value = revisions.getAtIndex(JAVA_DOUBLE_UNALIGNED, 2L * index + 1);
-        sink.accept(bar, (int) position & (MAX_KEY_COUNT - 1), value);
+        sink.accept(
+            bar, slots[position >>> BAR_BITS], codes.translate(revisedValues.getDouble(index)));
       }
     }
   }
 
-  private long getRevisionStep(int index) {
-    return firstBar + (revisions.getAtIndex(JAVA_LONG_UNALIGNED, 2L * index) >>> STEP_SHIFT);
+  private int findFirstRevision(long minStep) {
+    return stepStarts.getInt(
+        BinarySearch.findFirst(
+            0, steps.getIntCount(), index -> firstBar + steps.getInt(index) >= minStep));
   }
 }

@@ -1,144 +1,170 @@
 package io.fenceline.engine.bars.block;
 
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
+import static io.fenceline.engine.bars.block.BarBlock.BAR_BITS;
+import static io.fenceline.engine.bars.block.BarBlock.MAX_BAR_COUNT;
+
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.fenceline.flow.operator.ValueType;
+import io.fenceline.flow.plan.Node;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Collects cells in ascending key order, and encodes them as a {@link BarBlock}. */
+/** Collects cells in order of key and bar, and encodes them as a {@link BarBlock}. */
 final class BarBlockBuilder implements CellSink {
-  private static final int ROW_GROWTH_FACTOR = 8;
-
   private final long firstBar;
-  private final StringTable keys;
+  private final BlockKeys keys;
+  private final boolean isCumulative;
   private final @Nullable StringDictionary sourceStrings;
   private final StringDictionary usedStrings = new StringDictionary();
+  private final int bitmapLength;
+  private final CellLog cells = new CellLog();
+  private final int[] cellCountByBar;
 
-  /** One more than the keys of a bitmap word, so that bars do not compete for cache sets. */
-  private static final int TILE_STRIDE = Long.SIZE + 1;
+  /** A revision's step is the upper half of its position. */
+  private final CellLog revisions = new CellLog();
 
-  /** The cells of the current 64 keys, which stay in the CPU cache: each bar's bits and values. */
-  private final long[] tileBitmaps;
+  private int[] revisionCountByStep = {};
 
-  private final long[] tileValues;
-  private int tileIndex;
+  /** In a cumulative block, the last cell that was added. */
+  private int lastSlot = -1;
 
-  /** For each bar: a bitmap of the keys that have a value, and then those values. */
-  private final long[][] rows;
+  private int lastBar;
+  private double lastValue;
 
-  private final int[] rowLengths;
-  private final int maxRowLength;
-
-  /** Pairs of a position and a value. */
-  private final LongArrayList revisions = new LongArrayList();
-
-  private int maxStep;
-
-  /** Creates a builder for numbers, or for codes of {@code sourceStrings} if that is present. */
-  BarBlockBuilder(BarRange range, StringTable keys, @Nullable StringDictionary sourceStrings) {
-    if (keys.size() > BarBlock.MAX_KEY_COUNT) {
-      throw new FencelineException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "keyCount=%d exceeds the limit of %d".formatted(keys.size(), BarBlock.MAX_KEY_COUNT));
-    }
-    this.firstBar = range.getFirstBar();
+  /** Creates a builder. A value of a string aggregate is a code of {@code strings}. */
+  BarBlockBuilder(
+      Node.Aggregate aggregate, BarRange range, BlockKeys keys, StringDictionary strings) {
     this.keys = keys;
-    this.sourceStrings = sourceStrings;
-    int bitmapLength = Math.ceilDiv(keys.size(), Long.SIZE);
-    rows = new long[range.getBarCount()][bitmapLength];
-    tileBitmaps = new long[range.getBarCount()];
-    tileValues = new long[range.getBarCount() * TILE_STRIDE];
-    rowLengths = new int[range.getBarCount()];
-    Arrays.fill(rowLengths, bitmapLength);
-    maxRowLength = bitmapLength + keys.size();
+    firstBar = range.getFirstBar();
+    // An aggregate with a max_age keeps its value over bars without records.
+    isCumulative = aggregate.maxAge() > 0;
+    sourceStrings = aggregate.getResultType() == ValueType.STRING ? strings : null;
+    bitmapLength = Math.ceilDiv(keys.table().size(), Long.SIZE);
+    cellCountByBar = new int[range.getBarCount()];
   }
 
   @Override
   public void addCell(int slot, int bar, double value) {
-    if (slot / Long.SIZE != tileIndex) {
-      flushTile();
-      tileIndex = slot / Long.SIZE;
+    if (!isCumulative) {
+      storeCell(slot, bar, value);
+      return;
     }
-    tileValues[bar * TILE_STRIDE + Long.bitCount(tileBitmaps[bar])] = encodeValue(value);
-    tileBitmaps[bar] |= 1L << slot;
-  }
-
-  private void flushTile() {
-    for (int bar = 0; bar < rows.length; bar++) {
-      int count = Long.bitCount(tileBitmaps[bar]);
-      if (count == 0) {
-        continue;
-      }
-      int length = rowLengths[bar] + count;
-      if (length > rows[bar].length) {
-        rows[bar] = Arrays.copyOf(rows[bar], Math.min(maxRowLength, length * ROW_GROWTH_FACTOR));
-      }
-      System.arraycopy(tileValues, bar * TILE_STRIDE, rows[bar], rowLengths[bar], count);
-      rows[bar][tileIndex] = tileBitmaps[bar];
-      rowLengths[bar] = length;
-      tileBitmaps[bar] = 0;
+    if (slot != lastSlot || bar != lastBar + 1) {
+      storeNullAfterLastCell();
+      storeCell(slot, bar, value);
+    } else if (value != lastValue) {
+      storeCell(slot, bar, value);
     }
+    lastSlot = slot;
+    lastBar = bar;
+    lastValue = value;
   }
 
   @Override
   public void addRevision(int slot, int bar, int step, double value) {
-    revisions.add(((long) step << BarBlock.STEP_SHIFT) | ((long) bar << BarBlock.BAR_SHIFT) | slot);
-    revisions.add(encodeValue(value));
-    maxStep = Math.max(maxStep, step);
-  }
-
-  private long encodeValue(double value) {
-    if (sourceStrings == null || Double.isNaN(value)) {
-      return Double.doubleToRawLongBits(value);
+    revisions.add(
+        ((long) step << Integer.SIZE) | ((long) slot << BAR_BITS) | bar, encodeValue(value));
+    if (step >= revisionCountByStep.length) {
+      revisionCountByStep = IntArrays.grow(revisionCountByStep, step + 1);
     }
-    return Double.doubleToRawLongBits(usedStrings.intern(sourceStrings.getString((int) value)));
+    revisionCountByStep[step]++;
   }
 
   BarBlock build() {
-    flushTile();
-    int[] rowIndexes = new int[rows.length];
-    List<MemorySegment> sections = new ArrayList<>();
-    sections.add(MemorySegment.ofArray(new long[] {firstBar}));
-    sections.add(keys.memory());
-    sections.add(StringTable.encode(usedStrings.toArray()).memory());
-    sections.add(MemorySegment.ofArray(sortRevisionsByStep()));
-    sections.add(MemorySegment.ofArray(rowIndexes));
-    int distinctCount = 0;
-    for (int bar = 0; bar < rows.length; bar++) {
-      if (bar == 0 || !Arrays.equals(rows[bar], rows[bar - 1])) {
-        sections.add(MemorySegment.ofArray(rows[bar]).asSlice(0, 8L * rowLengths[bar]));
-        distinctCount++;
-      }
-      rowIndexes[bar] = distinctCount - 1;
+    storeNullAfterLastCell();
+    int[] rowStarts =
+        computeStarts(
+            Arrays.stream(cellCountByBar)
+                .map(count -> count == 0 ? 0 : bitmapLength + count)
+                .toArray());
+    int[] steps =
+        IntStream.range(0, revisionCountByStep.length)
+            .filter(step -> revisionCountByStep[step] > 0)
+            .toArray();
+    int[] stepStarts =
+        computeStarts(Arrays.stream(steps).map(step -> revisionCountByStep[step]).toArray());
+    long revisionCount = stepStarts[steps.length];
+    List<MemorySegment> smallSections =
+        List.of(
+            MemorySegment.ofArray(new long[] {firstBar, isCumulative ? 1 : 0}),
+            keys.table().memory(),
+            MemorySegment.ofArray(keys.hash().toBytes()),
+            StringTable.encode(usedStrings.toArray()).memory(),
+            MemorySegment.ofArray(rowStarts),
+            MemorySegment.ofArray(steps),
+            MemorySegment.ofArray(stepStarts));
+    byte[] bytes =
+        BarBlock.FORMAT.joinSections(
+            smallSections,
+            (long) Long.BYTES * rowStarts[cellCountByBar.length],
+            Integer.BYTES * revisionCount,
+            Double.BYTES * revisionCount);
+    List<BlockSection> largeSections =
+        BarBlock.FORMAT.splitSections(MemorySegment.ofArray(bytes)).stream()
+            .skip(smallSections.size())
+            .map(section -> new BlockSection(bytes, section))
+            .toList();
+    int[] valueIndexes = Arrays.stream(rowStarts).map(start -> start + bitmapLength).toArray();
+    for (long[] chunk : cells.removeChunks()) {
+      writeCells(chunk, rowStarts, valueIndexes, largeSections.get(0));
     }
-    // Frees the rows before the group's next block is built.
-    Arrays.fill(rows, new long[0]);
-    return BarBlock.fromBytes(BarBlock.FORMAT.joinSections(sections));
+    int[] revisionIndexes = computeStarts(revisionCountByStep);
+    for (long[] chunk : revisions.removeChunks()) {
+      writeRevisions(chunk, revisionIndexes, largeSections.get(1), largeSections.get(2));
+    }
+    return BarBlock.fromBytes(bytes);
   }
 
-  private long[] sortRevisionsByStep() {
-    long[] pairs = revisions.elements();
-    int[] offsets = new int[maxStep + 2];
-    for (int index = 0; index < revisions.size(); index += 2) {
-      offsets[(int) (pairs[index] >>> BarBlock.STEP_SHIFT) + 1] += 2;
+  private void storeNullAfterLastCell() {
+    if (lastSlot >= 0 && lastBar + 1 < cellCountByBar.length) {
+      storeCell(lastSlot, lastBar + 1, Double.NaN);
     }
-    for (int step = 1; step < offsets.length; step++) {
-      offsets[step] += offsets[step - 1];
+  }
+
+  private void storeCell(int slot, int bar, double value) {
+    cells.add(((long) slot << BAR_BITS) | bar, encodeValue(value));
+    cellCountByBar[bar]++;
+  }
+
+  private double encodeValue(double value) {
+    return sourceStrings == null || Double.isNaN(value)
+        ? value
+        : usedStrings.intern(sourceStrings.getString((int) value));
+  }
+
+  /** Returns the start of each of consecutive ranges, and then their end. */
+  private static int[] computeStarts(int[] lengths) {
+    int[] starts = new int[lengths.length + 1];
+    for (int index = 0; index < lengths.length; index++) {
+      starts[index + 1] = Math.addExact(starts[index], lengths[index]);
     }
-    long[] sorted = new long[revisions.size()];
-    for (int index = 0; index < sorted.length; index += 2) {
-      int step = (int) (pairs[index] >>> BarBlock.STEP_SHIFT);
-      sorted[offsets[step]++] = pairs[index];
-      sorted[offsets[step]++] = pairs[index + 1];
+    return starts;
+  }
+
+  private static void writeCells(
+      long[] chunk, int[] rowStarts, int[] valueIndexes, BlockSection rows) {
+    for (int index = 0; index < chunk.length; index += 2) {
+      int bar = (int) chunk[index] & (MAX_BAR_COUNT - 1);
+      int slot = (int) chunk[index] >>> BAR_BITS;
+      int wordIndex = rowStarts[bar] + slot / Long.SIZE;
+      rows.setLong(wordIndex, rows.getLong(wordIndex) | (1L << slot));
+      rows.setLong(valueIndexes[bar]++, chunk[index + 1]);
     }
-    return sorted;
+  }
+
+  private static void writeRevisions(
+      long[] chunk, int[] revisionIndexes, BlockSection positions, BlockSection values) {
+    for (int index = 0; index < chunk.length; index += 2) {
+      int target = revisionIndexes[(int) (chunk[index] >>> Integer.SIZE)]++;
+      positions.setInt(target, (int) chunk[index]);
+      values.setLong(target, chunk[index + 1]);
+    }
   }
 }

@@ -9,7 +9,6 @@ import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.engine.bars.fold.KeyFolder;
-import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Input;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -29,13 +28,14 @@ public final class BarBlockComputer {
     KeyUnion union =
         KeyUnion.of(
             segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
-    Map<String, List<SegmentCursor>> cursors = createCursors(segments, union.slots().iterator());
-
+    var indexedRange = new IndexedRange(range);
+    Map<String, List<SegmentCursor>> cursors =
+        createCursors(segments, union.slots().iterator(), indexedRange);
     var strings = new StringDictionary();
+    BlockKeys keys = BlockKeys.of(union.keys());
     List<BarBlockBuilder> builders =
         group.aggregates().stream()
-            .map(aggregate -> aggregate.value().type() == ValueType.STRING)
-            .map(isString -> new BarBlockBuilder(range, union.keys(), isString ? strings : null))
+            .map(aggregate -> new BarBlockBuilder(aggregate, range, keys, strings))
             .toList();
     var folder =
         new KeyFolder(
@@ -46,10 +46,10 @@ public final class BarBlockComputer {
             input ->
                 new SegmentReader(
                     requireNonNull(cursors.get(input.name())),
+                    indexedRange,
                     findIncludedSlots(input, union.keys()),
                     strings));
-    findIncludedSlots(group.aggregates().getFirst().input(), union.keys()).stream()
-        .forEach(slot -> folder.foldKey(slot, range));
+    folder.foldKeys(findIncludedSlots(group.aggregates().getFirst().input(), union.keys()), range);
     return builders.stream().map(BarBlockBuilder::build).toList();
   }
 
@@ -70,11 +70,12 @@ public final class BarBlockComputer {
   }
 
   private static Map<String, List<SegmentCursor>> createCursors(
-      Map<String, List<Segment>> segments, Iterator<int[]> slots) {
+      Map<String, List<Segment>> segments, Iterator<int[]> slots, IndexedRange range) {
     Map<String, List<SegmentCursor>> cursors = new HashMap<>();
     segments.forEach((name, list) ->
         cursors.put(
-            name, list.stream().map(each -> new SegmentCursor(each, slots.next())).toList()));
+            name,
+            list.stream().map(each -> new SegmentCursor(each, slots.next(), range)).toList()));
     return cursors;
   }
 

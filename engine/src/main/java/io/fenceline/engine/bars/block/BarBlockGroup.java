@@ -34,7 +34,13 @@ public record BarBlockGroup(List<Node.Aggregate> aggregates, Schedule schedule, 
   public ContentHash getBlockId(Node.Aggregate aggregate) {
     MessageDigest digest = ContentHash.createDigest();
     digest.update(aggregate.contentId().toBytes());
-    hashLongs(digest, schedule.getDelay(), extent.firstBar, extent.barCount, extent.horizon);
+    hashLongs(
+        digest,
+        BarBlock.FORMAT.version(),
+        schedule.getDelay(),
+        extent.firstBar,
+        extent.barCount,
+        extent.horizon);
     for (List<SegmentRef> segments : new TreeMap<>(extent.segments).values()) {
       hashLongs(digest, segments.size());
       for (SegmentRef segment : segments) {

@@ -1,17 +1,27 @@
 package io.fenceline.engine.bars.block;
 
 import io.fenceline.core.segment.Bitmap;
-import io.fenceline.engine.bars.fold.BarRange;
+import io.fenceline.core.segment.Segment;
 import io.fenceline.engine.bars.fold.RecordTable;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
-/** Puts the concatenated rows of overlapping runs into segment order. Not thread-safe. */
+/**
+ * Puts the concatenated rows of a key's overlapping runs into segment order. A table may hold
+ * several merged keys. Not thread-safe.
+ */
 final class RunMerger {
-  private final BitSet deleted = new BitSet();
-  private int rowCount;
+  private record RowRange(int from, int to) {}
 
-  /** For each merged row, its index in the concatenation, which indexes the other arrays. */
+  private final IndexedRange range;
+  private final List<RowRange> mergedRanges = new ArrayList<>();
+  private final BitSet deleted = new BitSet();
+
+  /** For each merged row, its row in the concatenation, which indexes the other arrays. */
   private int[] order = {};
 
   private int[] mergeBuffer = {};
@@ -19,74 +29,102 @@ final class RunMerger {
   private long[] recordIds = {};
   private long[] knownTimes = {};
   private long[] ordinals = {};
-  private long[] mergedEventTimes = {};
   private double[] valueBuffer = {};
 
-  /** Resets {@code table} to the merged rows of the first {@code runCount} runs. */
-  void mergeRuns(
-      SegmentCursor[] runs, int runCount, int totalRowCount, BarRange range, RecordTable table) {
-    resize(totalRowCount);
+  RunMerger(IndexedRange range) {
+    this.range = range;
+  }
+
+  /** Starts a new table. */
+  void clear() {
+    mergedRanges.clear();
     deleted.clear();
-    sortRuns(runs, 0, runCount, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      mergedEventTimes[row] = eventTimes[order[row]];
-    }
-    table.reset(range, mergedEventTimes, rowCount);
-    int bar = 0;
-    for (int row = 0; row < rowCount; row++) {
-      while (range.getBarEnd(bar) < mergedEventTimes[row]) {
-        bar++;
+  }
+
+  /** Adds the cells and irregular rows of one key's runs, whose offsets are consecutive. */
+  void mergeRuns(List<Run> runs, RecordTable table) {
+    int firstRow = runs.getFirst().offset();
+    int endRow = runs.getLast().getEndOffset();
+    mergedRanges.add(new RowRange(firstRow, endRow));
+    ensureCapacity(endRow);
+    sortRuns(runs, 0, runs.size());
+    int bar = -1;
+    long releaseTime = range.bars.getAsOfTime(0);
+    for (int row = firstRow; row < endRow; row++) {
+      if (eventTimes[order[row]] > range.bars.getBarEnd(bar)) {
+        bar = range.findBar(eventTimes[order[row]]);
+        releaseTime = range.bars.getAsOfTime(bar);
+        table.extendCell(bar, row);
       }
-      table.setVisibility(
-          row,
-          range.findStep(bar, knownTimes[order[row]]),
-          range.findStep(bar, getHiddenTime(row)));
+      long knownTime = knownTimes[order[row]];
+      long hiddenTime = getHiddenTime(row, endRow);
+      if (knownTime > releaseTime || hiddenTime < Long.MAX_VALUE) {
+        table.setVisibility(row, range.findStep(knownTime), range.findStep(hiddenTime));
+      }
     }
   }
 
-  /** Applies the order of the last merge to a value column. */
-  void reorder(double[] values) {
-    System.arraycopy(values, 0, valueBuffer, 0, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      values[row] = valueBuffer[order[row]];
+  /** Applies the order of the table's merges to a value column. */
+  void reorderValues(double[] values) {
+    for (RowRange rows : mergedRanges) {
+      valueBuffer = DoubleArrays.grow(valueBuffer, rows.to, 0);
+      System.arraycopy(values, rows.from, valueBuffer, rows.from, rows.to - rows.from);
+      for (int row = rows.from; row < rows.to; row++) {
+        values[row] = valueBuffer[order[row]];
+      }
     }
   }
 
-  private long getHiddenTime(int row) {
+  /** Applies that order to the event times. */
+  void reorderEventTimes(long[] target) {
+    for (RowRange rows : mergedRanges) {
+      for (int row = rows.from; row < rows.to; row++) {
+        target[row] = eventTimes[order[row]];
+      }
+    }
+  }
+
+  private long getHiddenTime(int row, int endRow) {
     if (deleted.get(order[row])) {
       return Long.MIN_VALUE;
     }
     boolean isSuperseded =
-        row + 1 < rowCount
-            && mergedEventTimes[row] == mergedEventTimes[row + 1]
+        row + 1 < endRow
+            && eventTimes[order[row]] == eventTimes[order[row + 1]]
             && recordIds[order[row]] == recordIds[order[row + 1]];
     return isSuperseded ? knownTimes[order[row + 1]] : Long.MAX_VALUE;
   }
 
-  /** Decodes and merges the runs [fromRun, toRun), whose rows end at {@code endOffset}. */
-  private void sortRuns(SegmentCursor[] runs, int fromRun, int toRun, int endOffset) {
+  /** Decodes and merges the runs [fromRun, toRun). */
+  private void sortRuns(List<Run> runs, int fromRun, int toRun) {
     if (toRun - fromRun == 1) {
-      decodeRun(runs[fromRun]);
+      decodeRun(runs.get(fromRun));
       return;
     }
     int middleRun = (fromRun + toRun) >>> 1;
-    sortRuns(runs, fromRun, middleRun, runs[middleRun].offset);
-    sortRuns(runs, middleRun, toRun, endOffset);
-    mergeRanges(runs[fromRun].offset, runs[middleRun].offset, endOffset);
+    sortRuns(runs, fromRun, middleRun);
+    sortRuns(runs, middleRun, toRun);
+    mergeRanges(
+        runs.get(fromRun).offset(),
+        runs.get(middleRun).offset(),
+        runs.get(toRun - 1).getEndOffset());
   }
 
-  private void decodeRun(SegmentCursor run) {
-    run.segment.getEventTimes().read(run.fromRow, run.toRow, eventTimes, run.offset);
-    run.segment.getRecordIds().read(run.fromRow, run.toRow, recordIds, run.offset);
-    run.segment.readKnownTimes(run.fromRow, run.toRow, eventTimes, knownTimes, run.offset);
-    run.segment.readOrdinals(run.fromRow, run.toRow, ordinals, run.offset);
-    Bitmap deletedRows = run.segment.getDeletedRows();
-    for (int row = deletedRows.findNext(run.fromRow, run.toRow);
-        row < run.toRow;
-        row = deletedRows.findNext(row + 1, run.toRow)) {
-      deleted.set(run.offset + row - run.fromRow);
+  private void decodeRun(Run run) {
+    Segment segment = run.getSegment();
+    int fromRow = run.fromRow();
+    int toRow = run.toRow();
+    segment.getEventTimes().read(fromRow, toRow, eventTimes, run.offset());
+    segment.getRecordIds().read(fromRow, toRow, recordIds, run.offset());
+    segment.readKnownTimes(fromRow, toRow, eventTimes, knownTimes, run.offset());
+    segment.readOrdinals(fromRow, toRow, ordinals, run.offset());
+    Bitmap deletedRows = segment.getDeletedRows();
+    for (int row = deletedRows.findNext(fromRow, toRow);
+        row < toRow;
+        row = deletedRows.findNext(row + 1, toRow)) {
+      deleted.set(run.offset() + row - fromRow);
     }
-    for (int index = run.offset; index < run.offset + run.toRow - run.fromRow; index++) {
+    for (int index = run.offset(); index < run.getEndOffset(); index++) {
       order[index] = index;
     }
   }
@@ -113,17 +151,15 @@ final class RunMerger {
         : ordinals[left] < ordinals[right];
   }
 
-  private void resize(int newRowCount) {
-    rowCount = newRowCount;
+  private void ensureCapacity(int rowCount) {
     if (rowCount > order.length) {
-      order = IntArrays.grow(order, rowCount, 0);
+      // The table's earlier merges still need their order and event times.
+      order = IntArrays.grow(order, rowCount);
+      eventTimes = Arrays.copyOf(eventTimes, order.length);
       mergeBuffer = new int[order.length];
-      eventTimes = new long[order.length];
       recordIds = new long[order.length];
       knownTimes = new long[order.length];
       ordinals = new long[order.length];
-      mergedEventTimes = new long[order.length];
-      valueBuffer = new double[order.length];
     }
   }
 }

@@ -1,26 +1,41 @@
 package io.fenceline.engine.bars.block;
 
+import static io.fenceline.engine.bars.fold.BarRange.NEVER;
+
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.RevisionIndex;
 import io.fenceline.core.segment.Segment;
-import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordTable;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** A run of one key's rows in a segment. It visits keys in ascending order. Not thread-safe. */
+/**
+ * Visits a segment's keys in ascending order, and divides their rows into cells. It reads event
+ * times mostly at the boundaries of bars, and known times mostly in the revision index. Not
+ * thread-safe.
+ */
 final class SegmentCursor {
   private static final int PREFETCH_ROW_COUNT = 2048;
 
+  /** With fewer rows a bar, looking up each row's bar costs less than a search for each bar. */
+  private static final int MIN_SEARCHED_ROWS_PER_BAR = 3;
+
   final Segment segment;
-  int fromRow;
-  int toRow;
 
-  /** The index of {@link #fromRow} in the reader's buffers. */
-  int offset;
-
+  private final IndexedRange range;
   private final int[] slots;
   private final PackedLongs eventTimes;
   private final RevisionIndex revisions;
+
+  /** The bars that the segment's rows can have. Bar -1 is the time before the range. */
+  private final int firstBar;
+
+  private final int barCount;
+
+  /** The first row of each of those bars in the current run. */
+  private final int[] barStarts;
+
   private int keyIndex;
   private int nextEntry;
   private int prefetchedRow;
@@ -28,11 +43,17 @@ final class SegmentCursor {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching reads.
   private long prefetchResult;
 
-  SegmentCursor(Segment segment, int[] slots) {
+  SegmentCursor(Segment segment, int[] slots, IndexedRange range) {
     this.segment = segment;
     this.slots = slots;
+    this.range = range;
     eventTimes = segment.getEventTimes();
     revisions = segment.getRevisionIndex();
+    long endTime = range.bars.getEndTime();
+    firstBar = range.findBar(Math.min(segment.getStatistics().minEventTime(), endTime));
+    barCount =
+        range.findBar(Math.min(segment.getStatistics().maxEventTime(), endTime)) - firstBar + 1;
+    barStarts = new int[barCount + 1];
   }
 
   /** Moves to the first key with at least {@code slot}, and returns its slot or the maximum. */
@@ -43,85 +64,110 @@ final class SegmentCursor {
     return keyIndex < slots.length ? slots[keyIndex] : Integer.MAX_VALUE;
   }
 
-  /** Selects the key's rows in (afterTime, throughTime], and tells whether there are any. */
-  boolean selectRows(long afterTime, long throughTime) {
+  /** Returns the key's rows in (afterTime, throughTime], or null if there are none. */
+  @Nullable Run selectRun(long afterTime, long throughTime, int offset) {
     if (!segment.getStatistics().overlapsEventTimes(afterTime, throughTime)) {
-      return false;
+      return null;
     }
-    fromRow = segment.findFirstRowAfter(keyIndex, afterTime);
-    toRow = segment.findFirstRowAfter(keyIndex, throughTime);
-    return fromRow < toRow;
+    int keyStart = segment.getKeyStart(keyIndex);
+    if (barCount > 1 && keyStart >= prefetchedRow) {
+      prefetchedRow = Math.min(segment.getStatistics().rowCount(), keyStart + PREFETCH_ROW_COUNT);
+      prefetchResult = eventTimes.prefetch(keyStart, prefetchedRow);
+    }
+    int fromRow = segment.findFirstRowAfter(keyIndex, afterTime);
+    int toRow = segment.findFirstRowAfter(keyIndex, throughTime);
+    return fromRow < toRow ? new Run(this, fromRow, toRow, offset) : null;
   }
 
-  /** Tells whether all event times of this run are before those of {@code next}. */
-  boolean precedes(SegmentCursor next) {
-    return segment.getStatistics().maxEventTime() < next.segment.getStatistics().minEventTime()
-        || eventTimes.get(toRow - 1) < next.eventTimes.get(next.fromRow);
+  /** Adds the cells and irregular rows of a run that no other run overlaps. */
+  void describeRun(Run run, RecordTable table) {
+    int rowShift = run.offset() - run.fromRow();
+    if (revisions.getRow(nextEntry) < run.fromRow()
+        || (nextEntry > 0 && revisions.getRow(nextEntry - 1) >= run.fromRow())) {
+      nextEntry = revisions.findEntry(run.fromRow(), nextEntry);
+    }
+    if (run.toRow() - run.fromRow() < MIN_SEARCHED_ROWS_PER_BAR * (barCount - 1)) {
+      addSparseCells(run.fromRow(), run.toRow(), rowShift, table);
+    } else {
+      addDenseCells(run.fromRow(), run.toRow(), rowShift, table);
+    }
+    addIndexedRows(run.toRow(), rowShift, table);
   }
 
-  /**
-   * Adds the cells and irregular rows of a run that no other run overlaps. It reads times only at
-   * the boundaries of bars, and in the revision index.
-   */
-  void describeRun(BarRange range, RecordTable table) {
-    nextEntry = revisions.findEntry(fromRow, nextEntry);
-    int row = fromRow;
-    int bar = -1;
-    while (row < toRow) {
-      bar = findBar(range, row, bar);
-      int endRow =
-          bar == range.getBarCount() - 1
-              ? toRow
-              : segment.findFirstRowAfter(row, toRow, range.getBarEnd(bar));
-      if (bar >= 0) {
-        table.extendCell(bar, offset + row - fromRow);
+  private void addSparseCells(int fromRow, int toRow, int rowShift, RecordTable table) {
+    for (int row = fromRow; row < toRow; row++) {
+      long time = eventTimes.get(row);
+      int bar = range.findBar(time);
+      table.extendCell(bar, row + rowShift);
+      if (time > getOnTimeLimit(bar)) {
+        addRowIfLate(row, bar, rowShift, table);
       }
-      addIrregularRows(range, table, Math.max(0, bar), row, endRow);
-      row = endRow;
     }
   }
 
-  /** Returns the bar of {@code row}, which is at least {@code minBar}; -1 is before the range. */
-  private int findBar(BarRange range, int row, int minBar) {
-    if (range.getBarCount() == 1 && segment.getStatistics().minEventTime() > range.getBarEnd(-1)) {
-      return 0;
-    }
-    if (row >= prefetchedRow) {
-      prefetchedRow = Math.min(segment.getStatistics().rowCount(), row + PREFETCH_ROW_COUNT);
-      prefetchResult = eventTimes.prefetch(row, prefetchedRow);
-    }
-    long time = eventTimes.get(row);
-    int bar = minBar;
-    while (range.getBarEnd(bar) < time) {
-      bar++;
-    }
-    return bar;
-  }
-
-  private void addIrregularRows(
-      BarRange range, RecordTable table, int bar, int firstRow, int endRow) {
-    // An unindexed row can miss the first release only if its event time is close to it.
-    long onTimeLimit =
-        Schedule.subtractSaturating(range.getAsOfTime(bar), segment.getMaxUnindexedDelay());
-    int tailRow = endRow;
-    if (segment.getStatistics().maxEventTime() > onTimeLimit
-        && eventTimes.get(endRow - 1) > onTimeLimit) {
-      tailRow = segment.findFirstRowAfter(firstRow, endRow, onTimeLimit);
-    }
-    int indexedRow = revisions.getRow(nextEntry);
-    for (int row = Math.min(indexedRow, tailRow); row < endRow; ) {
-      long knownTime;
-      long hiddenTime = Long.MAX_VALUE;
-      if (row == indexedRow) {
-        knownTime = revisions.getKnownTime(nextEntry);
-        hiddenTime = revisions.getHiddenTime(nextEntry);
-        indexedRow = revisions.getRow(++nextEntry);
-      } else {
-        knownTime = segment.getKnownTime(row);
+  private void addDenseCells(int fromRow, int toRow, int rowShift, RecordTable table) {
+    findBarStarts(fromRow, toRow);
+    for (int index = 0; index < barCount; index++) {
+      int firstRow = barStarts[index];
+      int endRow = barStarts[index + 1];
+      if (firstRow == endRow) {
+        continue;
       }
+      int bar = firstBar + index;
+      table.extendCell(bar, firstRow + rowShift);
+      long limit = getOnTimeLimit(bar);
+      if (segment.getStatistics().maxEventTime() > limit && eventTimes.get(endRow - 1) > limit) {
+        for (int row = segment.findFirstRowAfter(firstRow, endRow, limit); row < endRow; row++) {
+          addRowIfLate(row, bar, rowShift, table);
+        }
+      }
+    }
+  }
+
+  /** Runs a branch-free binary search for each bar, in lockstep so that their loads overlap. */
+  private void findBarStarts(int fromRow, int toRow) {
+    Arrays.fill(barStarts, fromRow);
+    barStarts[barCount] = toRow;
+    for (int candidateCount = toRow - fromRow + 1; barCount > 1 && candidateCount > 1; ) {
+      int half = candidateCount >>> 1;
+      for (int index = 1; index < barCount; index++) {
+        long time = eventTimes.get(barStarts[index] + half - 1);
+        barStarts[index] += time <= range.bars.getBarEnd(firstBar + index - 1) ? half : 0;
+      }
+      candidateCount -= half;
+    }
+  }
+
+  /** An unindexed row with at most this event time is known at the first release of {@code bar}. */
+  private long getOnTimeLimit(int bar) {
+    return Schedule.subtractSaturating(getReleaseTime(bar), segment.getMaxUnindexedDelay());
+  }
+
+  private long getReleaseTime(int bar) {
+    return range.bars.getAsOfTime(Math.max(0, bar));
+  }
+
+  private void addRowIfLate(int row, int bar, int rowShift, RecordTable table) {
+    if (revisions.getRow(nextEntry) <= row) {
+      addIndexedRows(row + 1, rowShift, table);
+      if (revisions.getRow(nextEntry - 1) == row) {
+        return;
+      }
+    }
+    long knownTime = segment.getKnownTime(row);
+    if (knownTime > getReleaseTime(bar)) {
+      table.setVisibility(row + rowShift, range.findStep(knownTime), NEVER);
+    }
+  }
+
+  private void addIndexedRows(int endRow, int rowShift, RecordTable table) {
+    int entry = nextEntry;
+    for (int row = revisions.getRow(entry); row < endRow; row = revisions.getRow(++entry)) {
       table.setVisibility(
-          offset + row - fromRow, range.findStep(bar, knownTime), range.findStep(bar, hiddenTime));
-      row = Math.min(indexedRow, Math.max(row + 1, tailRow));
+          row + rowShift,
+          range.findStep(revisions.getKnownTime(entry)),
+          range.findStep(revisions.getHiddenTime(entry)));
     }
+    nextEntry = entry;
   }
 }

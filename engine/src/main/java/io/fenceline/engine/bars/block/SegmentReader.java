@@ -6,66 +6,72 @@ import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordReader;
 import io.fenceline.engine.bars.fold.RecordTable;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads keys in ascending order from segments of one dataset. A key's runs in the segments are
  * concatenated, and merged only if their event times overlap. Not thread-safe.
  */
 final class SegmentReader extends RecordReader {
+  /** A batch amortizes the calls of the kernels, and its buffers still fit the CPU cache. */
+  private static final int BATCH_ROW_COUNT = 2048;
+
+  private final BitSet includedSlots;
   private final StringDictionary strings;
   private final SegmentCursor[] cursors;
 
   /** The slot at which each cursor stands. Skipping a small segment reads nothing else. */
   private final int[] cursorSlots;
 
-  private final SegmentCursor[] runs;
-  private final int[] runCursorIndexes;
-  private final RunMerger merger = new RunMerger();
-  private final Map<String, ColumnWindow[]> windowsByColumn = new HashMap<>();
+  private final List<Run> runs = new ArrayList<>();
+  private final RunMerger merger;
+  private final Map<String, Map<SegmentCursor, ColumnWindow>> windowsByColumn = new HashMap<>();
   private final DecodeBuffer decodeBuffer = new DecodeBuffer();
-  private int runCount;
   private int rowCount;
-  private boolean isMerged;
   private long[] eventTimes = {};
 
-  SegmentReader(List<SegmentCursor> cursors, BitSet includedSlots, StringDictionary strings) {
+  SegmentReader(
+      List<SegmentCursor> cursors,
+      IndexedRange range,
+      BitSet includedSlots,
+      StringDictionary strings) {
     super(includedSlots::get);
+    this.includedSlots = includedSlots;
     this.strings = strings;
     this.cursors = cursors.toArray(SegmentCursor[]::new);
     Arrays.sort(
         this.cursors,
         Comparator.comparingLong(cursor -> cursor.segment.getStatistics().maxEventTime()));
     cursorSlots = Arrays.stream(this.cursors).mapToInt(each -> each.advanceToSlot(0)).toArray();
-    runCursorIndexes = new int[cursors.size()];
-    runs = new SegmentCursor[cursors.size()];
+    merger = new RunMerger(range);
   }
 
   @Override
   protected void loadRows(int slot, BarRange range, long afterTime) {
-    selectRuns(slot, afterTime, range.getEndTime());
-    isMerged = false;
-    for (int index = 1; index < runCount && !isMerged; index++) {
-      isMerged = !runs[index - 1].precedes(runs[index]);
-    }
-    if (isMerged) {
-      merger.mergeRuns(runs, runCount, rowCount, range, getTable());
-      return;
-    }
-    eventTimes = LongArrays.grow(eventTimes, needsEventTimes() ? rowCount : 0, 0);
-    getTable().resetWithoutCells(range, eventTimes, rowCount);
-    for (int index = 0; index < runCount; index++) {
-      SegmentCursor run = runs[index];
-      if (needsEventTimes()) {
-        run.segment.getEventTimes().read(run.fromRow, run.toRow, eventTimes, run.offset);
-      }
-      run.describeRun(range, getTable());
-    }
+    clearRows();
+    addKey(slot, 0, range, afterTime);
+    readEventTimes();
+  }
+
+  @Override
+  protected int loadBatchRows(int firstSlot, BarRange range) {
+    clearRows();
+    int slot = firstSlot;
+    int lastSlot;
+    do {
+      addKey(slot, slot - firstSlot, range, range.getStartTime(0));
+      lastSlot = slot;
+      slot = includedSlots.nextSetBit(slot + 1);
+    } while (slot >= 0 && rowCount < BATCH_ROW_COUNT);
+    readEventTimes();
+    return lastSlot;
   }
 
   @Override
@@ -73,51 +79,77 @@ final class SegmentReader extends RecordReader {
     int missingCount = minRowCount;
     long cutoffTime = startTime;
     for (int index = cursors.length - 1; index >= 0 && missingCount > 0; index--) {
-      SegmentCursor cursor = cursors[index];
-      if (hasKey(index, slot) && cursor.selectRows(earliestTime, startTime)) {
-        int row = Math.max(cursor.fromRow, cursor.toRow - missingCount);
-        cutoffTime = Math.min(cutoffTime, cursor.segment.getEventTimes().get(row) - 1);
-        missingCount -= cursor.toRow - row;
+      Run run = selectRun(index, slot, earliestTime, startTime);
+      if (run != null) {
+        int row = Math.max(run.fromRow(), run.toRow() - missingCount);
+        cutoffTime = Math.min(cutoffTime, run.getSegment().getEventTimes().get(row) - 1);
+        missingCount -= run.toRow() - row;
       }
     }
     return missingCount == 0 ? cutoffTime : earliestTime;
   }
 
-  private boolean hasKey(int cursorIndex, int slot) {
+  @Override
+  protected void readColumn(String name, double[] values) {
+    Map<SegmentCursor, ColumnWindow> windows =
+        windowsByColumn.computeIfAbsent(name, _ -> new HashMap<>());
+    for (Run run : runs) {
+      ColumnWindow window = windows.get(run.cursor());
+      if (window == null) {
+        window = new ColumnWindow(run.getSegment(), name, strings, decodeBuffer);
+        windows.put(run.cursor(), window);
+      }
+      window.read(run.fromRow(), run.toRow(), values, run.offset());
+    }
+    merger.reorderValues(values);
+  }
+
+  private void clearRows() {
+    rowCount = 0;
+    runs.clear();
+    merger.clear();
+    getTable().clear();
+  }
+
+  private void addKey(int slot, int slotOffset, BarRange range, long afterTime) {
+    int firstRun = runs.size();
+    int firstRow = rowCount;
+    boolean hasOverlap = false;
+    for (int index = 0; index < cursors.length; index++) {
+      Run run = selectRun(index, slot, afterTime, range.getEndTime());
+      if (run != null) {
+        hasOverlap = hasOverlap || (runs.size() > firstRun && !runs.getLast().precedes(run));
+        runs.add(run);
+        rowCount = firstRow + RecordTable.checkRowCount(run.getEndOffset() - firstRow);
+      }
+    }
+    getTable().addKey(slotOffset, rowCount - firstRow, range);
+    if (hasOverlap) {
+      merger.mergeRuns(runs.subList(firstRun, runs.size()), getTable());
+      return;
+    }
+    for (int index = firstRun; index < runs.size(); index++) {
+      runs.get(index).cursor().describeRun(runs.get(index), getTable());
+    }
+  }
+
+  private @Nullable Run selectRun(int cursorIndex, int slot, long afterTime, long throughTime) {
     if (cursorSlots[cursorIndex] < slot) {
       cursorSlots[cursorIndex] = cursors[cursorIndex].advanceToSlot(slot);
     }
-    return cursorSlots[cursorIndex] == slot;
+    return cursorSlots[cursorIndex] == slot
+        ? cursors[cursorIndex].selectRun(afterTime, throughTime, rowCount)
+        : null;
   }
 
-  private void selectRuns(int slot, long afterTime, long throughTime) {
-    runCount = 0;
-    rowCount = 0;
-    for (int index = 0; index < cursors.length; index++) {
-      SegmentCursor cursor = cursors[index];
-      if (hasKey(index, slot) && cursor.selectRows(afterTime, throughTime)) {
-        cursor.offset = rowCount;
-        rowCount = RecordTable.checkRowCount((long) rowCount + cursor.toRow - cursor.fromRow);
-        runCursorIndexes[runCount] = index;
-        runs[runCount++] = cursor;
+  private void readEventTimes() {
+    if (needsEventTimes()) {
+      eventTimes = LongArrays.grow(eventTimes, rowCount, 0);
+      for (Run run : runs) {
+        run.getSegment().getEventTimes().read(run.fromRow(), run.toRow(), eventTimes, run.offset());
       }
-    }
-  }
-
-  @Override
-  protected void readColumn(String name, double[] values) {
-    ColumnWindow[] windows =
-        windowsByColumn.computeIfAbsent(name, _ -> new ColumnWindow[cursors.length]);
-    for (int index = 0; index < runCount; index++) {
-      SegmentCursor run = runs[index];
-      int cursorIndex = runCursorIndexes[index];
-      if (windows[cursorIndex] == null) {
-        windows[cursorIndex] = new ColumnWindow(run.segment, name, strings, decodeBuffer);
-      }
-      windows[cursorIndex].read(run.fromRow, run.toRow, values, run.offset);
-    }
-    if (isMerged) {
-      merger.reorder(values);
+      merger.reorderEventTimes(eventTimes);
+      getTable().setEventTimes(eventTimes);
     }
   }
 }

@@ -16,6 +16,7 @@ public final class BarRange {
   /** The start time, and then each bar's end. */
   private final long[] boundaries;
 
+  private final int stepCount;
   private final long lastAsOfTime;
 
   /** Creates a range whose revisions are followed for {@code horizon} steps after its last bar. */
@@ -28,6 +29,7 @@ public final class BarRange {
       boundaries[bar + 1] = schedule.getBarEnd(firstBar + bar);
     }
     long lastStep = Math.min(schedule.getLastBar(), firstBar + barCount - 1 + horizon);
+    stepCount = Math.toIntExact(lastStep - firstBar + 1);
     lastAsOfTime = addSaturating(schedule.getBarEnd(lastStep), schedule.getDelay());
   }
 
@@ -35,6 +37,7 @@ public final class BarRange {
     this.schedule = schedule;
     firstBar = schedule.findBar(eventTime);
     boundaries = new long[] {eventTime - 1, eventTime};
+    stepCount = 0;
     lastAsOfTime = Long.MIN_VALUE;
   }
 
@@ -70,9 +73,15 @@ public final class BarRange {
     return boundaries[bar + 1];
   }
 
-  /** Returns the as-of time of a bar's first release. */
-  public long getAsOfTime(int bar) {
-    return addSaturating(getBarEnd(bar), schedule.getDelay());
+  /** Returns the number of steps that the range follows. */
+  public int getStepCount() {
+    return stepCount;
+  }
+
+  /** Returns the as-of time of a step, at which the bar with the same offset is first released. */
+  public long getAsOfTime(int step) {
+    long barEnd = step < getBarCount() ? getBarEnd(step) : schedule.getBarEnd(firstBar + step);
+    return addSaturating(barEnd, schedule.getDelay());
   }
 
   /** Returns the as-of time of the last step that the range follows. */
@@ -80,11 +89,9 @@ public final class BarRange {
     return lastAsOfTime;
   }
 
-  /**
-   * Returns the first step that sees {@code knownTime}, or 0 if {@code bar}'s first release does.
-   */
-  public int findStep(int bar, long knownTime) {
-    if (knownTime <= getAsOfTime(bar)) {
+  /** Returns the first step that sees {@code knownTime}, or {@link #NEVER}. */
+  public int findStep(long knownTime) {
+    if (knownTime <= getAsOfTime(0)) {
       return 0;
     }
     return knownTime > lastAsOfTime

@@ -9,18 +9,15 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Computes an aggregate over each bar's own records. Rows that are not visible are masked with NaN,
- * and the mask is then updated step by step. Not thread-safe.
- */
+/** Computes an aggregate over each bar's own records. Not thread-safe. */
 final class CellFolder implements AggregateFolder {
   private final RecordValues source;
   private final RecordTable table;
   private final AggregateKernel.Fold kernel;
   private final CellSink sink;
-  private double[] irregularValues = {};
   private double[] rowValues = {};
-  private double lastResult;
+
+  private double[] results = {};
 
   CellFolder(RecordValues source, AggregateKernel.Fold kernel, CellSink sink) {
     this.source = source;
@@ -31,34 +28,21 @@ final class CellFolder implements AggregateFolder {
 
   @Override
   public boolean tryFoldKey(int slot, BarRange range) {
-    double[] values = source.evaluate();
-    rowValues = values;
+    rowValues = source.evaluate();
     if (table.completeAfterTime > range.getStartTime(0)) {
       return false;
     }
-    table.indexChanges();
-    maskInvisibleRows(values);
-    for (int cell = 0; cell < table.cellCount; cell++) {
-      double value =
-          canonicalizeValue(
-              kernel.fold(values, table.cellStarts[cell], table.cellStarts[cell + 1]));
-      lastResult = value;
-      if (!Double.isNaN(value)) {
-        sink.addCell(slot, table.cellBars[cell], value);
-      }
-      if (table.changeStarts[cell] < table.changeStarts[cell + 1]) {
-        emitRevisions(slot, cell, values, value);
-      }
-    }
-    for (int index = 0; index < table.irregularCount; index++) {
-      values[table.irregularRows[index]] = irregularValues[index];
-    }
+    ChangeIndex changes = table.getChangeIndex();
+    results = DoubleArrays.grow(results, changes.cells.resultCount, 0);
+    kernel.foldCells(rowValues, changes.cells, results);
+    emitFirstReleases(slot);
+    emitRevisions(slot, changes);
     return true;
   }
 
   /** Summarizes the last folded cell, which has no revisions. */
   @Nullable FoldSummary summarizeCell() {
-    return kernel.summarize(lastResult);
+    return kernel.summarize(results[0]);
   }
 
   /** Returns the event time of that cell's first or last value; the opposite end if it has none. */
@@ -86,40 +70,29 @@ final class CellFolder implements AggregateFolder {
         && Arrays.binarySearch(table.irregularRows, 0, table.irregularCount, row) < 0;
   }
 
-  private void maskInvisibleRows(double[] values) {
-    irregularValues = DoubleArrays.grow(irregularValues, table.irregularCount, 0);
-    for (int index = 0; index < table.irregularCount; index++) {
-      int row = table.irregularRows[index];
-      irregularValues[index] = values[row];
-      if (table.fromSteps[index] > 0 || table.untilSteps[index] == 0) {
-        values[row] = Double.NaN;
+  private void emitFirstReleases(int firstSlot) {
+    for (int cell = 0; cell < table.cellCount; cell++) {
+      double value = canonicalizeValue(results[cell]);
+      results[cell] = value;
+      if (!Double.isNaN(value)) {
+        sink.addCell(firstSlot + table.cellSlotOffsets[cell], table.cellBars[cell], value);
       }
     }
   }
 
-  private void emitRevisions(int slot, int cell, double[] values, double firstRelease) {
-    double previousValue = firstRelease;
-    int position = table.changeStarts[cell];
-    int end = table.changeStarts[cell + 1];
-    while (position < end) {
-      int step = (int) (table.changes[position] >>> 32);
-      do {
-        applyChange((int) table.changes[position++], values);
-      } while (position < end && table.changes[position] >>> 32 == step);
-      double value =
-          canonicalizeValue(
-              kernel.refold(values, table.cellStarts[cell], table.cellStarts[cell + 1]));
-      if (!isSameValue(value, previousValue)) {
-        sink.addRevision(slot, table.cellBars[cell], step, value);
-        previousValue = value;
+  /** Emits the revisions that change a cell, whose first result tracks its last value. */
+  private void emitRevisions(int firstSlot, ChangeIndex changes) {
+    for (int revision = 0; revision < changes.cells.resultCount - table.cellCount; revision++) {
+      int cell = changes.revisionCells[revision];
+      double value = canonicalizeValue(results[table.cellCount + revision]);
+      if (!isSameValue(value, results[cell])) {
+        results[cell] = value;
+        sink.addRevision(
+            firstSlot + table.cellSlotOffsets[cell],
+            table.cellBars[cell],
+            changes.revisionSteps[revision],
+            value);
       }
     }
-  }
-
-  private void applyChange(int change, double[] values) {
-    int row = table.irregularRows[change >>> 1];
-    double newValue = (change & 1) == 1 ? irregularValues[change >>> 1] : Double.NaN;
-    kernel.replace(values[row], newValue);
-    values[row] = newValue;
   }
 }

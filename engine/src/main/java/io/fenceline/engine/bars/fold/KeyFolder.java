@@ -11,6 +11,7 @@ import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,23 @@ public final class KeyFolder {
       case AggregateKernel.Latest kernel ->
           new LatestFolder(context.addTimeline(values, aggregate.maxAge()), kernel, sink);
     };
+  }
+
+  /** As {@link #foldKey} for each of {@code slots}, which the aggregates' input must include. */
+  public void foldKeys(BitSet slots, BarRange range) {
+    if (!timelines.isEmpty()) {
+      slots.stream().forEach(slot -> foldKey(slot, range));
+      return;
+    }
+    // Without timelines a cell depends only on its own rows, so one table can hold many keys.
+    currentRange = range;
+    for (int slot = slots.nextSetBit(0); slot >= 0; ) {
+      int lastSlot = readers[0].loadBatch(slot, range);
+      for (AggregateFolder folder : folders) {
+        folder.tryFoldKey(slot, range);
+      }
+      slot = slots.nextSetBit(lastSlot + 1);
+    }
   }
 
   /** Emits the key's cells in {@code range}, and their revisions, to the sinks. */

@@ -29,6 +29,15 @@ public abstract class RecordReader {
   /** Resets the table to the key's rows from after {@code afterTime} to the end of the range. */
   protected abstract void loadRows(int slot, BarRange range, long afterTime);
 
+  /**
+   * Resets the table to the rows in {@code range} of the included keys from {@code firstSlot} to a
+   * slot of the reader's choice, which it returns.
+   */
+  protected int loadBatchRows(int firstSlot, BarRange range) {
+    loadRows(firstSlot, range, range.getStartTime(0));
+    return firstSlot;
+  }
+
   /** Decodes a column of the loaded rows. A string is its code, and null is NaN. */
   protected abstract void readColumn(String name, double[] values);
 
@@ -65,6 +74,12 @@ public abstract class RecordReader {
     if (afterTime > earliestTime) {
       table.completeAfterTime = afterTime;
     }
+  }
+
+  /** Loads one or more keys from {@code firstSlot} on, and returns the last one's slot. */
+  final int loadBatch(int firstSlot, BarRange range) {
+    loadCount++;
+    return loadBatchRows(firstSlot, range);
   }
 
   /** Returns an accessor that decodes a column at its first use after each load. */

@@ -5,16 +5,16 @@ import static io.fenceline.engine.bars.fold.BarRange.NEVER;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
- * One key's record versions in (event time, record id) order, divided into cells, with the steps at
- * which each is visible. A cell is the rows of one bar.
+ * Record versions in (key, event time, record id) order, divided into cells, with the steps at
+ * which each is visible. A cell is the rows of one key and bar. A table that timelines read has one
+ * key.
  *
  * <p>A <em>regular</em> row is visible from its bar's first release on, and takes no space here. An
  * <em>irregular</em> row is listed with its steps [from, until). Two versions of one record are
- * never visible at the same step. The buffers are reused for every key. Not thread-safe.
+ * never visible at the same step. The buffers are reused for every load. Not thread-safe.
  */
 public final class RecordTable {
   /** Bounds the buffers of one key, which take about 50 bytes a row. */
@@ -33,21 +33,30 @@ public final class RecordTable {
   int cellCount;
   int[] cellBars = {};
 
+  /** Each cell's slot, less that of the table's first key. */
+  int[] cellSlotOffsets = {};
+
   /** Each cell's first row, and then the row count. Earlier rows precede the range. */
   int[] cellStarts = {};
 
   int irregularCount;
   int[] irregularRows = {};
+
+  /** The cell of each irregular row, or -1 if it precedes the range. */
+  int[] irregularCells = {};
+
   int[] fromSteps = {};
   int[] untilSteps = {};
 
-  /** Each cell's first index in {@link #changes}, and then their count. */
-  int[] changeStarts = {};
-
-  /** In each cell, ascending: step * 2^32 + irregular index * 2 + (1 if the row appears). */
-  long[] changes = {};
-
+  private final ChangeIndex changeIndex = new ChangeIndex();
   private boolean hasChangeIndex;
+  private int lastSlotOffset;
+
+  /** The bar of the last key's last cell, or -1. */
+  private int lastBar;
+
+  /** The first cell that starts after the last row given to {@link #setVisibility}. */
+  private int nextCell;
 
   /** Refuses a key with more rows in one range of bars than stage 1 holds in memory. */
   public static int checkRowCount(long rowCount) {
@@ -61,9 +70,11 @@ public final class RecordTable {
     return (int) rowCount;
   }
 
-  /** Replaces the content by regular rows, none of which is after {@code range}. */
+  /** Replaces the content by one key's regular rows, none of which is after {@code range}. */
   public void reset(BarRange range, long[] eventTimes, int rowCount) {
-    resetWithoutCells(range, eventTimes, rowCount);
+    clear();
+    addKey(0, rowCount, range);
+    setEventTimes(eventTimes);
     int row = findFirstRowAfter(0, range.getStartTime(0));
     for (int bar = 0; row < rowCount; bar++) {
       if (eventTimes[row] <= range.getBarEnd(bar)) {
@@ -73,26 +84,45 @@ public final class RecordTable {
     }
   }
 
-  /** As {@link #reset}, but the caller then divides the rows with {@link #extendCell}. */
-  public void resetWithoutCells(BarRange range, long[] eventTimes, int rowCount) {
-    this.eventTimes = eventTimes;
-    this.rowCount = rowCount;
+  /** Removes all rows. The table is valid again after {@link #addKey}. */
+  public void clear() {
+    rowCount = 0;
     completeAfterTime = Long.MIN_VALUE;
-    irregularCount = 0;
-    hasChangeIndex = false;
-    cellBars = IntArrays.grow(cellBars, range.getBarCount(), 0);
-    cellStarts = IntArrays.grow(cellStarts, range.getBarCount() + 1, 0);
     cellCount = 0;
-    cellStarts[0] = rowCount;
+    irregularCount = 0;
+    nextCell = 0;
+    hasChangeIndex = false;
   }
 
-  /** Assigns the rows from {@code firstRow} on to {@code bar}. Neither may decrease. */
-  public void extendCell(int bar, int firstRow) {
-    if (cellCount == 0 || cellBars[cellCount - 1] != bar) {
-      cellBars[cellCount] = bar;
-      cellStarts[cellCount++] = firstRow;
-      cellStarts[cellCount] = rowCount;
+  /** Appends a key's rows, which the caller then divides with {@link #extendCell}. */
+  public void addKey(int slotOffset, int keyRowCount, BarRange range) {
+    if (cellStarts.length <= cellCount + range.getBarCount()) {
+      cellStarts = IntArrays.grow(cellStarts, cellCount + range.getBarCount() + 1);
+      cellBars = Arrays.copyOf(cellBars, cellStarts.length);
+      cellSlotOffsets = Arrays.copyOf(cellSlotOffsets, cellStarts.length);
     }
+    rowCount += keyRowCount;
+    cellStarts[cellCount] = rowCount;
+    lastSlotOffset = slotOffset;
+    lastBar = -1;
+  }
+
+  public void setEventTimes(long[] eventTimes) {
+    this.eventTimes = eventTimes;
+  }
+
+  /**
+   * Assigns the last key's rows from {@code firstRow} on to {@code bar}, or to no cell if that is
+   * -1. Neither argument may decrease.
+   */
+  public void extendCell(int bar, int firstRow) {
+    cellBars[cellCount] = bar;
+    cellSlotOffsets[cellCount] = lastSlotOffset;
+    cellStarts[cellCount] = firstRow;
+    // The new cell is kept only if its bar is greater, which a branch would often mispredict.
+    cellCount += (lastBar - bar) >>> 31;
+    cellStarts[cellCount] = rowCount;
+    lastBar = bar;
   }
 
   private int findFirstRowAfter(int fromRow, long time) {
@@ -111,19 +141,32 @@ public final class RecordTable {
     return cell < 0 ? 0 : cellBars[cell];
   }
 
-  /** Sets the steps of ascending rows. {@code fromStep} is 0, or greater than the row's bar. */
+  /**
+   * Sets the steps of ascending rows, each after its cell was added. A step that the bar's first
+   * release has reached is stored as 0.
+   */
   public void setVisibility(int row, int fromStep, int untilStep) {
-    if (fromStep == 0 && untilStep == NEVER) {
-      return;
-    }
     if (irregularCount == irregularRows.length) {
-      irregularRows = IntArrays.grow(irregularRows, irregularCount + 1);
-      fromSteps = Arrays.copyOf(fromSteps, irregularRows.length);
-      untilSteps = Arrays.copyOf(untilSteps, irregularRows.length);
+      growIrregularRows();
     }
+    while (nextCell < cellCount && cellStarts[nextCell] <= row) {
+      nextCell++;
+    }
+    int bar = getBarOfCell(nextCell - 1);
+    int storedFromStep = fromStep & ((bar - fromStep) >> 31);
     irregularRows[irregularCount] = row;
-    fromSteps[irregularCount] = fromStep;
-    untilSteps[irregularCount++] = untilStep;
+    irregularCells[irregularCount] = nextCell - 1;
+    fromSteps[irregularCount] = storedFromStep;
+    untilSteps[irregularCount] = untilStep & ((bar - untilStep) >> 31);
+    // The row is kept unless its steps are [0, NEVER).
+    irregularCount += (-storedFromStep | (untilStep - NEVER)) >>> 31;
+  }
+
+  private void growIrregularRows() {
+    irregularRows = IntArrays.grow(irregularRows, irregularCount + 1);
+    irregularCells = Arrays.copyOf(irregularCells, irregularRows.length);
+    fromSteps = Arrays.copyOf(fromSteps, irregularRows.length);
+    untilSteps = Arrays.copyOf(untilSteps, irregularRows.length);
   }
 
   /** Tells whether {@code row} is the irregular row at {@code index}, which may be the count. */
@@ -131,30 +174,12 @@ public final class RecordTable {
     return index < irregularCount && irregularRows[index] == row;
   }
 
-  /** Fills {@link #changes}, once for all the aggregates that read this table. */
-  void indexChanges() {
-    if (hasChangeIndex) {
-      return;
+  /** Indexes the changes once for all the aggregates that read this table. */
+  ChangeIndex getChangeIndex() {
+    if (!hasChangeIndex) {
+      hasChangeIndex = true;
+      changeIndex.indexChanges(this);
     }
-    hasChangeIndex = true;
-    changeStarts = IntArrays.grow(changeStarts, cellCount + 1, 0);
-    changes = LongArrays.grow(changes, 2 * irregularCount, 0);
-    int changeCount = 0;
-    int index = 0;
-    for (int cell = -1; cell < cellCount; cell++) {
-      int firstChange = changeCount;
-      for (; index < irregularCount && irregularRows[index] < cellStarts[cell + 1]; index++) {
-        if (fromSteps[index] < untilSteps[index] && fromSteps[index] > 0) {
-          changes[changeCount++] = ((long) fromSteps[index] << 32) | (2L * index + 1);
-        }
-        if (fromSteps[index] < untilSteps[index] && untilSteps[index] < NEVER) {
-          changes[changeCount++] = ((long) untilSteps[index] << 32) | (2L * index);
-        }
-      }
-      if (changeCount - firstChange > 1) {
-        Arrays.sort(changes, firstChange, changeCount);
-      }
-      changeStarts[cell + 1] = changeCount;
-    }
+    return changeIndex;
   }
 }

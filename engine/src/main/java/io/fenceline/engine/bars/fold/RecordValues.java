@@ -120,7 +120,9 @@ final class RecordValues {
       int session = 0;
       for (int row = 0; row < count; row++) {
         long time = table.eventTimes[row];
-        if (session < sessionCount && time > calendar.closes()[session]) {
+        // Times ascend only within a key.
+        if ((session < sessionCount && time > calendar.closes()[session])
+            || (session > 0 && time <= calendar.closes()[session - 1])) {
           session = calendar.findSession(time);
         }
         result[row] = session < sessionCount && time >= calendar.opens()[session] ? 1 : 0;

@@ -196,7 +196,7 @@ public final class LiveBarSource implements BarSource {
       slots[index] = toSlot.applyAsInt(update.slots.getInt(index));
     }
     double[] values = update.values.elements();
-    if (aggregates.get(aggregateIndex).value().type() == ValueType.STRING) {
+    if (aggregates.get(aggregateIndex).getResultType() == ValueType.STRING) {
       values =
           update
               .values

@@ -16,6 +16,26 @@ public sealed interface AggregateKernel extends Kernel {
   non-sealed interface Fold extends AggregateKernel {
     double fold(double[] values, int from, int to);
 
+    /** Computes every result of {@code cells}. {@code values} is unchanged afterwards. */
+    default void foldCells(double[] values, VersionedCells cells, double[] results) {
+      cells.maskHiddenRows(values);
+      int change = cells.hiddenRowCount;
+      for (int cell = 0; cell < cells.cellCount; cell++) {
+        int from = cells.cellStarts[cell];
+        int to = cells.cellStarts[cell + 1];
+        results[cell] = fold(values, from, to);
+        for (; change < cells.changeCount && cells.changeCells[change] == cell; change++) {
+          int row = cells.changeRows[change];
+          replace(values[row], cells.getNewValue(change));
+          values[row] = cells.getNewValue(change);
+          if (cells.completesResult(change)) {
+            results[cells.changeResults[change]] = refold(values, from, to);
+          }
+        }
+      }
+      cells.restoreValues(values);
+    }
+
     /** Notes that one element of the last folded range has changed. */
     default void replace(double oldValue, double newValue) {}
 
@@ -24,7 +44,10 @@ public sealed interface AggregateKernel extends Kernel {
       return fold(values, from, to);
     }
 
-    /** Copies the state of the last fold, which gave {@code result}. Null if there is none. */
+    /**
+     * Copies the state of the last fold, which gave {@code result} for its only cell. Null if there
+     * is none.
+     */
     default @Nullable FoldSummary summarize(double result) {
       return null;
     }

@@ -17,6 +17,21 @@ public enum EdgeFold implements AggregateKernel.Fold {
   }
 
   @Override
+  public void foldCells(double[] values, VersionedCells cells, double[] results) {
+    int[] starts = cells.cellStarts;
+    cells.maskHiddenRows(values);
+    for (int cell = 0; cell < cells.cellCount; cell++) {
+      results[cell] = fold(values, starts[cell], starts[cell + 1]);
+    }
+    for (int change = cells.hiddenRowCount; change < cells.changeCount; change++) {
+      int cell = cells.changeCells[change];
+      values[cells.changeRows[change]] = cells.getNewValue(change);
+      results[cells.changeResults[change]] = fold(values, starts[cell], starts[cell + 1]);
+    }
+    cells.restoreValues(values);
+  }
+
+  @Override
   public FoldSummary summarize(double result) {
     return () -> result;
   }

@@ -1,6 +1,7 @@
 package io.fenceline.flow.kernel.aggregate;
 
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the exact sum rounded once, or that sum divided by the count.
@@ -13,7 +14,11 @@ import java.math.BigDecimal;
 public final class SumFold extends IncrementalFold {
   private static final int STRIP_LENGTH = 256;
 
+  /** Fewer rows do not repay the fixed cost of {@link PrefixSums}. */
+  private static final int MIN_PREFIX_ROW_COUNT = 256;
+
   private final boolean isMean;
+  private @Nullable PrefixSums prefixSums;
 
   /** A power of two that is expected to exceed every magnitude. It never affects a result. */
   private double limit = 1;
@@ -52,7 +57,22 @@ public final class SumFold extends IncrementalFold {
         addStripWithNewLimit(values, start, end);
       }
     }
-    return finish(isValid() ? high + low : sumInArbitraryPrecision(values, from, to));
+    return computeResult(
+        isValid() ? high + low : sumInArbitraryPrecision(values, from, to), count, isMean);
+  }
+
+  @Override
+  public void foldCells(double[] values, VersionedCells cells, double[] results) {
+    int rowCount = cells.cellStarts[cells.cellCount] - cells.cellStarts[0];
+    if (cells.cellCount > 1 && rowCount >= MIN_PREFIX_ROW_COUNT) {
+      if (prefixSums == null) {
+        prefixSums = new PrefixSums();
+      }
+      if (prefixSums.trySumCells(values, cells, isMean, results)) {
+        return;
+      }
+    }
+    super.foldCells(values, cells, results);
   }
 
   @Override
@@ -63,7 +83,7 @@ public final class SumFold extends IncrementalFold {
 
   @Override
   public double getResult() {
-    return finish(high + low);
+    return computeResult(high + low, count, isMean);
   }
 
   @Override
@@ -157,7 +177,7 @@ public final class SumFold extends IncrementalFold {
         || high + Math.nextDown(low - 2 * errorBound) == high + Math.nextUp(low + 2 * errorBound);
   }
 
-  private double finish(double sum) {
+  static double computeResult(double sum, int count, boolean isMean) {
     if (count == 0) {
       return Double.NaN;
     }
