@@ -98,7 +98,10 @@ public final class WorkerNode implements AutoCloseable {
         catalog,
         new ManifestCache(catalog::getManifest),
         new SegmentCache(
-            new BlobClient(context)::read, scratchMemory, diskByteLimit, SMALL_SEGMENT_BYTE_COUNT));
+            new BlobClient(context)::read,
+            scratchMemory::mapCopy,
+            diskByteLimit,
+            SMALL_SEGMENT_BYTE_COUNT));
   }
 
   private static TaskRunner createRunner(

@@ -28,8 +28,14 @@ public record ScratchMemory(Path directory) implements SegmentAllocator {
   }
 
   /** Returns a copy of {@code content}. */
-  public MemorySegment mapCopy(byte[] content) {
-    return mapFile(content, content.length);
+  public MappedCopy mapCopy(byte[] content) {
+    return new MappedCopy(mapFile(content, content.length), content);
+  }
+
+  /** Opens a copy of the segment {@code content}. */
+  public Segment openSegment(byte[] content, SegmentStatistics statistics) {
+    MappedCopy copy = mapCopy(content);
+    return Segment.open(copy.getMemory(), statistics, copy::verifyContent);
   }
 
   /** Maps a new file that repeats {@code pattern} up to {@code byteCount}. */

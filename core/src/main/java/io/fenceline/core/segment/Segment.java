@@ -26,6 +26,7 @@ public final class Segment {
   static final SectionFormat FORMAT = new SectionFormat("FLSG", 2);
 
   private final MemorySegment memory;
+  private final Runnable verifier;
   private final SegmentStatistics statistics;
   private final long ordinalOffset;
   private final Schema schema;
@@ -40,8 +41,9 @@ public final class Segment {
   private final PackedLongs ordinals;
   private final List<SegmentColumn> columns = new ArrayList<>();
 
-  private Segment(MemorySegment memory, SegmentStatistics statistics) {
+  private Segment(MemorySegment memory, SegmentStatistics statistics, Runnable verifier) {
     this.memory = memory;
+    this.verifier = verifier;
     this.statistics = statistics;
     Iterator<MemorySegment> sections = FORMAT.splitSections(memory).iterator();
     long[] header = sections.next().toArray(JAVA_LONG_UNALIGNED);
@@ -71,11 +73,27 @@ public final class Segment {
 
   /** Opens a segment with the ordinals and known time that {@code statistics} were stamped with. */
   public static Segment open(MemorySegment memory, SegmentStatistics statistics) {
-    return new Segment(memory, statistics);
+    return new Segment(memory, statistics, () -> {});
+  }
+
+  /** Opens a segment in a mapped file. {@code verifier} throws if the disk has damaged it. */
+  public static Segment open(
+      MemorySegment memory, SegmentStatistics statistics, Runnable verifier) {
+    try {
+      return new Segment(memory, statistics, verifier);
+    } catch (RuntimeException e) {
+      verifier.run();
+      throw e;
+    }
   }
 
   public static Segment open(byte[] bytes, SegmentStatistics statistics) {
     return open(MemorySegment.ofArray(bytes), statistics);
+  }
+
+  /** Throws if a read so far may have seen damaged bytes. Call it before using what was read. */
+  public void verifyReads() {
+    verifier.run();
   }
 
   public MemorySegment getMemory() {

@@ -5,7 +5,6 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.segment.ScratchMemory;
-import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.Evaluator;
@@ -21,7 +20,6 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.gate.RunSpec;
-import java.lang.foreign.ValueLayout;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,10 +55,7 @@ final class HindsightEvaluator {
     var scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
     loader =
         segment ->
-            Segment.open(
-                scratchMemory.allocateFrom(
-                    ValueLayout.JAVA_BYTE, cluster.blobs().read(segment.blob())),
-                segment.statistics());
+            scratchMemory.openSegment(cluster.blobs().read(segment.blob()), segment.statistics());
   }
 
   WindowResult evaluateWindow(long window) {
@@ -84,7 +79,7 @@ final class HindsightEvaluator {
             .mapToLong(segment -> segment.statistics().rowCount())
             .sum();
     checkLimit("input rows", scannedRowCount, MAX_SCANNED_ROW_COUNT);
-    return BarBlockComputer.computeBlocks(group, loader);
+    return loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source));
   }
 
   static void checkLimit(String unit, long amount, long limit) {

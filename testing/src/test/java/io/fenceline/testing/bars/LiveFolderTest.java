@@ -85,6 +85,23 @@ class LiveFolderTest {
     assertThatThrownBy(() -> readCells(2)).hasMessageContaining("step=2");
   }
 
+  @Test
+  void failsBeforeComputingAStepFromADamagedSegment() {
+    EncodedSegment encoded =
+        SegmentWriter.write(
+            new RecordBatchBuilder(SCHEMA).addRow("A", 1, 0, 1, false).setLong(0, 1).build());
+    Runnable verifier =
+        () -> {
+          throw new IllegalStateException("damaged");
+        };
+    folder.append(
+        "trades",
+        Segment.open(MemorySegment.ofArray(encoded.bytes()), encoded.statistics(), verifier));
+
+    assertThatThrownBy(() -> folder.advanceTo(SECOND)).hasMessageContaining("damaged");
+    assertThatThrownBy(() -> readCells(1)).hasMessageContaining("not yet accepted");
+  }
+
   private static Plan compileOutput(String expression) {
     return TestCatalog.of(new TestDataset("trades", SCHEMA, List.of()))
         .compileFlow("input trades\nbar 1s\noutput x = " + expression);

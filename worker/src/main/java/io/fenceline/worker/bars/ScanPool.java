@@ -37,7 +37,9 @@ final class ScanPool implements AutoCloseable {
     try {
       SegmentLoader loader = segments.loadAll(listSegments(group));
       List<BarBlock> blocks =
-          Futures.await(threads.submit(() -> BarBlockComputer.computeBlocks(group, loader)));
+          Futures.await(
+              threads.submit(() ->
+                  loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source))));
       computedBlockCount.add(blocks.size());
       return blocks;
     } finally {

@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
-import io.fenceline.core.segment.ScratchMemory;
+import io.fenceline.core.segment.MappedCopy;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * Keeps verified copies of segments: small ones on the heap, and large ones in mapped files.
  *
  * <p>The garbage collector unmaps a file once neither the cache nor a task refers to it. Concurrent
- * requests for a segment share one download. Thread-safe.
+ * requests for a segment share one download. A copy that fails {@link Segment#verifyReads} is
+ * downloaded again. Thread-safe.
  */
 public final class SegmentCache implements SegmentLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCache.class);
@@ -42,10 +44,10 @@ public final class SegmentCache implements SegmentLoader {
       Math.clamp(Runtime.getRuntime().maxMemory() / 12, 1, 256 << 20);
 
   private final Function<BlobRef, byte[]> blobReader;
-  private final ScratchMemory scratchMemory;
+  private final Function<byte[], MappedCopy> fileMapper;
   private final long diskByteLimit;
   private final SingleFlightCache<BlobRef, MemorySegment> heapSegments;
-  private final SingleFlightCache<BlobRef, MemorySegment> mappedSegments;
+  private final SingleFlightCache<BlobRef, MappedCopy> mappedSegments;
   private final Semaphore downloadBudget = new Semaphore(MAX_DOWNLOAD_BYTE_COUNT, true);
   private final Semaphore smallDownloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
   private final LongAdder downloadCount = new LongAdder();
@@ -53,11 +55,11 @@ public final class SegmentCache implements SegmentLoader {
 
   public SegmentCache(
       Function<BlobRef, byte[]> blobReader,
-      ScratchMemory scratchMemory,
+      Function<byte[], MappedCopy> fileMapper,
       long diskByteLimit,
       long heapByteLimit) {
     this.blobReader = blobReader;
-    this.scratchMemory = scratchMemory;
+    this.fileMapper = fileMapper;
     this.diskByteLimit = diskByteLimit;
     heapSegments =
         new SingleFlightCache<>(
@@ -73,7 +75,7 @@ public final class SegmentCache implements SegmentLoader {
             Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(diskByteLimit)
-                .weigher((BlobRef blob, MemorySegment _) -> Math.max(minWeight, blob.byteCount()))
+                .weigher((BlobRef blob, MappedCopy _) -> Math.max(minWeight, blob.byteCount()))
                 .expireAfter(Expiry.accessing(SegmentCache::getIdleTimeout))
                 .removalListener((blob, _, _) -> recordEviction(requireNonNull(blob)))
                 .build(),
@@ -95,10 +97,15 @@ public final class SegmentCache implements SegmentLoader {
 
   /** Starts a download if one is needed. Never blocks. */
   public CompletableFuture<Segment> loadAsync(SegmentRef segment) {
-    var cache = segment.blob().byteCount() < MIN_MAPPED_BYTE_COUNT ? heapSegments : mappedSegments;
-    return cache
-        .getValue(segment.blob())
-        .thenApply(memory -> Segment.open(memory, segment.statistics()));
+    BlobRef blob = segment.blob();
+    return blob.byteCount() < MIN_MAPPED_BYTE_COUNT
+        ? heapSegments
+            .getValue(blob)
+            .thenApply(memory -> Segment.open(memory, segment.statistics()))
+        : mappedSegments
+            .getValue(blob)
+            .thenApply(copy ->
+                Segment.open(copy.getMemory(), segment.statistics(), () -> verifyCopy(blob, copy)));
   }
 
   public long getDownloadCount() {
@@ -106,8 +113,8 @@ public final class SegmentCache implements SegmentLoader {
   }
 
   /** A copy that is on the heap because the disk failed must not stay cached. */
-  private static Duration getIdleTimeout(BlobRef blob, MemorySegment memory) {
-    return memory.isMapped() ? Duration.ofHours(6) : Duration.ZERO;
+  private static Duration getIdleTimeout(BlobRef blob, MappedCopy copy) {
+    return copy.getMemory().isMapped() ? Duration.ofHours(6) : Duration.ZERO;
   }
 
   private MemorySegment downloadToHeap(BlobRef blob) {
@@ -119,7 +126,7 @@ public final class SegmentCache implements SegmentLoader {
     }
   }
 
-  private MemorySegment downloadToFile(BlobRef blob) {
+  private MappedCopy downloadToFile(BlobRef blob) {
     int permitCount =
         Math.clamp(blob.byteCount(), MAX_DOWNLOAD_BYTE_COUNT / 16, MAX_DOWNLOAD_BYTE_COUNT);
     downloadBudget.acquireUninterruptibly(permitCount);
@@ -136,12 +143,22 @@ public final class SegmentCache implements SegmentLoader {
     return content;
   }
 
-  private MemorySegment mapContent(byte[] content) {
+  private MappedCopy mapContent(byte[] content) {
     try {
-      return scratchMemory.mapCopy(content);
+      return fileMapper.apply(content);
     } catch (UncheckedIOException e) {
-      LOGGER.warn("Cannot cache a segment in {}: {}", scratchMemory.directory(), e.toString());
-      return MemorySegment.ofArray(content);
+      LOGGER.warn("Cannot cache a segment on disk: {}", e.toString());
+      return new MappedCopy(MemorySegment.ofArray(content), content);
+    }
+  }
+
+  private void verifyCopy(BlobRef blob, MappedCopy copy) {
+    try {
+      copy.verifyContent();
+    } catch (FencelineException e) {
+      LOGGER.error("Discarding segment {}: {}", blob.contentHash(), e.getMessage());
+      mappedSegments.invalidateKey(blob);
+      throw e;
     }
   }
 

@@ -3,13 +3,14 @@ package io.fenceline.core.segment.query;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.query.VersionCursor.Version;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.lang.foreign.SegmentAllocator;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,16 +32,14 @@ public final class DatasetReader {
   private final Schema schema;
   private final List<SegmentRef> segments;
   private final SegmentLoader loader;
-  private final SegmentAllocator scratchMemory;
+  private final ScratchMemory scratchMemory;
+  private final List<Segment> cursorSegments = new ArrayList<>();
   private RecordBatchBuilder output;
   private long heapBytes;
 
   /** Creates a reader that moves open segments to {@code scratchMemory} once they pass 32 MiB. */
   public DatasetReader(
-      Schema schema,
-      List<SegmentRef> segments,
-      SegmentLoader loader,
-      SegmentAllocator scratchMemory) {
+      Schema schema, List<SegmentRef> segments, SegmentLoader loader, ScratchMemory scratchMemory) {
     this.schema = schema;
     this.segments = segments;
     this.loader = loader;
@@ -55,6 +54,7 @@ public final class DatasetReader {
       Version version = removeFirst(heads);
       emitRow(version.batch(), version.row(), consumer);
     }
+    cursorSegments.forEach(Segment::verifyReads);
     flushOutput(consumer);
   }
 
@@ -69,6 +69,7 @@ public final class DatasetReader {
         emitRow(version.batch(), version.row(), consumer);
       }
     }
+    cursorSegments.forEach(Segment::verifyReads);
     flushOutput(consumer);
   }
 
@@ -85,6 +86,7 @@ public final class DatasetReader {
     for (long start = 0; !(unopened.isEmpty() && open.isEmpty()); start += rangeSize) {
       var range = new OrdinalRange(start, start + rangeSize, new RecordBatchBuilder(schema));
       open.forEach(range::collectRows);
+      open.stream().filter(range::includesEnd).forEach(Segment::verifyReads);
       open.removeIf(range::includesEnd);
       while (!unopened.isEmpty() && unopened.element().statistics().minOrdinal() < range.end) {
         Segment segment = loader.load(unopened.remove());
@@ -137,7 +139,8 @@ public final class DatasetReader {
           && statistics.minKnownTime() <= query.asOfTime()) {
         Segment loaded = loader.load(segment);
         if (new VersionCursor(loaded, query).readNext() != null) {
-          addNext(heads, new VersionCursor(retainSegment(loaded), query));
+          cursorSegments.add(retainSegment(loaded));
+          addNext(heads, new VersionCursor(cursorSegments.getLast(), query));
         }
       }
     }
@@ -149,9 +152,8 @@ public final class DatasetReader {
     if (heapBytes <= MAX_HEAP_BYTES || segment.getMemory().isNative()) {
       return segment;
     }
-    return Segment.open(
-        scratchMemory.allocate(segment.getMemory().byteSize()).copyFrom(segment.getMemory()),
-        segment.getStatistics());
+    return scratchMemory.openSegment(
+        segment.getMemory().toArray(ValueLayout.JAVA_BYTE), segment.getStatistics());
   }
 
   private static Version removeFirst(PriorityQueue<Version> heads) {

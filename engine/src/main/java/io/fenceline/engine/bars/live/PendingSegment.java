@@ -47,7 +47,14 @@ final class PendingSegment {
     if (minKnownTime > time) {
       return;
     }
-    var decoder = new RowDecoder(view, sink);
+    try {
+      decodeRows(time, new RowDecoder(view, sink));
+    } finally {
+      segment.verifyReads();
+    }
+  }
+
+  private void decodeRows(long time, RowDecoder decoder) {
     int rowCount = isListed ? rows.size() : segment.getStatistics().rowCount();
     int[] listedRows = rows.elements();
     long[] listedTimes = knownTimes.elements();
