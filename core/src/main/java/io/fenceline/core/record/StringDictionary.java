@@ -6,8 +6,19 @@ import java.util.List;
 
 /** Assigns the codes 0, 1, 2, ... to strings in order of first use. Not thread-safe. */
 public final class StringDictionary {
-  private final Object2IntOpenHashMap<String> codes = new Object2IntOpenHashMap<>();
-  private final List<String> strings = new ArrayList<>();
+  private final Object2IntOpenHashMap<String> codes;
+  private final List<String> strings;
+
+  public StringDictionary() {
+    codes = new Object2IntOpenHashMap<>();
+    strings = new ArrayList<>();
+  }
+
+  /** Starts with the codes of {@code source}. */
+  public StringDictionary(StringDictionary source) {
+    codes = source.codes.clone();
+    strings = new ArrayList<>(source.strings);
+  }
 
   /** Returns the code of {@code string}, assigning the next one if it is new. */
   public int intern(String string) {

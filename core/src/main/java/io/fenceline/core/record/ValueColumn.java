@@ -23,6 +23,24 @@ public record ValueColumn(
     return nulls != null && nulls[row];
   }
 
+  /** Returns a STRING column's codes as 32-bit integers. */
+  public int[] narrowCodes() {
+    int[] codes = new int[values.length];
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] = (int) values[row];
+    }
+    return codes;
+  }
+
+  /** Marks the rows of a BOOLEAN column that are neither false nor null. */
+  public boolean[] findTrueRows() {
+    boolean[] flags = new boolean[values.length];
+    for (int row = 0; row < flags.length; row++) {
+      flags[row] = values[row] != 0 && !isNull(row);
+    }
+    return flags;
+  }
+
   /** Returns a Double, Long, Boolean or String, or null. */
   public @Nullable Object getValue(int row) {
     if (isNull(row)) {

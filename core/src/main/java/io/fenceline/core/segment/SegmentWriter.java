@@ -57,18 +57,6 @@ public final class SegmentWriter {
     return new SegmentWriter(unstamped).encode(false);
   }
 
-  record Range(long min, long max) {}
-
-  static Range findRange(long[] values, int count) {
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    for (int index = 0; index < count; index++) {
-      min = Math.min(min, values[index]);
-      max = Math.max(max, values[index]);
-    }
-    return new Range(min, max);
-  }
-
   private EncodedSegment encode(boolean hasKnownTimes) {
     SegmentStatistics statistics = computeStatistics();
     long[] header = {batch.rowCount(), statistics.minOrdinal()};
@@ -89,9 +77,9 @@ public final class SegmentWriter {
   }
 
   private SegmentStatistics computeStatistics() {
-    Range eventTimes = findRange(batch.eventTimes(), batch.rowCount());
-    Range knownTimes = findRange(batch.knownTimes(), batch.rowCount());
-    Range ordinals = findRange(batch.ordinals(), batch.rowCount());
+    LongRange eventTimes = LongRange.of(batch.eventTimes(), 0, batch.rowCount());
+    LongRange knownTimes = LongRange.of(batch.knownTimes(), 0, batch.rowCount());
+    LongRange ordinals = LongRange.of(batch.ordinals(), 0, batch.rowCount());
     return new SegmentStatistics(
         batch.rowCount(),
         order.keys().length,
@@ -105,21 +93,24 @@ public final class SegmentWriter {
 
   /** Adds the event times and record ids, and returns the rows that the next row supersedes. */
   private BitSet addIdentities() {
-    int[] rows = order.rows();
-    int[] keyStarts = order.keyStarts();
-    long[] eventTimes = gather(batch.eventTimes());
-    var superseded = new BitSet();
-    for (int keyIndex = 0; keyIndex < order.keys().length; keyIndex++) {
-      for (int row = keyStarts[keyIndex]; row < keyStarts[keyIndex + 1] - 1; row++) {
-        if (eventTimes[row] == eventTimes[row + 1]
-            && batch.recordIds()[rows[row]] == batch.recordIds()[rows[row + 1]]) {
-          superseded.set(row);
-        }
+    long[] recordIds = gather(batch.recordIds());
+    sections.add(PackedLongsEncoder.encode(order.eventTimes()));
+    sections.add(PackedLongsEncoder.encode(recordIds));
+    BitSet superseded = findEqualSuccessors(order.eventTimes(), recordIds);
+    for (int keyIndex = 1; keyIndex < order.keys().length; keyIndex++) {
+      superseded.clear(order.keyStarts()[keyIndex] - 1);
+    }
+    return superseded;
+  }
+
+  private static BitSet findEqualSuccessors(long[] eventTimes, long[] recordIds) {
+    var rows = new BitSet();
+    for (int row = 0; row < eventTimes.length - 1; row++) {
+      if (eventTimes[row] == eventTimes[row + 1] && recordIds[row] == recordIds[row + 1]) {
+        rows.set(row);
       }
     }
-    sections.add(PackedLongsEncoder.encode(eventTimes));
-    sections.add(PackedLongsEncoder.encode(gather(batch.recordIds())));
-    return superseded;
+    return rows;
   }
 
   private void addVersions(BitSet superseded, boolean hasKnownTimes) {
@@ -133,11 +124,15 @@ public final class SegmentWriter {
   }
 
   private MemorySegment encodeKnownDelays() {
-    int[] rows = order.rows();
-    for (int row = 0; row < buffer.length; row++) {
-      buffer[row] = batch.knownTimes()[rows[row]] - batch.eventTimes()[rows[row]];
+    long[] delays = gather(batch.knownTimes());
+    subtractValues(delays, order.eventTimes());
+    return PackedLongsEncoder.encode(delays);
+  }
+
+  private static void subtractValues(long[] values, long[] subtrahends) {
+    for (int row = 0; row < values.length; row++) {
+      values[row] -= subtrahends[row];
     }
-    return PackedLongsEncoder.encode(buffer);
   }
 
   /** Returns the shared buffer, filled with {@code values} in sorted row order. */

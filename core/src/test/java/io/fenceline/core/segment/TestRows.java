@@ -28,7 +28,20 @@ final class TestRows {
           .thenComparingLong(Row::recordId)
           .thenComparingLong(Row::knownTime)
           .thenComparingLong(Row::ordinal);
-  private static final List<String> KEYS = List.of("NA", "", "0700", "BRK.B", "Ａ", "😀", "é");
+  private static final List<String> KEYS =
+      List.of(
+          "NA",
+          "",
+          "0700",
+          "BRK.B",
+          "Ａ",
+          "😀",
+          "é",
+          "ÿb",
+          "Āa",
+          "US037833100",
+          "US037833",
+          "US0378330");
 
   private TestRows() {}
 
@@ -81,13 +94,14 @@ final class TestRows {
 
   private static LongSupplier chooseIntegers(SplittableRandom random) {
     int shift = random.nextInt(64);
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(8)) {
       case 0 -> () -> 7;
       case 1 -> () -> random.nextLong() >> shift;
       case 2 -> () -> random.nextInt(-20, 20) * 86_400_000_000_000L;
       case 3 ->
           () -> random.nextInt(100) == 0 ? random.nextLong(Long.MAX_VALUE) : random.nextInt(8);
       case 4 -> () -> random.nextBoolean() ? Long.MIN_VALUE + 1 : Long.MAX_VALUE;
+      case 5 -> () -> random.nextLong() >> random.nextInt(64);
       default -> () -> random.nextInt(10);
     };
   }

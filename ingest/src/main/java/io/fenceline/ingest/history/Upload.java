@@ -16,10 +16,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +73,7 @@ record Upload(SourceFile file, ContentHash contentHash) {
         break;
       }
       tasks.submitTask(() -> {
-        writeBlock(path, offset, ByteBuffer.wrap(block, 0, length));
+        Workspace.writeBytes(path, offset, ByteBuffer.wrap(block, 0, length));
         hashesByOffset.put(offset, ContentHash.of(block, 0, length));
       });
       byteCount += length;
@@ -84,16 +82,6 @@ record Upload(SourceFile file, ContentHash contentHash) {
     MessageDigest digest = ContentHash.createDigest();
     hashesByOffset.values().forEach(hash -> digest.update(hash.toBytes()));
     return new Upload(SourceFile.of(entry.name(), path), ContentHash.fromDigest(digest));
-  }
-
-  private static void writeBlock(Path path, long offset, ByteBuffer block) {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-      while (block.hasRemaining()) {
-        channel.write(block, offset + block.position());
-      }
-    } catch (IOException e) {
-      throw Workspace.createWriteError(path, e);
-    }
   }
 
   private static @Nullable BundleEntry readEntry(InputStream body) throws IOException {

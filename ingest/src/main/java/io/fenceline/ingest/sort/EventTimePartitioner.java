@@ -8,8 +8,8 @@ import io.fenceline.core.record.Schema;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +37,7 @@ public final class EventTimePartitioner implements AutoCloseable {
 
   private final Schema schema;
   private final Path spillDirectory;
+  private final SharedKeys sharedKeys = new SharedKeys();
   private final Arena mappings = Arena.ofShared();
   private final Map<Long, SortedRun> runsByFirstOrdinal = new ConcurrentSkipListMap<>();
   private final AtomicLong encodedByteCount = new AtomicLong();
@@ -49,7 +50,7 @@ public final class EventTimePartitioner implements AutoCloseable {
   /** Adds a non-empty batch that has this partitioner's schema. Ordinals are unique. */
   public void addBatch(RecordBatch batch) {
     long firstOrdinal = batch.ordinals()[0];
-    byte[] bytes = SortedRun.encode(batch);
+    byte[] bytes = SortedRun.encode(batch, sharedKeys);
     MemorySegment memory =
         encodedByteCount.addAndGet(bytes.length) <= MAX_HEAP_BYTE_COUNT
             ? MemorySegment.ofArray(bytes)
@@ -82,12 +83,14 @@ public final class EventTimePartitioner implements AutoCloseable {
       long afterTime = previousTime;
       long count = countRowsThrough(runs, throughTime);
       if ((count - previousCount) * rowByteCount <= MAX_PARTITION_BYTE_COUNT) {
-        partitions.add(() -> new Partition(runs, afterTime, throughTime).readBatch(schema));
+        partitions.add(
+            () -> new Partition(runs, afterTime, throughTime).readBatch(schema, sharedKeys));
       } else if (canSplitEventTime) {
         runs.stream()
             .filter(run -> run.countRowsThrough(throughTime) > run.countRowsThrough(afterTime))
             .map(run -> new Partition(List.of(run), afterTime, throughTime))
-            .forEachOrdered(partition -> partitions.add(() -> partition.readBatch(schema)));
+            .forEachOrdered(
+                partition -> partitions.add(() -> partition.readBatch(schema, sharedKeys)));
       } else {
         throw createSizeError(rowByteCount, throughTime);
       }
@@ -167,7 +170,8 @@ public final class EventTimePartitioner implements AutoCloseable {
   }
 
   private MemorySegment spillRun(Path file, byte[] bytes) {
-    try (FileChannel channel = FileChannel.open(Files.write(file, bytes))) {
+    Workspace.writeBytes(file, 0, ByteBuffer.wrap(bytes));
+    try (FileChannel channel = FileChannel.open(file)) {
       return channel.map(FileChannel.MapMode.READ_ONLY, 0, bytes.length, mappings);
     } catch (IOException e) {
       throw Workspace.createWriteError(file, e);

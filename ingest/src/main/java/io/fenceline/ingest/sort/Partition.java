@@ -35,40 +35,33 @@ final class Partition {
     }
   }
 
-  RecordBatch readBatch(Schema schema) {
-    ValueColumn keys = readField(SortedRun.KEY, ColumnType.STRING);
-    long[] deletedFlags = readIntegers(SortedRun.DELETED);
-    int[] keyCodes = new int[rowCount];
-    boolean[] deleted = new boolean[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      keyCodes[row] = (int) keys.values()[row];
-      deleted[row] = deletedFlags[row] != 0;
-    }
+  RecordBatch readBatch(Schema schema, SharedKeys sharedKeys) {
+    ValueColumn keys = readField(SortedRun.KEY, ColumnType.STRING, sharedKeys.copyDictionary());
     List<ValueColumn> columns = new ArrayList<>();
     for (Schema.Column column : schema.columns()) {
-      columns.add(readField(SortedRun.FIRST_VALUE + columns.size(), column.type()));
+      columns.add(
+          readField(SortedRun.FIRST_VALUE + columns.size(), column.type(), new StringDictionary()));
     }
     return new RecordBatch(
         schema,
         rowCount,
         keys.dictionary(),
-        keyCodes,
+        keys.narrowCodes(),
         readIntegers(SortedRun.EVENT_TIME),
         readIntegers(SortedRun.RECORD_ID),
         readIntegers(SortedRun.KNOWN_TIME),
         readIntegers(SortedRun.ORDINAL),
-        deleted,
+        readField(SortedRun.DELETED, ColumnType.BOOLEAN, new StringDictionary()).findTrueRows(),
         columns);
   }
 
   private long[] readIntegers(int fieldIndex) {
-    return readField(fieldIndex, ColumnType.INT64).values();
+    return readField(fieldIndex, ColumnType.INT64, new StringDictionary()).values();
   }
 
-  private ValueColumn readField(int fieldIndex, ColumnType type) {
+  private ValueColumn readField(int fieldIndex, ColumnType type, StringDictionary dictionary) {
     long[] values = new long[rowCount];
     boolean[] nulls = null;
-    var dictionary = new StringDictionary();
     for (Slice slice : slices) {
       SortedRun.Field field = slice.run().getField(fieldIndex);
       PackedLongs nullFlags = field.nulls();
@@ -80,7 +73,7 @@ final class Partition {
         }
       }
       field.values().read(slice.fromRow(), slice.toRow(), values, slice.offset());
-      if (type == ColumnType.STRING) {
+      if (field.dictionary().size() > 0) {
         translateCodes(slice, values, nulls, field.dictionary(), dictionary);
       }
     }

@@ -1,10 +1,10 @@
 package io.fenceline.ingest.sort;
 
-import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.PackedLongsEncoder;
+import io.fenceline.core.segment.RowSorter;
 import io.fenceline.core.segment.SectionFormat;
 import io.fenceline.core.segment.StringTable;
 import java.lang.foreign.MemorySegment;
@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * only as long as its sort. Immutable and thread-safe.
  */
 final class SortedRun {
-  static final int KEY = 0;
-  static final int EVENT_TIME = 1;
+  static final int EVENT_TIME = 0;
+
+  /** Its codes are those of the {@link SharedKeys} if its dictionary is empty. */
+  static final int KEY = 1;
+
   static final int RECORD_ID = 2;
   static final int KNOWN_TIME = 3;
   static final int ORDINAL = 4;
@@ -28,6 +31,7 @@ final class SortedRun {
   static final int FIRST_VALUE = 6;
 
   private static final SectionFormat FORMAT = new SectionFormat("FLSR", 1);
+  private static final String[] NO_STRINGS = {};
 
   /** A field of the records, with 1 in {@code nulls} for a null row. */
   record Field(PackedLongs values, @Nullable PackedLongs nulls, StringTable dictionary) {}
@@ -53,19 +57,16 @@ final class SortedRun {
     maxEventTime = getEventTime(rowCount - 1);
   }
 
-  static byte[] encode(RecordBatch batch) {
+  static byte[] encode(RecordBatch batch, SharedKeys sharedKeys) {
     var encoder = new Encoder(batch);
-    int[] keyCodes = batch.keyCodes();
-    long[] wideKeyCodes = new long[batch.rowCount()];
-    Arrays.setAll(wideKeyCodes, row -> keyCodes[row]);
-    encoder.addField(new ValueColumn(ColumnType.STRING, wideKeyCodes, null, batch.keys()));
-    long[] deleted = encoder.widenFlags(batch.deleted());
-    for (long[] values :
-        List.of(
-            batch.eventTimes(), batch.recordIds(), batch.knownTimes(), batch.ordinals(), deleted)) {
-      encoder.addField(new ValueColumn(ColumnType.INT64, values, null));
+    encoder.addKeys(batch.keys(), batch.keyCodes(), sharedKeys);
+    for (long[] values : List.of(batch.recordIds(), batch.knownTimes(), batch.ordinals())) {
+      encoder.addField(encoder.packValues(values), null, NO_STRINGS);
     }
-    batch.columns().forEach(encoder::addField);
+    encoder.addField(encoder.packFlags(batch.deleted()), null, NO_STRINGS);
+    for (ValueColumn column : batch.columns()) {
+      encoder.addField(encoder.packValues(column.values()), column.nulls(), column.dictionary());
+    }
     return FORMAT.joinSections(encoder.sections);
   }
 
@@ -100,31 +101,56 @@ final class SortedRun {
     private final int[] sortedRows;
     private final long[] buffer;
 
+    /** Sorts the rows and adds their event times. */
     Encoder(RecordBatch batch) {
-      buffer = new long[batch.rowCount()];
-      sortedRows = TimeOrder.sortRows(batch.eventTimes(), batch.rowCount());
+      buffer = Arrays.copyOf(batch.eventTimes(), batch.rowCount());
+      sortedRows = listIndexes(buffer.length);
+      new RowSorter(buffer, sortedRows).sortSlice(0, buffer.length);
+      addField(PackedLongsEncoder.encode(buffer), null, NO_STRINGS);
     }
 
-    void addField(ValueColumn column) {
-      boolean[] nulls = column.nulls();
-      sections.add(packValues(column.values()));
-      sections.add(nulls == null ? MemorySegment.NULL : packValues(widenFlags(nulls)));
-      sections.add(StringTable.encode(column.dictionary()).memory());
+    void addField(MemorySegment values, boolean @Nullable [] nulls, String[] dictionary) {
+      sections.add(values);
+      sections.add(nulls == null ? MemorySegment.NULL : packFlags(nulls));
+      sections.add(StringTable.encode(dictionary).memory());
     }
 
-    long[] widenFlags(boolean[] flags) {
-      long[] values = new long[buffer.length];
-      for (int row = 0; row < values.length; row++) {
-        values[row] = flags[row] ? 1 : 0;
+    void addKeys(String[] keys, int[] codes, SharedKeys sharedKeys) {
+      int[] sharedCodes = sharedKeys.internKeys(keys);
+      if (sharedCodes == null) {
+        addField(packCodes(codes, listIndexes(keys.length)), null, keys);
+      } else {
+        addField(packCodes(codes, sharedCodes), null, NO_STRINGS);
       }
-      return values;
     }
 
-    private MemorySegment packValues(long[] values) {
+    MemorySegment packValues(long[] values) {
       for (int row = 0; row < buffer.length; row++) {
         buffer[row] = values[sortedRows[row]];
       }
       return PackedLongsEncoder.encode(buffer);
+    }
+
+    MemorySegment packFlags(boolean[] flags) {
+      for (int row = 0; row < buffer.length; row++) {
+        buffer[row] = flags[sortedRows[row]] ? 1 : 0;
+      }
+      return PackedLongsEncoder.encode(buffer);
+    }
+
+    private MemorySegment packCodes(int[] codes, int[] newCodes) {
+      for (int row = 0; row < buffer.length; row++) {
+        buffer[row] = newCodes[codes[sortedRows[row]]];
+      }
+      return PackedLongsEncoder.encode(buffer);
+    }
+
+    private static int[] listIndexes(int count) {
+      int[] indexes = new int[count];
+      for (int index = 0; index < count; index++) {
+        indexes[index] = index;
+      }
+      return indexes;
     }
   }
 }

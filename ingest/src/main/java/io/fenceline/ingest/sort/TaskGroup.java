@@ -17,7 +17,8 @@ import java.util.concurrent.Semaphore;
  */
 public final class TaskGroup implements AutoCloseable {
   private static final ExecutorService THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("ingest-", 0).factory());
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().priority(Thread.MIN_PRIORITY).name("ingest-", 0).factory());
 
   private final Semaphore permits;
   private final Deque<CompletableFuture<?>> tasks = new ArrayDeque<>();

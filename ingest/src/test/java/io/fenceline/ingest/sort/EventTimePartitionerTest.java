@@ -33,7 +33,8 @@ class EventTimePartitionerTest {
   @Test
   void partitionsShuffledRowsThroughSpillFiles(@TempDir Path directory) {
     try (var partitioner = new EventTimePartitioner(SCHEMA, directory)) {
-      IntStream.range(0, BATCH_COUNT)
+      partitioner.addBatch(createBatch(0));
+      IntStream.range(1, BATCH_COUNT)
           .parallel()
           .forEach(index -> partitioner.addBatch(createBatch(index)));
       var seenOrdinals = new BitSet();
@@ -98,7 +99,8 @@ class EventTimePartitionerTest {
     for (int row = 0; row < BATCH_ROW_COUNT; row++) {
       long ordinal = (long) batchIndex * BATCH_ROW_COUNT + row;
       long bits = new SplittableRandom(ordinal).nextLong();
-      builder.addRow("K" + bits % 97, bits % 9_000 * Times.DAY, ~bits, bits / 2, bits % 5 == 0);
+      builder.addRow(
+          getKey(ordinal, bits), bits % 9_000 * Times.DAY, ~bits, bits / 2, bits % 5 == 0);
       builder.setOrdinal(ordinal).setLong(0, bits);
       if (bits > 0) {
         builder.setString(1, "T" + bits % 11);
@@ -107,9 +109,14 @@ class EventTimePartitionerTest {
     return builder.build();
   }
 
+  /** Even batches use the shared keys. Odd ones have unique keys, which soon exceed its limit. */
+  private static String getKey(long ordinal, long bits) {
+    return "K" + (ordinal / BATCH_ROW_COUNT % 2 == 0 ? bits % 97 : bits);
+  }
+
   private static boolean isIntact(RecordBatch batch, int row) {
     long bits = new SplittableRandom(batch.ordinals()[row]).nextLong();
-    return batch.getKey(row).equals("K" + bits % 97)
+    return batch.getKey(row).equals(getKey(batch.ordinals()[row], bits))
         && batch.eventTimes()[row] == bits % 9_000 * Times.DAY
         && batch.recordIds()[row] == ~bits
         && batch.knownTimes()[row] == bits / 2
