@@ -1,5 +1,6 @@
 """Write this directory's binary fixtures with other libraries' writers."""
 
+from collections.abc import Callable
 from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
@@ -27,7 +28,61 @@ def build_table(unit: str, times: list[datetime]) -> pa.Table:
     )
 
 
+def build_long_table() -> pa.Table:
+    """Return rows with scattered nulls, pages of nulls only, and strings that overflow a dictionary."""
+    rows = range(300)
+
+    def list_values(get_value: Callable[[int], object]) -> list[object]:
+        return [None if row % 7 == 3 or 100 <= row < 200 else get_value(row) for row in rows]
+
+    times = pa.array([row * 1_000_003 for row in rows], pa.timestamp("us", "UTC"))
+    return pa.table(
+        {
+            "symbol": [f"S{row * row % 41}" for row in rows],
+            "event_time": times,
+            "known_time": times,
+            "deleted": [row % 50 == 0 for row in rows],
+            "price": list_values(lambda row: row / 8 - 20),
+            "size": pa.array(list_values(lambda row: row // 20 - 3), pa.int32()),
+            "ratio": pa.array(list_values(lambda row: -row / 4), pa.float32()),
+            "is_open": list_values(lambda row: row % 3 == 0),
+            "note": list_values(lambda row: f"é{row}" * (100 if row == 99 else 1)),
+        }
+    )
+
+
+def write_page_fixtures() -> None:
+    table = build_long_table()
+    pl.DataFrame(table).write_ipc(DIRECTORY / "pages.arrow", compression="zstd")
+    required_schema = table.schema.set(1, table.schema.field(1).with_nullable(False))
+    encodings = {
+        "symbol": "DELTA_BYTE_ARRAY",
+        "event_time": "DELTA_BINARY_PACKED",
+        "price": "BYTE_STREAM_SPLIT",
+        "size": "DELTA_BINARY_PACKED",
+        "ratio": "BYTE_STREAM_SPLIT",
+        "note": "DELTA_LENGTH_BYTE_ARRAY",
+    }
+    options_by_name: dict[str, dict[str, object]] = {
+        "dictionary": {"dictionary_pagesize_limit": 300, "write_page_checksum": True},
+        "plain": {"use_dictionary": False, "use_deprecated_int96_timestamps": True},
+        "version-2": {"data_page_version": "2.0", "compression": "none"},
+        "delta": {"data_page_version": "2.0", "use_dictionary": False, "column_encoding": encodings},
+    }
+    for name, options in options_by_name.items():
+        pq.write_table(
+            table.cast(required_schema),
+            DIRECTORY / f"pages-{name}.parquet",
+            row_group_size=210,
+            data_page_size=1,
+            write_batch_size=45,
+            store_schema=False,
+            **options,
+        )
+
+
 def main() -> None:
+    write_page_fixtures()
     for unit, codec in [("ms", "gzip"), ("us", "lz4"), ("ns", "snappy")]:
         pq.write_table(build_table(unit, TIMES), DIRECTORY / f"{unit}.parquet", compression=codec)
     table = build_table("us", TIMES)

@@ -21,7 +21,7 @@ record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
         values[row] = converter.applyAsLong(row);
       }
     } catch (CellException e) {
-      throw createError(ErrorCode.INVALID_INPUT, row, String.valueOf(e.getMessage()));
+      throw locateError(row, e);
     }
     return values;
   }
@@ -36,6 +36,10 @@ record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
 
   static CellException createMissingValueError() {
     return new CellException("is empty, but every row needs a value in this column");
+  }
+
+  FencelineException locateError(int row, CellException error) {
+    return createError(ErrorCode.INVALID_INPUT, row, String.valueOf(error.getMessage()));
   }
 
   FencelineException createError(ErrorCode errorCode, int row, String reason) {

@@ -62,25 +62,27 @@ public final class RecordConverter {
   public RecordBatch convertChunk(SourceChunk chunk, long firstOrdinal) {
     int rowCount = chunk.rowCount();
     ValueColumn keys = convertKeys(chunk);
-    int[] keyCodes = new int[rowCount];
-    long[] ordinals = new long[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      keyCodes[row] = (int) keys.values()[row];
-      ordinals[row] = firstOrdinal + row;
-    }
     ColumnCells eventCells = decodeCells(chunk, mapping.eventTimeIndex());
     long[] eventTimes = timeConverter.convertTimes(eventCells);
     return new RecordBatch(
         schema,
         rowCount,
         keys.dictionary(),
-        keyCodes,
+        keys.narrowCodes(),
         eventTimes,
         convertRecordIds(chunk),
         convertKnownTimes(eventCells, eventTimes),
-        ordinals,
+        listOrdinals(firstOrdinal, rowCount),
         convertDeleted(chunk),
         schema.columns().stream().map(column -> convertValues(chunk, column)).toList());
+  }
+
+  private static long[] listOrdinals(long firstOrdinal, int rowCount) {
+    long[] ordinals = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      ordinals[row] = firstOrdinal + row;
+    }
+    return ordinals;
   }
 
   private ColumnCells decodeCells(SourceChunk chunk, int columnIndex) {
@@ -185,15 +187,14 @@ public final class RecordConverter {
   }
 
   private boolean[] convertDeleted(SourceChunk chunk) {
-    boolean[] deleted = new boolean[chunk.rowCount()];
     if (mapping.deletedIndex() < 0) {
-      return deleted;
+      return new boolean[chunk.rowCount()];
     }
     ColumnCells cells = decodeCells(chunk, mapping.deletedIndex());
-    ValueColumn flags = valueConverter.convertValues(cells, ColumnType.BOOLEAN);
-    for (int row = 0; row < deleted.length; row++) {
-      deleted[row] = !flags.isNull(row) && flags.values()[row] != 0;
-      if (deleted[row] && knownTimeRule instanceof KnownTimeRule.Delayed) {
+    boolean[] deleted = valueConverter.convertValues(cells, ColumnType.BOOLEAN).findTrueRows();
+    boolean isDelayed = knownTimeRule instanceof KnownTimeRule.Delayed;
+    for (int row = 0; isDelayed && row < chunk.rowCount(); row++) {
+      if (deleted[row]) {
         throw cells.createError(
             ErrorCode.INVALID_INPUT,
             row,

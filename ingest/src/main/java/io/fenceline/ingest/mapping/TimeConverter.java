@@ -20,7 +20,6 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +46,7 @@ final class TimeConverter {
       case SourceColumn.Timestamps timestamps -> convertTimestamps(cells, timestamps);
       case SourceColumn.Typed(ValueColumn column)
           when column.type() == ColumnType.INT64 && unitNanos.isPresent() && formatter == null ->
-          scaleCounts(cells, column.values(), column::isNull, unitNanos.getAsLong());
+          scaleCounts(cells, column.values(), column.nulls(), unitNanos.getAsLong());
       case SourceColumn.Typed(ValueColumn column) when column.type() == ColumnType.FLOAT64 ->
           cells.convertCells(row -> parseTime(removeExponent(cells.getRequiredText(row))));
       default -> cells.convertCells(row -> parseTime(cells.getRequiredText(row)));
@@ -63,7 +62,7 @@ final class TimeConverter {
 
   private long[] convertTimestamps(ColumnCells cells, SourceColumn.Timestamps timestamps) {
     long nanosPerUnit = timestamps.unit().getDuration().toNanos();
-    long[] times = scaleCounts(cells, timestamps.counts(), timestamps::isNull, nanosPerUnit);
+    long[] times = scaleCounts(cells, timestamps.counts(), timestamps.nulls(), nanosPerUnit);
     ZoneId localZone = zone;
     if (!timestamps.isLocal() || localZone == null) {
       return times;
@@ -75,19 +74,38 @@ final class TimeConverter {
     });
   }
 
+  /** Returns {@code counts} itself if the unit is the nanosecond. */
   private static long[] scaleCounts(
-      ColumnCells cells, long[] counts, IntPredicate isNull, long nanosPerUnit) {
+      ColumnCells cells, long[] counts, boolean @Nullable [] nulls, long nanosPerUnit) {
+    int rowCount = cells.chunk().rowCount();
+    int row = findInvalidRow(counts, nulls, rowCount, nanosPerUnit);
+    if (row < rowCount) {
+      boolean isNull = nulls != null && nulls[row];
+      throw cells.locateError(
+          row, isNull ? ColumnCells.createMissingValueError() : createRangeError());
+    }
+    return nanosPerUnit == 1 ? counts : multiplyCounts(counts, nanosPerUnit);
+  }
+
+  /** Returns the first row that is null or out of range, or {@code rowCount}. */
+  private static int findInvalidRow(
+      long[] counts, boolean @Nullable [] nulls, int rowCount, long nanosPerUnit) {
     long minCount = MIN_TIME / nanosPerUnit;
     long maxCount = MAX_TIME / nanosPerUnit;
-    return cells.convertCells(row -> {
-      if (isNull.test(row)) {
-        throw ColumnCells.createMissingValueError();
+    for (int row = 0; row < rowCount; row++) {
+      if (counts[row] < minCount || counts[row] > maxCount || (nulls != null && nulls[row])) {
+        return row;
       }
-      if (counts[row] < minCount || counts[row] > maxCount) {
-        throw createRangeError();
-      }
-      return counts[row] * nanosPerUnit;
-    });
+    }
+    return rowCount;
+  }
+
+  private static long[] multiplyCounts(long[] counts, long factor) {
+    long[] products = new long[counts.length];
+    for (int row = 0; row < products.length; row++) {
+      products[row] = counts[row] * factor;
+    }
+    return products;
   }
 
   private static String removeExponent(String text) {

@@ -53,13 +53,34 @@ record CellEncoder(
 
   /** Builds a string column; {@code internCell} adds a row's bytes to {@code dictionary}. */
   SourceColumn encodeStrings(Utf8Dictionary dictionary, IntToLongFunction internCell) {
-    long[] codes = collectValues(internCell);
+    return createStrings(collectValues(internCell), dictionary);
+  }
+
+  /** Builds a string column from each row's index into {@code values}. Overwrites the indexes. */
+  SourceColumn encodeIndexedStrings(long[] indexes, byte[][] values) {
+    var dictionary = new Utf8Dictionary();
+    // A null row has the index 0, even if there are no values.
+    int[] codes = new int[Math.max(1, values.length)];
+    for (int index = 0; index < values.length; index++) {
+      codes[index] = dictionary.intern(values[index], 0, values[index].length);
+    }
+    replaceIndexes(indexes, codes);
+    return createStrings(indexes, dictionary);
+  }
+
+  private static void replaceIndexes(long[] indexes, int[] codes) {
+    for (int row = 0; row < indexes.length; row++) {
+      indexes[row] = codes[(int) indexes[row]];
+    }
+  }
+
+  private SourceColumn createStrings(long[] codes, Utf8Dictionary dictionary) {
     checkNonNegative(codes, _ -> "the value is not UTF-8 text");
     return new SourceColumn.Typed(
         new ValueColumn(ColumnType.STRING, codes, nulls, dictionary.toArray()));
   }
 
-  private boolean hasValue(int row) {
+  boolean hasValue(int row) {
     return nulls == null || !nulls[row];
   }
 

@@ -1,60 +1,36 @@
 package io.fenceline.ingest.table;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.Validity;
 import dev.hardwood.schema.ColumnSchema;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.IntToDoubleFunction;
-import java.util.function.Supplier;
 
-/** One batch of a Parquet column's physical values, which any thread can decode later. */
+/** Gives a range of a Parquet column's physical values their logical type. */
 final class ParquetColumn {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 
   private final ColumnSchema schema;
-  private final IntFunction<String> locator;
-  private final int rowCount;
-  private final Validity validity;
-  private final Supplier<SourceColumn> decoder;
+  private final long[] words;
+  private final byte[][] binaries;
+  private final CellEncoder encoder;
 
-  private record Binaries(byte[] bytes, int[] offsets) {
-    ByteBuffer getBuffer(int row) {
-      return ByteBuffer.wrap(bytes, offsets[row], getLength(row));
-    }
-
-    int getLength(int row) {
-      return offsets[row + 1] - offsets[row];
-    }
-  }
-
-  /** Takes the arrays of the reader's current batch, which the reader does not reuse. */
-  ParquetColumn(ColumnReader reader, IntFunction<String> locator) {
-    this.locator = locator;
-    schema = reader.getColumnSchema();
-    rowCount = reader.getRecordCount();
-    validity = reader.getLeafValidity();
-    decoder =
-        switch (schema.type()) {
-          case BOOLEAN -> defer(reader.getBooleans(), this::decodeBooleans);
-          case INT32 -> defer(reader.getInts(), this::decodeInts);
-          case INT64 -> defer(reader.getLongs(), this::decodeLongs);
-          case FLOAT -> defer(reader.getFloats(), values -> decodeFloats(row -> values[row]));
-          case DOUBLE -> defer(reader.getDoubles(), values -> decodeFloats(row -> values[row]));
-          case INT96 -> defer(getBinaries(reader), this::decodeLegacyTimestamps);
-          case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> defer(getBinaries(reader), this::decodeBinaries);
-        };
+  private ParquetColumn(ColumnSchema schema, ParquetValues values, IntFunction<String> locator) {
+    this.schema = schema;
+    words = values.words();
+    binaries = values.binaries();
+    encoder = new CellEncoder(schema.name(), words.length, values.nulls(), locator);
   }
 
   static boolean isSupported(ColumnSchema column) {
@@ -73,50 +49,40 @@ final class ParquetColumn {
     };
   }
 
-  SourceColumn decodeColumn() {
+  static SourceColumn decodeRange(
+      ColumnSchema schema, ParquetRange range, IntFunction<String> locator) {
     try {
-      return decoder.get();
-    } catch (IllegalArgumentException | IndexOutOfBoundsException | DateTimeException e) {
+      return new ParquetColumn(schema, range.readValues(), locator).decodeColumn();
+    } catch (FencelineException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
       throw new FencelineException(
           ErrorCode.INVALID_INPUT,
           "%s or later, column '%s': corrupt value: %s"
-              .formatted(locator.apply(0), schema.name(), e.getMessage()),
+              .formatted(locator.apply(0), schema.name(), requireNonNullElse(e.getMessage(), e)),
           e);
     }
   }
 
-  private static <T> Supplier<SourceColumn> defer(T values, Function<T, SourceColumn> decoder) {
-    return () -> decoder.apply(values);
+  private SourceColumn decodeColumn() {
+    return switch (schema.type()) {
+      case BOOLEAN -> SourceColumn.Typed.of(ColumnType.BOOLEAN, words, encoder.nulls());
+      case DOUBLE -> SourceColumn.Typed.of(ColumnType.FLOAT64, words, encoder.nulls());
+      case FLOAT -> encoder.encodeFloats(row -> Float.intBitsToFloat((int) words[row]));
+      case INT32 ->
+          decodeIntegers(
+              isUnsigned() ? encoder.collectValues(row -> words[row] & 0xFFFF_FFFFL) : words);
+      case INT64 -> decodeIntegers(words);
+      case INT96 -> decodeLegacyTimestamps();
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> decodeBinaries();
+    };
   }
 
-  private static Binaries getBinaries(ColumnReader reader) {
-    return new Binaries(reader.getBinaryValues(), reader.getBinaryOffsets());
-  }
-
-  private CellEncoder createEncoder() {
-    boolean[] nulls =
-        validity.hasNulls() ? CellEncoder.findNulls(rowCount, validity::isNull) : null;
-    return new CellEncoder(schema.name(), rowCount, nulls, locator);
-  }
-
-  private SourceColumn decodeBooleans(boolean[] values) {
-    return createEncoder().encodeBooleans(row -> values[row]);
-  }
-
-  private SourceColumn decodeFloats(IntToDoubleFunction getValue) {
-    return createEncoder().encodeFloats(getValue);
-  }
-
-  private SourceColumn decodeInts(int[] values) {
-    long mask = isUnsigned() ? 0xFFFF_FFFFL : -1L;
-    return decodeLongs(createEncoder().collectValues(row -> values[row] & mask));
-  }
-
-  private SourceColumn decodeLongs(long[] values) {
-    CellEncoder encoder = createEncoder();
+  private SourceColumn decodeIntegers(long[] values) {
     return switch (schema.logicalType()) {
       case LogicalType.DecimalType decimal ->
-          decodeFloats(row -> BigDecimal.valueOf(values[row], decimal.scale()).doubleValue());
+          encoder.encodeFloats(
+              row -> BigDecimal.valueOf(values[row], decimal.scale()).doubleValue());
       case LogicalType.DateType _ ->
           new SourceColumn.Timestamps(values, encoder.nulls(), ChronoUnit.DAYS, true);
       case LogicalType.TimestampType type ->
@@ -133,31 +99,29 @@ final class ParquetColumn {
     return schema.logicalType() instanceof LogicalType.IntType type && !type.isSigned();
   }
 
-  private SourceColumn decodeBinaries(Binaries values) {
+  private SourceColumn decodeBinaries() {
     if (schema.logicalType() instanceof LogicalType.DecimalType decimal) {
-      return decodeFloats(row -> {
-        var unscaled = new BigInteger(values.bytes(), values.offsets()[row], values.getLength(row));
-        return new BigDecimal(unscaled, decimal.scale()).doubleValue();
-      });
+      return encoder.encodeFloats(
+          row -> new BigDecimal(new BigInteger(getBinary(row)), decimal.scale()).doubleValue());
     }
-    var dictionary = new Utf8Dictionary();
-    return createEncoder()
-        .encodeStrings(
-            dictionary,
-            row -> dictionary.intern(values.bytes(), values.offsets()[row], values.getLength(row)));
+    return encoder.encodeIndexedStrings(words, binaries);
   }
 
   /** INT96 has a wider range than any 64-bit unit with its precision, so it becomes ISO text. */
-  private SourceColumn decodeLegacyTimestamps(Binaries values) {
-    String[] cells = new String[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      if (validity.isNotNull(row)) {
-        ByteBuffer value = values.getBuffer(row).order(ByteOrder.LITTLE_ENDIAN);
+  private SourceColumn decodeLegacyTimestamps() {
+    String[] cells = new String[words.length];
+    for (int row = 0; row < cells.length; row++) {
+      if (encoder.hasValue(row)) {
+        ByteBuffer value = ByteBuffer.wrap(getBinary(row)).order(ByteOrder.LITTLE_ENDIAN);
         Instant timeOfDay = Times.toInstant(value.getLong());
         cells[row] =
             timeOfDay.plus(value.getInt() - JULIAN_DAY_OF_EPOCH, ChronoUnit.DAYS).toString();
       }
     }
-    return new SourceColumn.Text(cells, new boolean[rowCount]);
+    return new SourceColumn.Text(cells, new boolean[cells.length]);
+  }
+
+  private byte[] getBinary(int row) {
+    return binaries[(int) words[row]];
   }
 }

@@ -2,14 +2,12 @@ package io.fenceline.ingest.table;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.internal.reader.ParquetMetadataReader;
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ColumnReaders;
-import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
-import java.io.EOFException;
+import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
@@ -22,7 +20,13 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the flat columns of a Parquet file. Pages are decoded ahead, on a pool for all files. */
+/**
+ * Reads the flat columns of a Parquet file. A chunk only locates its pages, and the thread that
+ * converts the chunk decodes them.
+ *
+ * <p>It uses the page-level classes of the Hardwood library, which are not its public API: its
+ * column reader expands dictionaries and takes twice the CPU time (journal/import-pipeline.md).
+ */
 final class ParquetReader implements FormatReader {
   /** Referenced, because an unreferenced logger is collected with its level. */
   private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
@@ -31,27 +35,36 @@ final class ParquetReader implements FormatReader {
     LIBRARY_LOGGER.setLevel(Level.WARNING);
   }
 
-  private static final HardwoodContext DECODER_POOL = HardwoodContext.create();
-
   private static final long MAX_BATCH_BYTE_COUNT = 32 << 20;
 
   private final SourceFile file;
-  private final ParquetFileReader reader;
+  private final List<RowGroup> rowGroups;
+  private final long fileRowCount;
+  private final int maxBatchRowCount;
+  private final FileSchema schema;
   private final List<String> columnNames;
-  private @Nullable ColumnReaders columnReaders;
+  private final Map<Integer, ParquetPageCursor> cursors = new HashMap<>();
   private long nextRowIndex;
 
-  private ParquetReader(SourceFile file, ParquetFileReader reader) {
+  ParquetReader(SourceFile file) throws IOException {
     this.file = file;
-    this.reader = reader;
+    FileMetaData footer = ParquetMetadataReader.readMetadata(new FooterInput(file));
+    rowGroups = footer.rowGroups();
+    fileRowCount = rowGroups.stream().mapToLong(RowGroup::numRows).sum();
+    if (fileRowCount != footer.numRows()) {
+      throw file.createError(
+          "the row groups hold %d rows, but the footer says %d"
+              .formatted(fileRowCount, footer.numRows()));
+    }
+    // The limit keeps a batch of long strings small.
+    long byteCount = rowGroups.stream().mapToLong(RowGroup::totalByteSize).sum();
+    maxBatchRowCount =
+        Math.clamp(fileRowCount / (1 + byteCount / MAX_BATCH_BYTE_COUNT), 1, Integer.MAX_VALUE);
+    schema = FileSchema.fromSchemaElements(footer.schema());
     columnNames =
-        reader.getFileSchema().getColumns().stream()
+        schema.getColumns().stream()
             .map(column -> String.join(".", column.fieldPath().elements()))
             .toList();
-  }
-
-  static ParquetReader open(SourceFile file) throws IOException {
-    return new ParquetReader(file, ParquetFileReader.open(new UnmappedFile(file), DECODER_POOL));
   }
 
   @Override
@@ -60,91 +73,52 @@ final class ParquetReader implements FormatReader {
   }
 
   @Override
-  public @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount) {
-    long fileRowCount = reader.getFileMetaData().numRows();
-    if (columnReaders == null && fileRowCount > 0) {
-      columnReaders = openColumns(columnIndexes, Math.min(maxRowCount, computeMaxBatchRowCount()));
-    }
-    if (columnReaders == null || !columnReaders.nextBatch()) {
-      if (nextRowIndex != fileRowCount) {
-        throw file.createError(
-            "the pages hold %d rows, but the footer says %d".formatted(nextRowIndex, fileRowCount));
-      }
+  public @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount)
+      throws IOException {
+    long firstRowIndex = nextRowIndex;
+    int rowCount =
+        Math.clamp(fileRowCount - firstRowIndex, 0, Math.min(maxRowCount, maxBatchRowCount));
+    if (rowCount == 0) {
       return null;
     }
-    long firstRowIndex = nextRowIndex;
-    nextRowIndex += columnReaders.getRecordCount();
-    IntFunction<String> locator = row -> file.describeRow(firstRowIndex + row);
-    Map<Integer, ParquetColumn> columns = new HashMap<>();
+    nextRowIndex += rowCount;
+    Map<Integer, ParquetRange> ranges = new HashMap<>();
     for (int index : columnIndexes) {
-      columns.put(
-          index, new ParquetColumn(columnReaders.getColumnReader(columnNames.get(index)), locator));
+      ranges.put(index, cursors.computeIfAbsent(index, this::openColumn).readRange(rowCount));
     }
+    IntFunction<String> locator = row -> file.describeRow(firstRowIndex + row);
     return new SourceChunk(
-        columnReaders.getRecordCount(),
-        index -> requireNonNull(columns.get(index)).decodeColumn(),
+        rowCount,
+        index ->
+            ParquetColumn.decodeRange(
+                schema.getColumn(index), requireNonNull(ranges.get(index)), locator),
         locator);
   }
 
   @Override
-  public void close() throws IOException {
-    if (columnReaders != null) {
-      columnReaders.close();
+  public void close() {}
+
+  private ParquetPageCursor openColumn(int index) {
+    ColumnSchema column = schema.getColumn(index);
+    if (column.maxRepetitionLevel() > 0 || column.fieldPath().elements().size() > 1) {
+      throw FormatReader.createTypeError(file, columnNames.get(index), "list, map or struct");
     }
-    reader.close();
-  }
-
-  /** Keeps a batch of long strings small. */
-  private int computeMaxBatchRowCount() {
-    long rowCount = reader.getFileMetaData().numRows();
-    long byteCount =
-        reader.getFileMetaData().rowGroups().stream().mapToLong(RowGroup::totalByteSize).sum();
-    return Math.clamp(rowCount / (1 + byteCount / MAX_BATCH_BYTE_COUNT), 1, Integer.MAX_VALUE);
-  }
-
-  private ColumnReaders openColumns(List<Integer> columnIndexes, int batchRowCount) {
-    for (int index : columnIndexes) {
-      ColumnSchema column = reader.getFileSchema().getColumn(index);
-      if (column.maxRepetitionLevel() > 0 || column.fieldPath().elements().size() > 1) {
-        throw FormatReader.createTypeError(file, columnNames.get(index), "list, map or struct");
-      }
-      if (!ParquetColumn.isSupported(column)) {
-        throw FormatReader.createTypeError(file, columnNames.get(index), column.logicalType());
-      }
+    if (!ParquetColumn.isSupported(column)) {
+      throw FormatReader.createTypeError(file, columnNames.get(index), column.logicalType());
     }
-    String[] names = columnIndexes.stream().map(columnNames::get).toArray(String[]::new);
-    return reader
-        .buildColumnReaders(ColumnProjection.columns(names))
-        .batchSize(batchRowCount)
-        .build();
+    return new ParquetPageCursor(file, column, rowGroups);
   }
 
-  /** Copies ranges, because a mapping would hold a deleted upload's disk space until a GC. */
-  private record UnmappedFile(SourceFile file) implements InputFile {
-    /** The JDK caches a native buffer of the size of a read for each thread. */
-    private static final int MAX_READ_BYTE_COUNT = 1 << 18;
-
+  private record FooterInput(SourceFile file) implements InputFile {
     @Override
     public void open() {}
 
     @Override
     public ByteBuffer readRange(long offset, int length) throws IOException {
-      if (length == 0) {
-        // The library would repeat this read for ever.
-        throw new IOException("a page extends beyond its column chunk");
-      }
-      try (SeekableByteChannel channel = file.content().openChannel()) {
-        Objects.checkFromIndexSize(offset, length, channel.size());
-        ByteBuffer range = ByteBuffer.allocate(length);
-        channel.position(offset);
-        while (range.position() < length) {
-          range.limit(Math.min(length, range.position() + MAX_READ_BYTE_COUNT));
-          if (channel.read(range) < 0) {
-            throw new EOFException("the file ends before offset " + (offset + length));
-          }
-        }
-        return range.flip();
-      }
+      Objects.checkFromIndexSize(offset, length, length());
+      ByteBuffer range = ByteBuffer.allocate(length);
+      file.readFully(offset, range);
+      return range;
     }
 
     @Override

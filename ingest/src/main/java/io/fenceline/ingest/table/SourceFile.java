@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.Charset;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
+import org.apache.commons.io.IOUtils;
 
 /**
  * A user's file, on disk or in memory, that can be opened any number of times.
@@ -37,6 +39,13 @@ public record SourceFile(String name, long lineOffset, Content content) {
 
   public static SourceFile of(String name, byte[] bytes) {
     return new SourceFile(name, 0, () -> new SeekableInMemoryByteChannel(bytes));
+  }
+
+  /** Fills {@code target} with the bytes at {@code offset}, without moving its position. */
+  void readFully(long offset, ByteBuffer target) throws IOException {
+    try (SeekableByteChannel channel = content.openChannel()) {
+      IOUtils.readFully(channel.position(offset), target.duplicate());
+    }
   }
 
   InputStream openStream() throws IOException {

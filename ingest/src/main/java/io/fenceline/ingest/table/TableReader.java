@@ -43,7 +43,7 @@ public final class TableReader implements AutoCloseable {
           switch (format) {
             case CSV -> new DelimitedReader(file, options);
             case JSONL -> new JsonLinesReader(file, options.getCharset());
-            case PARQUET -> ParquetReader.open(file);
+            case PARQUET -> new ParquetReader(file);
             case ARROW -> ArrowIpcReader.open(file);
             case NATIVE -> new NativeBatchReader(file);
           };

@@ -50,7 +50,16 @@ class BinaryImportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ns.parquet", "polars.parquet", "lz4.feather", "polars.arrows"})
+  @ValueSource(
+      strings = {
+        "ns.parquet",
+        "polars.parquet",
+        "pages-version-2.parquet",
+        "pages-plain.parquet",
+        "pages-delta.parquet",
+        "lz4.feather",
+        "polars.arrows"
+      })
   @Timeout(60)
   void readsOrRefusesACorruptFile(String name) throws IOException {
     var random = new SplittableRandom(1);

@@ -1,0 +1,149 @@
+package io.fenceline.ingest.table;
+
+import dev.hardwood.internal.compression.Decompressor;
+import dev.hardwood.internal.metadata.DataPageHeaderV2;
+import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.metadata.Encoding;
+import dev.hardwood.schema.ColumnSchema;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** A page of a flat column, which the first thread that needs it reads and decodes. Thread-safe. */
+final class ParquetPage {
+  /** Bounds what a corrupt header can allocate. */
+  private static final int MAX_BYTE_COUNT = 512 << 20;
+
+  /** What the pages of one column in one row group share. */
+  record Source(SourceFile file, ColumnSchema column, Decompressor decompressor) {}
+
+  private final Source source;
+  private final PageHeader header;
+  private final long bodyOffset;
+  private final @Nullable ParquetPage dictionary;
+  private final int rowCount;
+  private @Nullable ParquetValues values;
+
+  ParquetPage(Source source, PageHeader header, long bodyOffset, @Nullable ParquetPage dictionary)
+      throws IOException {
+    this.source = source;
+    this.header = header;
+    this.bodyOffset = bodyOffset;
+    this.dictionary = dictionary;
+    rowCount =
+        switch (header.type()) {
+          case DATA_PAGE -> header.dataPageHeader().numValues();
+          case DATA_PAGE_V2 -> header.dataPageHeaderV2().numValues();
+          case DICTIONARY_PAGE -> header.dictionaryPageHeader().numValues();
+          case INDEX_PAGE -> 0;
+        };
+    checkByteCount(header.compressedPageSize());
+    checkByteCount(header.uncompressedPageSize());
+    checkByteCount((long) Long.BYTES * rowCount);
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  synchronized ParquetValues getValues() throws IOException {
+    if (values == null) {
+      if (dictionary != null) {
+        // Decoding it later would overwrite this page's decompressed bytes.
+        dictionary.getValues();
+      }
+      // The native decompressors read only from native memory.
+      try (Arena arena = Arena.ofConfined()) {
+        values = decodeBody(readBody(arena));
+      }
+    }
+    return values;
+  }
+
+  private static void checkByteCount(long byteCount) throws IOException {
+    if (byteCount < 0 || byteCount > MAX_BYTE_COUNT) {
+      throw new IOException(
+          "a page needs %d bytes; the limit is %d".formatted(byteCount, MAX_BYTE_COUNT));
+    }
+  }
+
+  private ByteBuffer readBody(Arena arena) throws IOException {
+    ByteBuffer body = arena.allocate(header.compressedPageSize()).asByteBuffer();
+    source.file().readFully(bodyOffset, body);
+    if (header.crc() != null) {
+      var checksum = new CRC32();
+      checksum.update(body.duplicate());
+      if ((int) checksum.getValue() != header.crc()) {
+        throw new IOException("the page at offset %d has a wrong checksum".formatted(bodyOffset));
+      }
+    }
+    return body;
+  }
+
+  private ParquetValues decodeBody(ByteBuffer body) throws IOException {
+    if (header.type() == PageHeader.PageType.DATA_PAGE_V2) {
+      return decodeVersion2(body, header.dataPageHeaderV2());
+    }
+    ByteBuffer input = decompressBytes(body, header.uncompressedPageSize());
+    if (header.type() == PageHeader.PageType.DICTIONARY_PAGE) {
+      return ParquetValues.decode(source.column(), Encoding.PLAIN, input, rowCount);
+    }
+    if (isNullable() && header.dataPageHeader().definitionLevelEncoding() != Encoding.RLE) {
+      throw new IOException("definition levels must have the encoding RLE");
+    }
+    int levelByteCount = isNullable() ? input.getInt() : 0;
+    ByteBuffer levels = input.slice(input.position(), levelByteCount);
+    input.position(input.position() + levelByteCount);
+    return decodeRows(levels, header.dataPageHeader().encoding(), input);
+  }
+
+  private ParquetValues decodeVersion2(ByteBuffer body, DataPageHeaderV2 page) throws IOException {
+    ByteBuffer levels =
+        body.slice(page.repetitionLevelsByteLength(), page.definitionLevelsByteLength());
+    int valuesOffset = page.repetitionLevelsByteLength() + page.definitionLevelsByteLength();
+    ByteBuffer input = body.position(valuesOffset).slice().order(ByteOrder.LITTLE_ENDIAN);
+    if (page.isCompressed() && input.hasRemaining()) {
+      input = decompressBytes(input, header.uncompressedPageSize() - valuesOffset);
+    }
+    return decodeRows(levels, page.encoding(), input);
+  }
+
+  /** The result is valid until this thread decompresses again. */
+  private ByteBuffer decompressBytes(ByteBuffer input, int byteCount) throws IOException {
+    return ByteBuffer.wrap(source.decompressor().decompress(input, byteCount), 0, byteCount)
+        .order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private ParquetValues decodeRows(ByteBuffer levelRuns, Encoding encoding, ByteBuffer input)
+      throws IOException {
+    if (!isNullable() || ParquetRuns.startsWithOnes(levelRuns, rowCount)) {
+      return decodeValues(encoding, input, rowCount);
+    }
+    long[] levels = ParquetRuns.decodeRuns(levelRuns, 1, rowCount);
+    int valueCount = (int) Arrays.stream(levels).sum();
+    ParquetValues present = decodeValues(encoding, input, valueCount);
+    return valueCount == rowCount ? present : present.insertNulls(levels);
+  }
+
+  private ParquetValues decodeValues(Encoding encoding, ByteBuffer input, int count)
+      throws IOException {
+    if (count == 0) {
+      return ParquetValues.ofWords(new long[0]);
+    }
+    if (encoding != Encoding.RLE_DICTIONARY && encoding != Encoding.PLAIN_DICTIONARY) {
+      return ParquetValues.decode(source.column(), encoding, input, count);
+    }
+    if (dictionary == null) {
+      throw new IOException("the dictionary page is missing");
+    }
+    return dictionary.getValues().decodeIndexes(input, count);
+  }
+
+  private boolean isNullable() {
+    return source.column().maxDefinitionLevel() > 0;
+  }
+}

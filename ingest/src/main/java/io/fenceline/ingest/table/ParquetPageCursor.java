@@ -1,0 +1,106 @@
+package io.fenceline.ingest.table;
+
+import dev.hardwood.internal.compression.DecompressorFactory;
+import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.internal.thrift.PageHeaderReader;
+import dev.hardwood.internal.thrift.ThriftCompactReader;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.schema.ColumnSchema;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides one flat column into ranges of rows, reading only its page headers. Not thread-safe.
+ *
+ * <p>Invariant: the pages taken from a row group hold exactly its rows, so columns stay aligned.
+ */
+final class ParquetPageCursor {
+  private static final DecompressorFactory DECOMPRESSORS = new DecompressorFactory(null);
+  private static final int MIN_HEADER_READ_BYTES = 256;
+  private static final int MAX_HEADER_READ_BYTES = 16 << 20;
+
+  private final SourceFile file;
+  private final ColumnSchema column;
+  private final Iterator<RowGroup> rowGroups;
+  private ParquetPage.@Nullable Source source;
+  private long offset;
+  private long endOffset;
+  private long unreadGroupRowCount;
+  private @Nullable ParquetPage dictionary;
+  private @Nullable ParquetPage page;
+  private int pageRow;
+
+  ParquetPageCursor(SourceFile file, ColumnSchema column, List<RowGroup> rowGroups) {
+    this.file = file;
+    this.column = column;
+    this.rowGroups = rowGroups.iterator();
+  }
+
+  /** Returns the next {@code rowCount} rows, which the row groups must have. */
+  ParquetRange readRange(int rowCount) throws IOException {
+    List<ParquetRange.Slice> slices = new ArrayList<>();
+    for (int missingCount = rowCount; missingCount > 0; ) {
+      while (page == null || pageRow == page.getRowCount()) {
+        advancePage();
+      }
+      int sliceRowCount = Math.min(missingCount, page.getRowCount() - pageRow);
+      slices.add(new ParquetRange.Slice(page, pageRow, sliceRowCount));
+      pageRow += sliceRowCount;
+      missingCount -= sliceRowCount;
+    }
+    return new ParquetRange(rowCount, slices);
+  }
+
+  private void advancePage() throws IOException {
+    while (source == null || unreadGroupRowCount == 0) {
+      openRowGroup(rowGroups.next());
+    }
+    PageHeader header = readHeader();
+    if (header.type() == PageHeader.PageType.DICTIONARY_PAGE) {
+      dictionary = new ParquetPage(source, header, offset, null);
+    } else {
+      page = new ParquetPage(source, header, offset, dictionary);
+      pageRow = 0;
+      unreadGroupRowCount -= page.getRowCount();
+    }
+    offset += header.compressedPageSize();
+    if (offset > endOffset || unreadGroupRowCount < 0) {
+      throw new IOException("a page of column '%s' exceeds its row group".formatted(column.name()));
+    }
+  }
+
+  private void openRowGroup(RowGroup group) {
+    ColumnChunk chunk = group.columns().get(column.columnIndex());
+    source =
+        new ParquetPage.Source(
+            file, column, DECOMPRESSORS.getDecompressor(chunk.metaData().codec()));
+    offset = chunk.chunkStartOffset();
+    endOffset = offset + chunk.metaData().totalCompressedSize();
+    unreadGroupRowCount = group.numRows();
+    dictionary = null;
+  }
+
+  /** A header does not state its length, and its statistics can hold long strings. */
+  private PageHeader readHeader() throws IOException {
+    for (int maxByteCount = MIN_HEADER_READ_BYTES; ; maxByteCount *= 16) {
+      ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(endOffset - offset, 0, maxByteCount));
+      file.readFully(offset, bytes);
+      try {
+        var input = new ThriftCompactReader(bytes);
+        PageHeader header = PageHeaderReader.read(input);
+        offset += input.getBytesRead();
+        return header;
+      } catch (EOFException e) {
+        if (bytes.capacity() < maxByteCount || maxByteCount >= MAX_HEADER_READ_BYTES) {
+          throw e;
+        }
+      }
+    }
+  }
+}

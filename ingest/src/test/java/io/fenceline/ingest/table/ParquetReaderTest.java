@@ -1,0 +1,62 @@
+package io.fenceline.ingest.table;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ParquetReaderTest {
+  private static final Path FIXTURES = Path.of("src/test/resources/formats");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dictionary", "plain", "version-2", "delta"})
+  void readsTheCellsOfTheArrowFileInChunksOfAnySize(String encoding) throws IOException {
+    var arrowFile = SourceFile.of("arrow", FIXTURES.resolve("pages.arrow"));
+    List<List<String>> expected = readRows(ArrowIpcReader.open(arrowFile), 1_000);
+    var file = SourceFile.of(encoding, FIXTURES.resolve("pages-" + encoding + ".parquet"));
+
+    for (int maxRowCount : List.of(1, 44, 45, 128, 1_000)) {
+      assertThat(readRows(new ParquetReader(file), maxRowCount)).hasSize(300).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void refusesAPageWithAWrongChecksum() throws IOException {
+    byte[] bytes = Files.readAllBytes(FIXTURES.resolve("pages-dictionary.parquet"));
+    bytes[new String(bytes, ISO_8859_1).indexOf("S0")] = 'T';
+
+    assertThatThrownBy(() -> readRows(new ParquetReader(SourceFile.of("t", bytes)), 1_000))
+        .hasMessageContainingAll("column 'symbol'", "wrong checksum");
+  }
+
+  /** Decodes the chunks from last to first, after the reader has closed. */
+  private static List<List<String>> readRows(FormatReader reader, int maxRowCount)
+      throws IOException {
+    List<Integer> indexes = IntStream.range(0, reader.getColumnNames().size()).boxed().toList();
+    List<SourceChunk> chunks = new ArrayList<>();
+    try (reader) {
+      for (SourceChunk chunk; (chunk = reader.readChunk(indexes, maxRowCount)) != null; ) {
+        chunks.add(chunk);
+      }
+    }
+    List<List<String>> rows = new ArrayList<>();
+    for (SourceChunk chunk : chunks.reversed()) {
+      List<SourceColumn> columns = indexes.stream().map(chunk.decoder()::apply).toList();
+      rows.addAll(
+          0,
+          IntStream.range(0, chunk.rowCount())
+              .mapToObj(row -> columns.stream().map(column -> column.getText(row)).toList())
+              .toList());
+    }
+    return rows;
+  }
+}
