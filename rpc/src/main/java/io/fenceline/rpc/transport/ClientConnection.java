@@ -1,8 +1,8 @@
 package io.fenceline.rpc.transport;
 
-import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.codec.CompactCodec;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Proxy;
@@ -11,28 +11,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import tools.jackson.databind.JavaType;
-import tools.jackson.databind.type.TypeFactory;
 
 /** Matches replies to the calls of one connection, and fails those calls when it closes. */
 final class ClientConnection {
-  private static final ClassValue<JavaType> REPLY_TYPES =
-      new ClassValue<>() {
-        @Override
-        protected JavaType computeValue(Class<?> requestType) {
-          TypeFactory types = Codec.getBinaryMapper().getTypeFactory();
-          return types.findTypeParameters(types.constructType(requestType), Request.class)[0];
-        }
-      };
-
-  private record Call<R>(JavaType replyType, CompletableFuture<R> reply) {
-    @SuppressWarnings("unchecked") // replyType is R.
+  private record Call<R>(CompactCodec replyCodec, CompletableFuture<R> reply) {
+    @SuppressWarnings("unchecked") // replyCodec decodes an R.
     void complete(Frame frame) {
       try {
         if (frame.type().equals(Frame.REPLY)) {
-          reply.complete((R) frame.decodeBody(replyType));
+          reply.complete((R) frame.decodeBody(replyCodec));
         } else {
-          Frame.Failure failure = Codec.decode(frame.body(), Frame.Failure.class);
+          var failure = (Frame.Failure) frame.decodeBody(Frame.Failure.CODEC);
           reply.completeExceptionally(
               new FencelineException(failure.errorCode(), failure.message()));
         }
@@ -54,14 +43,16 @@ final class ClientConnection {
     this.address = address;
     this.activityListener = activityListener;
     connection = new Connection(new Socket(Proxy.NO_PROXY), credentials);
-    Thread.ofVirtual().name("rpc-client").start(this::readReplies);
+    ReaderLoop.start("rpc-client", this::openConnection, this::handleReaderStop);
   }
 
   <R> CompletableFuture<R> send(Request<R> request) {
     long callId = nextCallId.getAndIncrement();
-    Frame frame = Frame.encode(callId, request.getClass().getSimpleName(), request);
+    RequestCodecs codecs = RequestCodecs.of(request.getClass());
+    Frame frame =
+        Frame.encode(callId, request.getClass().getSimpleName(), request, codecs.request());
     var reply = new CompletableFuture<R>();
-    calls.put(callId, new Call<>(REPLY_TYPES.get(request.getClass()), reply));
+    calls.put(callId, new Call<>(codecs.reply(), reply));
     reply.whenComplete((_, _) -> calls.remove(callId));
     connection.sendFrame(frame, reply::isDone);
     if (isClosed()) {
@@ -84,19 +75,15 @@ final class ClientConnection {
     connection.close(reason);
   }
 
-  private void readReplies() {
-    try {
-      DataInputStream input = connection.openAsClient(address).input();
-      wasOpened = true;
-      while (!isClosed()) {
-        completeCall(Frame.readFrom(input, _ -> activityListener.run()));
-      }
-    } catch (IOException | RuntimeException e) {
-      connection.close(e.toString());
-    } finally {
-      connection.close("the reader stopped");
-      failCalls();
-    }
+  private ReaderLoop.FrameSource openConnection() throws IOException {
+    DataInputStream input = connection.openAsClient(address).input();
+    wasOpened = true;
+    return () -> completeCall(connection.readFrame(input, _ -> activityListener.run()));
+  }
+
+  private void handleReaderStop(String reason) {
+    connection.close(reason);
+    failCalls();
   }
 
   private void completeCall(Frame frame) {

@@ -15,7 +15,8 @@ public final class ClusterSecret {
   private static final String ALGORITHM = "HmacSHA256";
   private static final int MIN_LENGTH = 32;
 
-  private final SecretKeySpec key;
+  /** Holds the key, and is only cloned. A new instance would cost more than a signature. */
+  private final Mac prototype;
 
   public ClusterSecret(String text) {
     if (text.length() < MIN_LENGTH) {
@@ -24,7 +25,14 @@ public final class ClusterSecret {
           "The cluster secret has %d characters; the minimum is %d"
               .formatted(text.length(), MIN_LENGTH));
     }
-    key = new SecretKeySpec(text.getBytes(StandardCharsets.UTF_8), ALGORITHM);
+    try {
+      prototype = Mac.getInstance(ALGORITHM);
+      prototype.init(new SecretKeySpec(text.getBytes(StandardCharsets.UTF_8), ALGORITHM));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("The JDK lacks " + ALGORITHM, e);
+    }
+    // The first update hashes the padded key, which the clones then need not repeat.
+    prototype.update(new byte[0]);
   }
 
   /** Returns 256 random bits as text, for a cluster secret or a user's token. */
@@ -36,11 +44,10 @@ public final class ClusterSecret {
 
   public ContentHash signMessage(String message) {
     try {
-      Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(key);
+      var mac = (Mac) prototype.clone();
       return ContentHash.fromBytes(mac.doFinal(message.getBytes(StandardCharsets.UTF_8)));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("The JDK lacks " + ALGORITHM, e);
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException("The provider of %s cannot clone".formatted(ALGORITHM), e);
     }
   }
 }

@@ -7,29 +7,21 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
-import java.util.concurrent.BlockingQueue;
+import java.net.SocketException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 
-/**
- * One socket that carries frames. Its owner's thread opens it and reads; a thread of its own
- * writes, so that a paused peer blocks no sender.
- */
+/** One authenticated socket that carries frames. Its owner opens it and reads; any thread sends. */
 final class Connection {
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 20_000;
   private static final int BUFFER_BYTE_COUNT = 8 << 10;
-  private static final int MAX_QUEUED_FRAME_COUNT = 200_000;
-
-  private record QueuedFrame(Frame frame, BooleanSupplier isObsolete) {}
 
   private final Socket socket;
   private final NodeCredentials credentials;
-  private final BlockingQueue<QueuedFrame> queue =
-      new LinkedBlockingQueue<>(MAX_QUEUED_FRAME_COUNT);
+  private final FrameWriter writer = new FrameWriter(this::close);
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
 
   /** The reading side of an authenticated connection. */
@@ -50,11 +42,21 @@ final class Connection {
     return open(false);
   }
 
-  /** Queues {@code frame}, which is dropped if it is obsolete when its turn comes. */
+  /** Never blocks. {@code frame} is dropped if it has to wait, and is then obsolete. */
   void sendFrame(Frame frame, BooleanSupplier isObsolete) {
-    if (!closeReason.isDone() && !queue.offer(new QueuedFrame(frame, isObsolete))) {
-      close("more than %d frames are queued".formatted(MAX_QUEUED_FRAME_COUNT));
+    if (!closeReason.isDone()) {
+      writer.sendFrame(frame, isObsolete);
     }
+  }
+
+  Frame readFrame(DataInputStream input, Frame.Admission admission) throws IOException {
+    if (closeReason.isDone()) {
+      throw new SocketException("The connection is closed");
+    }
+    long peerReceivedByteCount = input.readLong();
+    Frame frame = Frame.readFrom(input, admission);
+    writer.recordReceivedFrame(frame, peerReceivedByteCount);
+    return frame;
   }
 
   void setReadTimeout(int timeoutMillis) throws IOException {
@@ -73,7 +75,7 @@ final class Connection {
     } catch (IOException e) {
       closeReason.complete(reason + "; " + e);
     }
-    queue.clear();
+    writer.discardQueuedFrames();
   }
 
   private Inbound open(boolean isClient) throws IOException {
@@ -92,8 +94,12 @@ final class Connection {
       clientId = Handshake.authenticateAsServer(input, output, credentials);
     }
     setReadTimeout(0);
-    Thread writer = Thread.ofVirtual().name("rpc-writer").start(() -> writeFrames(output));
-    closeReason.thenRun(writer::interrupt);
+    int sendBufferByteCount = socket.getSendBufferSize();
+    Thread writerThread =
+        Thread.ofVirtual()
+            .name("rpc-writer")
+            .start(() -> writer.writeQueuedFrames(output, sendBufferByteCount));
+    closeReason.thenRun(writerThread::interrupt);
     return new Inbound(input, clientId);
   }
 
@@ -112,26 +118,5 @@ final class Connection {
     tlsSocket.setUseClientMode(isClient);
     tlsSocket.setNeedClientAuth(true);
     return tlsSocket;
-  }
-
-  private void writeFrames(DataOutputStream output) {
-    try {
-      while (!closeReason.isDone()) {
-        writeFrame(queue.take(), output);
-        if (queue.isEmpty()) {
-          output.flush();
-        }
-      }
-    } catch (IOException | InterruptedException e) {
-      close(e.toString());
-    } finally {
-      close("the writer stopped");
-    }
-  }
-
-  private static void writeFrame(QueuedFrame queued, DataOutputStream output) throws IOException {
-    if (!queued.isObsolete().getAsBoolean()) {
-      queued.frame().writeTo(output);
-    }
   }
 }

@@ -1,14 +1,15 @@
 package io.fenceline.rpc.transport;
 
-import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.codec.CompactCodec;
+import io.fenceline.rpc.codec.CompactReader;
+import io.fenceline.rpc.codec.CompactWriter;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import tools.jackson.databind.JavaType;
 
 /**
  * One message on a connection, as specified in docs/formats/rpc.md.
@@ -21,22 +22,25 @@ record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
   static final int MAX_BYTE_COUNT = 128 << 20;
   private static final int MAX_PAYLOAD_COUNT = 65_535;
 
+  /** Covers the header and one TLS record. */
+  private static final int OVERHEAD_BYTE_COUNT = 128;
+
   /** The body of a {@link #FAILURE} frame. */
-  record Failure(ErrorCode errorCode, String message) {}
+  record Failure(ErrorCode errorCode, String message) {
+    static final CompactCodec CODEC = CompactCodec.of(Failure.class);
+  }
 
   /** Approves the memory for a frame before it is read. */
   interface Admission {
     void admitFrame(int byteCount) throws IOException;
   }
 
-  static Frame encode(long callId, String type, Object message) {
-    var attachments = new Payload.Attachments(new ArrayList<>());
-    byte[] body =
-        Codec.getBinaryMapper()
-            .writer()
-            .withAttribute(Payload.Attachments.class, attachments)
-            .writeValueAsBytes(message);
-    var frame = new Frame(callId, type, body, attachments.payloads());
+  static Frame encode(long callId, String type, Object message, CompactCodec codec) {
+    var writer = new CompactWriter();
+    codec.writeValue(writer, message);
+    List<Payload> payloads = new ArrayList<>();
+    writer.getAttachments().forEach(attachment -> payloads.add((Payload) attachment));
+    var frame = new Frame(callId, type, writer.toBytes(), payloads);
     if (frame.getByteCount() > MAX_BYTE_COUNT || frame.payloads.size() > MAX_PAYLOAD_COUNT) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -93,11 +97,17 @@ record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
     }
   }
 
-  Object decodeBody(JavaType messageType) {
-    return Codec.getBinaryMapper()
-        .readerFor(messageType)
-        .withAttribute(Payload.Attachments.class, new Payload.Attachments(payloads))
-        .readValue(body);
+  Object decodeBody(CompactCodec codec) {
+    return codec.readValue(new CompactReader(body, 0, payloads));
+  }
+
+  boolean hasStreamedPayload() {
+    return !payloads.isEmpty() && payloads.stream().anyMatch(Payload::isStreamed);
+  }
+
+  /** Returns the size by which both ends of a connection count this frame. */
+  long estimateWireByteCount() {
+    return OVERHEAD_BYTE_COUNT + (long) Integer.BYTES * payloads.size() + getByteCount();
   }
 
   long getByteCount() {

@@ -1,27 +1,16 @@
 package io.fenceline.rpc.transport;
 
-import io.fenceline.core.Codec;
+import io.fenceline.rpc.codec.Attachment;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.databind.DeserializationContext;
-import tools.jackson.databind.SerializationContext;
-import tools.jackson.databind.ValueDeserializer;
-import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.annotation.JsonDeserialize;
-import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * Bulk bytes in a request or reply. Unlike a {@code byte[]} component, a payload travels beside the
- * encoded message and is never copied into it. It cannot be logged or stored with {@link Codec}.
+ * encoded message and is never copied into it. It cannot be logged or stored.
  */
-@JsonSerialize(using = Payload.Serializer.class)
-@JsonDeserialize(using = Payload.Deserializer.class)
-public final class Payload {
+public final class Payload implements Attachment {
   /** Produces a payload's bytes when the connection is ready for them. */
   public interface Source {
     void writeTo(OutputStream output) throws IOException;
@@ -59,24 +48,7 @@ public final class Payload {
     source.writeTo(output);
   }
 
-  /** The payloads of one message, which refers to them by index. */
-  record Attachments(List<Payload> payloads) {}
-
-  static final class Serializer extends ValueSerializer<Payload> {
-    @Override
-    public void serialize(Payload payload, JsonGenerator generator, SerializationContext context) {
-      List<Payload> payloads = ((Attachments) context.getAttribute(Attachments.class)).payloads();
-      generator.writeNumber(payloads.size());
-      payloads.add(payload);
-    }
-  }
-
-  static final class Deserializer extends ValueDeserializer<Payload> {
-    @Override
-    public Payload deserialize(JsonParser parser, DeserializationContext context) {
-      return ((Attachments) context.getAttribute(Attachments.class))
-          .payloads()
-          .get(parser.getIntValue());
-    }
+  boolean isStreamed() {
+    return bytes == null;
   }
 }

@@ -17,6 +17,7 @@ final class Peer {
 
   private final Address address;
   private final NodeCredentials credentials;
+  private final CallWatchdog watchdog = new CallWatchdog(this);
   private @Nullable ClientConnection controlConnection;
   private @Nullable ClientConnection bulkConnection;
   private volatile long lastActivityNanos = System.nanoTime();
@@ -32,7 +33,7 @@ final class Peer {
 
   <R> CompletableFuture<R> send(Request<R> request) {
     CompletableFuture<R> reply = getConnection(request.isBulk()).send(request);
-    CallWatchdog.watchCall(this, request, reply);
+    watchdog.watchCall(request, reply);
     reply.whenComplete((_, failure) -> {
       if (failure != null && isControlConnectionClosed()) {
         isUnreachable = true;

@@ -1,6 +1,5 @@
 package io.fenceline.rpc.transport;
 
-import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.util.Map;
@@ -10,7 +9,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.JavaType;
 
 /**
  * Maps request types to their handlers. Registering a sealed interface registers all its records. A
@@ -24,7 +22,7 @@ public final class RequestRouter {
     CompletableFuture<? extends R> handleRequest(Q request, Caller caller);
   }
 
-  private record Route(JavaType requestType, AsyncHandler<Object, ?> handler) {}
+  private record Route(Class<?> requestType, AsyncHandler<Object, ?> handler) {}
 
   private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
@@ -61,11 +59,10 @@ public final class RequestRouter {
     long callId = request.callId();
     String type = request.type();
     return invokeHandler(request, caller)
-        .thenApply(reply -> Frame.encode(callId, Frame.REPLY, reply))
         .exceptionally(failure -> encodeFailure(callId, type, FencelineException.from(failure)));
   }
 
-  private CompletableFuture<?> invokeHandler(Frame request, Caller caller) {
+  private CompletableFuture<Frame> invokeHandler(Frame request, Caller caller) {
     Route route = routes.get(request.type());
     if (route == null) {
       return CompletableFuture.failedFuture(
@@ -73,7 +70,12 @@ public final class RequestRouter {
               ErrorCode.UNAVAILABLE, "The node has no handler for " + request.type()));
     }
     try {
-      return route.handler().handleRequest(request.decodeBody(route.requestType()), caller);
+      RequestCodecs codecs = RequestCodecs.of(route.requestType());
+      long callId = request.callId();
+      return route
+          .handler()
+          .handleRequest(request.decodeBody(codecs.request()), caller)
+          .thenApply(reply -> Frame.encode(callId, Frame.REPLY, reply, codecs.reply()));
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -84,7 +86,10 @@ public final class RequestRouter {
       LOGGER.error("Request {} failed", type, failure);
     }
     return Frame.encode(
-        callId, Frame.FAILURE, new Frame.Failure(failure.getErrorCode(), failure.getMessage()));
+        callId,
+        Frame.FAILURE,
+        new Frame.Failure(failure.getErrorCode(), failure.getMessage()),
+        Frame.Failure.CODEC);
   }
 
   private void addRoutes(Class<?> requestType, AsyncHandler<Object, ?> handler) {
@@ -94,7 +99,7 @@ public final class RequestRouter {
       }
       return;
     }
-    var route = new Route(Codec.getBinaryMapper().constructType(requestType), handler);
+    var route = new Route(requestType, handler);
     Route existing = routes.putIfAbsent(requestType.getSimpleName(), route);
     if (existing != null && !existing.equals(route)) {
       throw new IllegalStateException("Two handlers for request " + requestType.getSimpleName());

@@ -90,8 +90,6 @@ public final class RpcServer implements AutoCloseable {
       connection.close("the server takes no more connections");
       return;
     }
-    Thread.ofVirtual()
-        .name("rpc-server")
-        .start(new ServerConnection(connection, router, memoryBudget)::serveRequests);
+    new ServerConnection(connection, router, memoryBudget).startReader();
   }
 }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
-/** Serves the requests of one accepted socket. Confined to that socket's reader thread. */
+/** Serves the requests of one accepted socket. Confined to that socket's {@link ReaderLoop}. */
 final class ServerConnection {
   private static final int MIN_BUDGETED_BYTE_COUNT = 1 << 20;
 
@@ -22,19 +22,19 @@ final class ServerConnection {
     this.memoryBudget = memoryBudget;
   }
 
-  void serveRequests() {
-    try {
-      Connection.Inbound inbound = connection.openAsServer();
-      var caller = new Caller(inbound.clientId(), connection.getCloseReason());
-      while (!caller.closeReason().isDone()) {
-        serveRequest(Frame.readFrom(inbound.input(), this::reserveMemory), caller);
-      }
-    } catch (IOException e) {
-      connection.close(e.toString());
-    } finally {
-      memoryBudget.release(reservedByteCount);
-      connection.close("the reader stopped");
-    }
+  void startReader() {
+    ReaderLoop.start("rpc-server", this::openConnection, this::handleReaderStop);
+  }
+
+  private ReaderLoop.FrameSource openConnection() throws IOException {
+    Connection.Inbound inbound = connection.openAsServer();
+    var caller = new Caller(inbound.clientId(), connection.getCloseReason());
+    return () -> serveRequest(connection.readFrame(inbound.input(), this::reserveMemory), caller);
+  }
+
+  private void handleReaderStop(String reason) {
+    memoryBudget.release(reservedByteCount);
+    connection.close(reason);
   }
 
   private void serveRequest(Frame request, Caller caller) throws IOException {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -88,6 +89,55 @@ class SocketTransportTest {
             .toList();
 
     assertThat(replies).extracting(CompletableFuture::join).containsOnly(0);
+  }
+
+  @Test
+  void neverBlocksSenderWhileServerDoesNotRead() throws IOException {
+    NodeCredentials credentials = createTlsCredentials();
+    Address address = startServer(credentials, 0);
+    var resumeSignal = new CompletableFuture<List<Payload>>();
+    resources.add(() -> resumeSignal.complete(List.of()));
+    server
+        .getRouter()
+        .registerAsync(
+            Echo.class, (_, _) -> CompletableFuture.completedFuture(resumeSignal.join()));
+    Transport transport = connect(credentials, address);
+    var request = new Echo(List.of(Payload.of(new byte[16 << 10])));
+
+    // The frames exceed both sockets' buffers, and the gaps keep them from counting as a burst.
+    for (int index = 0; index < 1_500; index++) {
+      transport.send(address, request);
+      LockSupport.parkNanos(100_000);
+    }
+
+    assertFails(() -> transport.call(address, request), ErrorCode.TIMEOUT, "No reply to Echo");
+  }
+
+  @Test
+  void keepsOrderWhenBusyConnectionMovesToPlatformThread() {
+    Address address = startServer(PLAIN, 0);
+    var arrivalCount = new AtomicInteger();
+    var platformArrivalCount = new AtomicInteger();
+    server
+        .getRouter()
+        .registerAsync(
+            Append.class,
+            (_, _) -> {
+              platformArrivalCount.addAndGet(Thread.currentThread().isVirtual() ? 0 : 1);
+              return CompletableFuture.completedFuture(arrivalCount.getAndIncrement());
+            });
+    Transport transport = connect(PLAIN, address);
+    List<CompletableFuture<Integer>> replies = new ArrayList<>();
+
+    await()
+        .pollInSameThread()
+        .until(() -> {
+          IntStream.range(0, 100).forEach(_ -> replies.add(transport.send(address, new Append(0))));
+          return platformArrivalCount.get() > 0;
+        });
+
+    assertThat(replies.stream().map(CompletableFuture::join).toList())
+        .isEqualTo(IntStream.range(0, replies.size()).boxed().toList());
   }
 
   @Test
