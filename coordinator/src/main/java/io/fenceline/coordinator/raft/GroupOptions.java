@@ -11,9 +11,6 @@ import java.nio.file.Path;
 
 /** JRaft's settings for one group; journal/raft-adapter.md gives the reasons. */
 final class GroupOptions extends NodeOptions {
-  /** Below the capacity of JRaft's ring buffers, so that they never fill. */
-  static final int MAX_PENDING_REQUEST_COUNT = 4_096;
-
   // These timers are only the fallback: GroupSupervisor detects a lost leader sooner and cheaper.
   private static final int ELECTION_TIMEOUT_MILLIS = 3_000;
   private static final int HEARTBEAT_INTERVAL_MILLIS = 1_000;
@@ -54,8 +51,8 @@ final class GroupOptions extends NodeOptions {
     RaftOptions raft = getRaftOptions();
     raft.setElectionHeartbeatFactor(ELECTION_TIMEOUT_MILLIS / HEARTBEAT_INTERVAL_MILLIS);
     raft.setMaxElectionDelayMs(500);
-    raft.setApplyBatch(256);
-    raft.setDisruptorBufferSize(2 * MAX_PENDING_REQUEST_COUNT);
+
+    raft.setDisruptorBufferSize(4_096);
     raft.setMaxByteCountPerRpc(1 << 20);
     raft.setMaxAppendBufferSize(1 << 20);
     raft.setMaxReplicatorInflightMsgs(32);

@@ -14,4 +14,5 @@ record HostResources(
     RaftDirectory directory,
     LogDatabase logDatabase,
     Transport transport,
+    LeadershipCheck leadershipCheck,
     TimeSource clock) {}

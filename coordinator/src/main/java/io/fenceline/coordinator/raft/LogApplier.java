@@ -17,12 +17,13 @@ import io.fenceline.coordinator.state.Replica;
 import io.fenceline.coordinator.state.StateMachine;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -37,8 +38,12 @@ import org.slf4j.LoggerFactory;
  */
 final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogApplier.class);
-  private static final int MAX_BATCH_ENTRY_COUNT = 256;
+  private static final int MAX_BATCH_COMMAND_COUNT = 256;
   private static final int HALT_EXIT_CODE = 70;
+
+  /** {@code reply} is null unless this replica proposed the command. */
+  private record Committed<C>(
+      LoggedCommand<C> command, @Nullable CompletableFuture<Object> reply) {}
 
   private final GroupDefinition<C, M> definition;
   private final Path stateDirectory;
@@ -47,6 +52,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   private final Replica<C, M> replica;
   private RocksKeyValueStore store;
   private volatile LogPosition snapshotPosition = LogPosition.EMPTY;
+  private final AtomicLong appliedCommandCount = new AtomicLong();
   private volatile long leaderTerm;
   private volatile boolean isStarted;
 
@@ -70,6 +76,11 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   /** Returns the position of the last snapshot that was loaded. */
   LogPosition getSnapshotPosition() {
     return snapshotPosition;
+  }
+
+  /** Returns the number of commands that this process has applied. */
+  long getAppliedCommandCount() {
+    return appliedCommandCount.get();
   }
 
   /** Returns the term in which this replica leads, or 0. */
@@ -106,7 +117,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   }
 
   void createCheckpoint(Path checkpoint) {
-    runExclusively(() -> flushStore().createCheckpoint(checkpoint));
+    Futures.await(callExclusively(() -> flushStore().startCheckpoint(checkpoint)));
   }
 
   void closeStore() {
@@ -115,16 +126,25 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
 
   @Override
   public void onApply(Iterator entries) {
-    while (entries.hasNext()) {
-      List<Runnable> completions = new ArrayList<>();
-      runOrHalt(() -> {
-        for (int count = 0; count < MAX_BATCH_ENTRY_COUNT && entries.hasNext(); count++) {
-          applyEntry(entries.getData().duplicate(), (Proposal) entries.done(), completions);
-          entries.next();
+    List<Committed<C>> batch = new ArrayList<>();
+    try {
+      for (; entries.hasNext(); entries.next()) {
+        var proposal = (Proposal) entries.done();
+        List<LoggedCommand<C>> commands =
+            LoggedCommand.decodeEntry(entries.getData().duplicate(), definition.commandType());
+        for (int index = 0; index < commands.size(); index++) {
+          if (batch.size() == MAX_BATCH_COMMAND_COUNT) {
+            applyBatch(batch);
+            batch.clear();
+          }
+          batch.add(
+              new Committed<>(
+                  commands.get(index), proposal == null ? null : proposal.replies().get(index)));
         }
-        replica.finishBatch();
-      });
-      completions.forEach(Runnable::run);
+      }
+      applyBatch(batch);
+    } catch (RuntimeException | Error e) {
+      haltProcess(e);
     }
   }
 
@@ -144,13 +164,14 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    try {
-      runExclusively(
-          () -> RaftSnapshots.addCheckpoint(writer, writer.getCurrentMeta(), flushStore()));
-      done.run(Status.OK());
-    } catch (StorageException | UncheckedIOException e) {
-      haltProcess(e);
-    }
+    runOrHalt(() ->
+        RaftSnapshots.addCheckpoint(writer, writer.getCurrentMeta(), flushStore())
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                haltProcess(failure);
+              }
+              done.run(Status.OK());
+            }));
   }
 
   @Override
@@ -193,17 +214,27 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
     return store;
   }
 
-  private void applyEntry(
-      ByteBuffer data, @Nullable Proposal proposal, List<Runnable> completions) {
-    LoggedCommand<C> entry = LoggedCommand.decode(data, definition.commandType());
+  /** Sends the replies after releasing the lock. */
+  private void applyBatch(List<Committed<C>> batch) {
+    List<Runnable> completions = new ArrayList<>();
+    runOrHalt(() -> {
+      batch.forEach(committed -> applyCommand(committed, completions));
+      replica.finishBatch();
+    });
+    appliedCommandCount.addAndGet(batch.size());
+    completions.forEach(Runnable::run);
+  }
+
+  private void applyCommand(Committed<C> committed, List<Runnable> completions) {
+    CompletableFuture<Object> reply = committed.reply();
     try {
-      Object reply = replica.applyEntry(entry);
-      if (proposal != null) {
-        completions.add(() -> proposal.reply().complete(reply));
+      Object result = replica.applyEntry(committed.command());
+      if (reply != null) {
+        completions.add(() -> reply.complete(result));
       }
     } catch (FencelineException rejection) {
-      if (proposal != null) {
-        completions.add(() -> proposal.reply().completeExceptionally(rejection));
+      if (reply != null) {
+        completions.add(() -> reply.completeExceptionally(rejection));
       }
     }
   }

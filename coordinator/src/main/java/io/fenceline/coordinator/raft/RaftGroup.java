@@ -1,7 +1,5 @@
 package io.fenceline.coordinator.raft;
 
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.entity.Task;
 import io.fenceline.coordinator.state.GroupListener;
 import io.fenceline.coordinator.state.LoggedCommand;
@@ -11,26 +9,26 @@ import io.fenceline.coordinator.state.StateMachine;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import java.nio.ByteBuffer;
+import io.fenceline.rpc.transport.Address;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a {@link ReplicatedGroup} on SOFAJRaft: its proposals and reads. Thread-safe. */
 public final class RaftGroup<C, M extends StateMachine<C>> implements ReplicatedGroup<C, M> {
-  private static final int MAX_ENTRY_BYTE_COUNT = 16 << 20;
-  private static final long READ_TIMEOUT_MILLIS = 5_000;
-
   private final GroupId groupId;
   private final LogApplier<C, M> applier;
   private final Replica<C, M> replica;
   private final RaftMember member;
-  private final Semaphore proposalPermits = new Semaphore(GroupOptions.MAX_PENDING_REQUEST_COUNT);
-  private final ReadBatcher readBatcher = new ReadBatcher(this::confirmLeadership);
+  private final HostResources host;
+  private final ProposalQueue proposals;
 
   RaftGroup(GroupDefinition<C, M> definition, HostResources host) {
+    this.host = host;
     groupId = definition.groupId();
+    proposals = new ProposalQueue(groupId, this::appendEntry);
     applier =
         new LogApplier<>(
             definition,
@@ -58,22 +56,28 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
   @Override
   public CompletableFuture<Object> propose(C command) {
     return isLeader()
-        ? appendEntry(command)
+        ? logCommand(command)
         : CompletableFuture.failedFuture(createNotLeaderError());
   }
 
+  /**
+   * Needs no commit index: only leaders reply, each after applying, and this one applied the
+   * entries of earlier terms before it started leading.
+   */
   @Override
   public <R> CompletableFuture<R> read(Query<M, R> query) {
+    long term = applier.getLeaderTerm();
     if (!isLeader()) {
       return CompletableFuture.failedFuture(createNotLeaderError());
     }
-    return readBatcher.scheduleRead(() ->
-        readLocal((machine, now) -> {
-          if (!isLeader()) {
-            throw createNotLeaderError();
-          }
-          return query.execute(machine, now);
-        }));
+    return confirmTerm(term)
+        .thenApply(isConfirmed ->
+            readLocal((machine, now) -> {
+              if (!isConfirmed || !isLeader()) {
+                throw createNotLeaderError();
+              }
+              return query.execute(machine, now);
+            }));
   }
 
   @Override
@@ -91,52 +95,26 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
     applier.runExclusively(() -> replica.addListener(listener));
   }
 
-  private CompletableFuture<Object> appendEntry(@Nullable C command) {
-    byte[] entry = new LoggedCommand<>(replica.getCurrentTime(), command).encode();
-    if (entry.length > MAX_ENTRY_BYTE_COUNT) {
-      return CompletableFuture.failedFuture(
-          new FencelineException(
-              ErrorCode.LIMIT_EXCEEDED,
-              "A command of %d bytes exceeds the limit of %d"
-                  .formatted(entry.length, MAX_ENTRY_BYTE_COUNT)));
-    }
-    if (!proposalPermits.tryAcquire()) {
-      return CompletableFuture.failedFuture(
-          new FencelineException(
-              ErrorCode.OVERLOADED,
-              "Group %s has %d pending commands"
-                  .formatted(groupId, GroupOptions.MAX_PENDING_REQUEST_COUNT)));
-    }
-    var proposal = new Proposal(groupId, new CompletableFuture<>());
-    proposal.reply().whenComplete((_, _) -> proposalPermits.release());
-    try {
-      member.getNode().apply(new Task(ByteBuffer.wrap(entry), proposal, applier.getLeaderTerm()));
-    } catch (IllegalStateException shuttingDown) {
-      proposal.reply().completeExceptionally(createNotLeaderError());
-    }
-    return proposal.reply();
+  private CompletableFuture<Object> logCommand(@Nullable C command) {
+    return proposals.addCommand(
+        new LoggedCommand<>(replica.getCurrentTime(), command).encode(), applier.getLeaderTerm());
   }
 
-  /** Completes once a quorum has confirmed the leadership and the commit index is applied. */
-  private CompletableFuture<Long> confirmLeadership() {
-    var readIndex = new CompletableFuture<Long>();
-    var done =
-        new ReadIndexClosure(READ_TIMEOUT_MILLIS) {
-          @Override
-          public void run(Status status, long index, byte[] context) {
-            if (status.isOk()) {
-              readIndex.complete(index);
-            } else {
-              readIndex.completeExceptionally(createNotLeaderError());
-            }
-          }
-        };
+  private void appendEntry(Task task) {
     try {
-      member.getNode().readIndex(new byte[0], done);
-    } catch (IllegalStateException shuttingDown) {
-      readIndex.completeExceptionally(createNotLeaderError());
+      member.getNode().apply(task);
+    } catch (IllegalStateException _) {
+      // The node is shutting down, and has failed the task's proposal.
     }
-    return readIndex;
+  }
+
+  private CompletableFuture<Boolean> confirmTerm(long term) {
+    List<Address> peers = new ArrayList<>(member.listMembers());
+    int requiredCount = peers.size() / 2 + 1;
+    if (peers.remove(host.address()) && member.getKnownTerm() == term) {
+      requiredCount--;
+    }
+    return host.leadershipCheck().confirmTerm(groupId, term, peers, requiredCount);
   }
 
   /** After a forced recovery, the new token epoch is committed before any request is served. */
@@ -145,7 +123,7 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
       applier.startLeading(term);
       return;
     }
-    appendEntry(null)
+    logCommand(null)
         .thenRun(() -> {
           member.getMetaStorage().setTokenEpochPending(false);
           applier.startLeading(term);

@@ -38,6 +38,7 @@ public final class RaftHost implements AutoCloseable {
 
   private final HostResources resources;
   private final SocketTransport transport;
+  private final SocketTransport readTransport;
   private final PeerMonitor peers;
   private final Map<GroupId, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
   private @Nullable PeriodicTask supervisor;
@@ -52,9 +53,19 @@ public final class RaftHost implements AutoCloseable {
     var clock = new ClusterClock(context.getTimeSource());
     // Separate connections keep Raft messages from queueing behind this node's other requests.
     transport = new SocketTransport(context.getCredentials());
+    // Reads run on the threads that receive their confirmations, so those have connections too.
+    readTransport = new SocketTransport(context.getCredentials());
+    var leadershipCheck =
+        new LeadershipCheck(peer -> readTransport.send(peer, new LeadershipCheck.GetTerms()));
     resources =
         new HostResources(
-            context.getNodeInfo().address(), founders, directory, logDatabase, transport, clock);
+            context.getNodeInfo().address(),
+            founders,
+            directory,
+            logDatabase,
+            transport,
+            leadershipCheck,
+            clock);
     peers = new PeerMonitor(resources, clock, this::listMembers);
   }
 
@@ -132,6 +143,7 @@ public final class RaftHost implements AutoCloseable {
     }
     runInParallel(List.copyOf(groups.values()), group -> group.getMember().stopNode());
     transport.close();
+    readTransport.close();
     resources.logDatabase().close();
   }
 
@@ -198,6 +210,11 @@ public final class RaftHost implements AutoCloseable {
                   members.get(groupId.index()).getEndpoint().recordLeaderContact(caller));
           return CompletableFuture.completedFuture(Ack.INSTANCE);
         });
+    router.registerAsync(
+        LeadershipCheck.GetTerms.class,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                members.stream().map(RaftMember::getKnownTerm).toList()));
     router.register(GetLeadership.class, _ -> new Leadership(listLedGroupIds(), listMembers()));
   }
 

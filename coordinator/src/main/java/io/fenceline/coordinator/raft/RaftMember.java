@@ -42,7 +42,7 @@ public final class RaftMember {
   private final LogCopier logCopier;
 
   // Confined to the thread of GroupSupervisor.
-  private long snapshotIndex;
+  private long snapshotCommandCount;
   private long electionTerm;
   private long electionStartNanos;
 
@@ -149,6 +149,13 @@ public final class RaftMember {
         host.address(), phase, term, lastPosition, listMembers(), isLeader, hasLeader);
   }
 
+  /** Returns the answer to {@link LeadershipCheck.GetTerms}. */
+  long getKnownTerm() {
+    return gate.getPhase() == VoteGate.Phase.CLOSED
+        ? LeadershipCheck.UNKNOWN_TERM
+        : metaStorage.getTerm();
+  }
+
   void adoptTerm(long term) {
     if (term > metaStorage.getTerm()) {
       endpoint.injectTimeoutNow(term);
@@ -174,12 +181,11 @@ public final class RaftMember {
     node.transferLeadershipTo(toPeerId(successor));
   }
 
-  /** Starts a snapshot if {@code entryCount} entries were applied since the last one. */
-  void takeSnapshotIfDue(int entryCount) {
-    long appliedIndex = node.getLastAppliedLogIndex();
-    if (appliedIndex - Math.max(snapshotIndex, applier.getSnapshotPosition().index())
-        >= entryCount) {
-      snapshotIndex = appliedIndex;
+  /** Starts a snapshot if {@code commandCount} commands were applied since the last one. */
+  void takeSnapshotIfDue(int commandCount) {
+    long appliedCommandCount = applier.getAppliedCommandCount();
+    if (appliedCommandCount - snapshotCommandCount >= commandCount) {
+      snapshotCommandCount = appliedCommandCount;
       node.snapshot(_ -> {});
     }
   }

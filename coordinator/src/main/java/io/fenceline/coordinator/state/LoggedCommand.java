@@ -3,21 +3,26 @@ package io.fenceline.coordinator.state;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content of one log entry.
+ * One command of a log entry. The commands of an entry are applied, and rejected, one by one.
  *
  * @param command the state machine's command, or null for the start of a token epoch
  */
 public record LoggedCommand<C>(LogTime time, @Nullable C command) {
-  private static final byte FORMAT_VERSION = 1;
+  /** An entry of this version is one command, and also the form of each command in a batch. */
+  private static final byte COMMAND_FORMAT_VERSION = 1;
+
+  private static final byte BATCH_FORMAT_VERSION = 2;
   private static final int HEADER_BYTE_COUNT = 1 + 2 * Long.BYTES;
 
   public byte[] encode() {
     byte[] body = command == null ? new byte[0] : StateCodec.encode(command);
     return ByteBuffer.allocate(HEADER_BYTE_COUNT + body.length)
-        .put(FORMAT_VERSION)
+        .put(COMMAND_FORMAT_VERSION)
         .putLong(time.elapsedNanos())
         .putLong(time.wallNanos())
         .put(body)
@@ -27,16 +32,42 @@ public record LoggedCommand<C>(LogTime time, @Nullable C command) {
   /** Consumes the remaining bytes of {@code buffer}. */
   public static <C> LoggedCommand<C> decode(ByteBuffer buffer, Class<C> commandType) {
     byte formatVersion = buffer.get();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != COMMAND_FORMAT_VERSION) {
       throw new FencelineException(
           ErrorCode.UNSUPPORTED_FORMAT,
-          "A log entry has format_version=%d; this release reads %d"
-              .formatted(formatVersion, FORMAT_VERSION));
+          "A log entry has format_version=%d; this release reads %d and %d"
+              .formatted(formatVersion, COMMAND_FORMAT_VERSION, BATCH_FORMAT_VERSION));
     }
     var time = new LogTime(buffer.getLong(), buffer.getLong());
     byte[] body = new byte[buffer.remaining()];
     buffer.get(body);
     return new LoggedCommand<>(
         time, body.length == 0 ? null : StateCodec.decode(body, commandType));
+  }
+
+  /** Returns the data of an entry that holds {@code commands}, each from {@link #encode}. */
+  public static ByteBuffer joinEntry(List<byte[]> commands) {
+    int byteCount = 1;
+    for (byte[] command : commands) {
+      byteCount += Integer.BYTES + command.length;
+    }
+    ByteBuffer entry = ByteBuffer.allocate(byteCount).put(BATCH_FORMAT_VERSION);
+    commands.forEach(command -> entry.putInt(command.length).put(command));
+    return entry.flip();
+  }
+
+  /** Consumes an entry's data, and returns its commands. */
+  public static <C> List<LoggedCommand<C>> decodeEntry(ByteBuffer entry, Class<C> commandType) {
+    if (entry.get(entry.position()) != BATCH_FORMAT_VERSION) {
+      return List.of(decode(entry, commandType));
+    }
+    entry.get();
+    List<LoggedCommand<C>> commands = new ArrayList<>();
+    while (entry.hasRemaining()) {
+      int byteCount = entry.getInt();
+      commands.add(decode(entry.slice(entry.position(), byteCount), commandType));
+      entry.position(entry.position() + byteCount);
+    }
+    return commands;
   }
 }

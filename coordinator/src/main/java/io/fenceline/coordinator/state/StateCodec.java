@@ -1,83 +1,44 @@
 package io.fenceline.coordinator.state;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-import io.fenceline.core.BlobId;
-import io.fenceline.core.BlobRef;
-import io.fenceline.core.Codec;
-import io.fenceline.core.ContentHash;
-import io.fenceline.rpc.blob.Receipt;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.gate.OutputPart;
-import io.fenceline.rpc.gate.Provenance;
-import io.fenceline.rpc.gate.Publication;
-import io.fenceline.rpc.gate.WindowRange;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.core.Polymorphic;
+import io.fenceline.rpc.codec.CompactCodec;
+import io.fenceline.rpc.codec.CompactReader;
+import io.fenceline.rpc.codec.CompactWriter;
+import java.util.Arrays;
 import java.util.List;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.databind.DeserializationContext;
-import tools.jackson.databind.ObjectMapper;
-import tools.jackson.databind.SerializationContext;
-import tools.jackson.databind.ValueDeserializer;
-import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.cfg.MapperBuilder;
-import tools.jackson.databind.module.SimpleModule;
 
 /**
- * The encoding of log entries and stored state: {@link Codec}'s CBOR, except that a hash is 32
- * bytes and the records in every commit are arrays. New components of those must come last.
- * Thread-safe.
+ * The encoding of logged commands and stored values: a marker byte and the {@link CompactCodec}
+ * form. It is positional, so a stored record's new components must come last. Thread-safe.
  */
 final class StateCodec {
-  private static final List<Class<?>> ARRAY_RECORD_TYPES =
-      List.of(
-          BlobId.class,
-          BlobRef.class,
-          Receipt.class,
-          StagedBlob.class,
-          Lease.class,
-          WindowRange.class,
-          InputState.class,
-          OutputPart.class,
-          Provenance.class,
-          Publication.class);
-  private static final ObjectMapper MAPPER = buildMapper();
+  /** No CBOR value starts with this byte, which tells format version 2 from version 1. */
+  private static final byte MARKER = (byte) 0xff;
+
+  private static final ClassValue<CompactCodec> CODECS =
+      new ClassValue<>() {
+        @Override
+        protected CompactCodec computeValue(Class<?> type) {
+          return CompactCodec.of(
+              Arrays.stream(type.getInterfaces())
+                  .filter(supertype -> supertype.isAnnotationPresent(Polymorphic.class))
+                  .findFirst()
+                  .orElse(type));
+        }
+      };
 
   private StateCodec() {}
 
   static byte[] encode(Object value) {
-    return MAPPER.writeValueAsBytes(value);
+    var writer = new CompactWriter();
+    writer.writeByte(MARKER);
+    CODECS.get(value.getClass()).writeValue(writer, value);
+    return writer.toBytes();
   }
 
   static <T> T decode(byte[] bytes, Class<T> type) {
-    return MAPPER.readValue(bytes, type);
-  }
-
-  private static ObjectMapper buildMapper() {
-    MapperBuilder<?, ?> builder = Codec.getBinaryMapper().rebuild();
-    builder.addModule(
-        new SimpleModule("binary-hashes")
-            .addSerializer(ContentHash.class, new HashSerializer())
-            .addDeserializer(ContentHash.class, new HashDeserializer()));
-    for (Class<?> type : ARRAY_RECORD_TYPES) {
-      builder.withConfigOverride(
-          type, override -> override.setFormat(JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY)));
-    }
-    return builder.build();
-  }
-
-  private static final class HashSerializer extends ValueSerializer<ContentHash> {
-    @Override
-    public void serialize(ContentHash hash, JsonGenerator generator, SerializationContext context) {
-      generator.writeBinary(hash.toBytes());
-    }
-  }
-
-  private static final class HashDeserializer extends ValueDeserializer<ContentHash> {
-    @Override
-    public ContentHash deserialize(JsonParser parser, DeserializationContext context) {
-      return ContentHash.fromBytes(parser.getBinaryValue());
-    }
+    return bytes[0] == MARKER
+        ? type.cast(CODECS.get(type).readValue(new CompactReader(bytes, 1, List.of())))
+        : CborStateDecoder.decode(bytes, type);
   }
 }

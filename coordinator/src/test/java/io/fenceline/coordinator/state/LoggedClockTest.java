@@ -37,10 +37,10 @@ class LoggedClockTest {
   @Test
   void refusesEntryOfUnknownFormatVersion() {
     byte[] entry = new LoggedCommand<>(LogTime.ZERO, "a").encode();
-    entry[0] = 2;
+    entry[0] = 3;
 
-    assertThatThrownBy(() -> LoggedCommand.decode(ByteBuffer.wrap(entry), String.class))
-        .hasMessageContaining("format_version=2");
+    assertThatThrownBy(() -> LoggedCommand.decodeEntry(ByteBuffer.wrap(entry), String.class))
+        .hasMessageContaining("format_version=3");
   }
 
   private LogTime logEntry() {

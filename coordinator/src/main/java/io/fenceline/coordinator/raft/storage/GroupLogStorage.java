@@ -14,16 +14,25 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.GroupId;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** One group's Raft log in the {@link LogDatabase}. One thread writes; any thread reads. */
 public final class GroupLogStorage implements LogStorage {
   private static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
 
+  private static final int RECENT_ENTRY_COUNT = 8;
+  private static final int MAX_RECENT_ENTRY_BYTE_COUNT = 256 << 10;
+
   private final LogDatabase database;
   private final Key entries;
   private final Key configurations;
   private final Key firstIndexKey;
+
+  /** JRaft drops an entry once it is applied, and then reads it for its term at the next append. */
+  private final AtomicReferenceArray<@Nullable LogEntry> recentEntries =
+      new AtomicReferenceArray<>(RECENT_ENTRY_COUNT);
+
   private volatile long firstIndex;
   private volatile LogPosition lastPosition;
 
@@ -73,6 +82,10 @@ public final class GroupLogStorage implements LogStorage {
 
   @Override
   public @Nullable LogEntry getEntry(long index) {
+    LogEntry recent = recentEntries.get(Math.floorMod(index, RECENT_ENTRY_COUNT));
+    if (recent != null && recent.getId().getIndex() == index) {
+      return recent;
+    }
     return database.find(entries.add(index)).map(CODEC.decoder()::decode).orElse(null);
   }
 
@@ -99,6 +112,7 @@ public final class GroupLogStorage implements LogStorage {
         }
       }
     });
+    newEntries.forEach(this::cacheEntry);
     if (!newEntries.isEmpty()) {
       lastPosition = getPosition(newEntries.getLast());
     }
@@ -123,7 +137,16 @@ public final class GroupLogStorage implements LogStorage {
     return true;
   }
 
+  private void cacheEntry(LogEntry entry) {
+    if (entry.getData() == null || entry.getData().remaining() <= MAX_RECENT_ENTRY_BYTE_COUNT) {
+      recentEntries.set(Math.floorMod(entry.getId().getIndex(), RECENT_ENTRY_COUNT), entry);
+    }
+  }
+
   private void deleteEntries(long fromIndex, long toIndex, long newFirstIndex) {
+    for (int slotIndex = 0; slotIndex < RECENT_ENTRY_COUNT; slotIndex++) {
+      recentEntries.set(slotIndex, null);
+    }
     database.writeDurably(batch -> {
       for (Key table : List.of(entries, configurations)) {
         batch.deleteRange(table.add(fromIndex).getBytes(), table.add(toIndex).getBytes());

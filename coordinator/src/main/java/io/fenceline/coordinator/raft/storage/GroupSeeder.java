@@ -45,7 +45,7 @@ public final class GroupSeeder {
               .setLastIncludedTerm(TERM)
               .addAllPeers(members.stream().map(Address::toString).toList())
               .build();
-      RaftSnapshots.addCheckpoint(writer, meta, store);
+      RaftSnapshots.addCheckpoint(writer, meta, store).join();
       writer.saveMeta(meta);
     }
     try (var database = new LogDatabase(directory.getLogDirectory(), false)) {

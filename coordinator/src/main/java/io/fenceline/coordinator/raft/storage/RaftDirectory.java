@@ -15,7 +15,11 @@ import java.util.stream.Stream;
 /** The layout of a coordinator's replicated state on disk; see docs/formats/coordinator.md. */
 public final class RaftDirectory {
 
-  private static final String FORMAT_VERSION = "1";
+  private static final String FORMAT_VERSION = "2";
+
+  /** Its entries and values are read as they are, so an upgrade changes only the version file. */
+  private static final String PREVIOUS_FORMAT_VERSION = "1";
+
   private static final String QUARANTINE_PREFIX = "raft.corrupt-";
 
   private final Path dataDirectory;
@@ -29,9 +33,7 @@ public final class RaftDirectory {
       Files.createDirectories(root);
       DurableFiles.syncPath(dataDirectory);
       if (!Files.exists(getVersionFile())) {
-        DurableFiles.writeAtomically(
-            getVersionFile(),
-            (FORMAT_VERSION + " " + FORMAT_VERSION).getBytes(StandardCharsets.UTF_8));
+        writeVersionFile();
       }
       RocksDatabases.loadLibrary(dataDirectory);
     } catch (IOException e) {
@@ -104,13 +106,28 @@ public final class RaftDirectory {
     if (copies.stream().allMatch(FORMAT_VERSION::equals)) {
       return;
     }
+    if (copies.stream().allMatch(PREVIOUS_FORMAT_VERSION::equals)) {
+      writeVersionFile();
+      return;
+    }
     if (copies.size() != 2 || !copies.getFirst().equals(copies.getLast())) {
       throw new StorageException("%s is damaged".formatted(getVersionFile()), true, null);
     }
     throw new FencelineException(
         ErrorCode.UNSUPPORTED_FORMAT,
-        "%s is '%s'; this release reads %s"
-            .formatted(getVersionFile(), copies.getFirst(), FORMAT_VERSION));
+        "%s is '%s'; this release reads %s and %s"
+            .formatted(
+                getVersionFile(), copies.getFirst(), PREVIOUS_FORMAT_VERSION, FORMAT_VERSION));
+  }
+
+  private void writeVersionFile() {
+    try {
+      DurableFiles.writeAtomically(
+          getVersionFile(),
+          (FORMAT_VERSION + " " + FORMAT_VERSION).getBytes(StandardCharsets.UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Path getVersionFile() {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,10 +28,14 @@ public final class RaftSnapshots {
 
   private RaftSnapshots() {}
 
-  public static void addCheckpoint(
+  /** Starts adding the current content of {@code store}. */
+  public static CompletableFuture<?> addCheckpoint(
       SnapshotWriter writer, SnapshotMeta meta, RocksKeyValueStore store) {
     Path checkpoint = Path.of(writer.getPath(), CHECKPOINT_NAME);
-    store.createCheckpoint(checkpoint);
+    return store.startCheckpoint(checkpoint).thenRun(() -> addFiles(writer, meta, checkpoint));
+  }
+
+  private static void addFiles(SnapshotWriter writer, SnapshotMeta meta, Path checkpoint) {
     for (Path file : RaftDirectory.listFiles(checkpoint)) {
       LocalFileMeta.Builder fileMeta = LocalFileMeta.newBuilder();
       if (!file.toString().endsWith(".sst")) {

@@ -40,6 +40,9 @@ final class RocksDatabases {
         .setMaxWriteBufferNumber(4)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setAllowFAllocate(false)
+        // Writers that share an fsync sleep until it ends, instead of spinning.
+        .setEnableWriteThreadAdaptiveYield(false)
+        .setAllowConcurrentMemtableWrite(false)
         .setAvoidFlushDuringShutdown(true)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(2)

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -34,7 +36,9 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private final Options options =
       RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT)
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
-          .setLevel0FileNumCompactionTrigger(10);
+          .setLevel0FileNumCompactionTrigger(10)
+          .setMemtableWholeKeyFiltering(true)
+          .setMemtablePrefixBloomSizeRatio(0.01);
 
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final WritePipeline pipeline = new WritePipeline(this::writeBatch);
@@ -55,14 +59,18 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     database = RocksDatabases.openVerified(options, directory);
   }
 
-  /** Writes a durable copy into the new directory {@code checkpoint}, sharing immutable files. */
-  public void createCheckpoint(Path checkpoint) {
-    pipeline.drainWrites();
-    try (Checkpoint writer = Checkpoint.create(getDatabase())) {
-      writer.createCheckpoint(checkpoint.toString());
-    } catch (RocksDBException e) {
-      throw RocksDatabases.describeFailure(directory, e);
-    }
+  /**
+   * Starts writing a durable copy of the current content into the new directory {@code checkpoint},
+   * sharing immutable files. The store can be used meanwhile.
+   */
+  public CompletableFuture<?> startCheckpoint(Path checkpoint) {
+    return pipeline.runAfterWrites(() -> {
+      try (Checkpoint writer = Checkpoint.create(getDatabase())) {
+        writer.createCheckpoint(checkpoint.toString());
+      } catch (RocksDBException e) {
+        throw RocksDatabases.describeFailure(directory, e);
+      }
+    });
   }
 
   @Override
@@ -90,32 +98,39 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void scan(byte[] fromKey, byte[] toKey, Predicate<Entry> visitor) {
-    pipeline.drainWrites();
+    if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
+      return;
+    }
     // The bound keeps the iterator from stepping over deleted keys beyond the range.
     try (var bound = new Slice(toKey);
         ReadOptions readOptions = new ReadOptions().setIterateUpperBound(bound);
         RocksIterator iterator = getDatabase().newIterator(readOptions)) {
       iterator.seek(fromKey);
-      while (iterator.isValid() && visitor.test(new Entry(iterator.key(), iterator.value()))) {
-        iterator.next();
+      EntryCursor cursor =
+          pipeline.applyWrites(
+              new StoredCursor(iterator, iterator::next),
+              batch -> batch.subMap(fromKey, true, toKey, false));
+      Entry entry = cursor.readEntry();
+      while (entry != null && visitor.test(entry)) {
+        entry = cursor.readEntry();
       }
-      iterator.status();
-    } catch (RocksDBException e) {
-      throw RocksDatabases.describeFailure(directory, e);
     }
   }
 
   @Override
   public @Nullable Entry findFloor(byte[] minKey, byte[] maxKey) {
-    pipeline.drainWrites();
+    if (Arrays.compareUnsigned(minKey, maxKey) > 0) {
+      return null;
+    }
     try (var bound = new Slice(minKey);
         ReadOptions readOptions = new ReadOptions().setIterateLowerBound(bound);
         RocksIterator iterator = getDatabase().newIterator(readOptions)) {
       iterator.seekForPrev(maxKey);
-      iterator.status();
-      return iterator.isValid() ? new Entry(iterator.key(), iterator.value()) : null;
-    } catch (RocksDBException e) {
-      throw RocksDatabases.describeFailure(directory, e);
+      return pipeline
+          .applyWrites(
+              new StoredCursor(iterator, iterator::prev),
+              batch -> batch.subMap(minKey, true, maxKey, true).descendingMap())
+          .readEntry();
     }
   }
 
@@ -163,6 +178,35 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       } else {
         Files.copy(file, copy);
       }
+    }
+  }
+
+  /** Reads a positioned iterator, which {@code step} advances. */
+  private final class StoredCursor implements EntryCursor {
+    private final RocksIterator iterator;
+    private final Runnable step;
+    private boolean isStarted;
+
+    StoredCursor(RocksIterator iterator, Runnable step) {
+      this.iterator = iterator;
+      this.step = step;
+    }
+
+    @Override
+    public @Nullable Entry readEntry() {
+      if (isStarted) {
+        step.run();
+      }
+      isStarted = true;
+      if (iterator.isValid()) {
+        return new Entry(iterator.key(), iterator.value());
+      }
+      try {
+        iterator.status();
+      } catch (RocksDBException e) {
+        throw RocksDatabases.describeFailure(directory, e);
+      }
+      return null;
     }
   }
 }

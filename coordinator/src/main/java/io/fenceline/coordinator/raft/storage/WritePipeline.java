@@ -1,21 +1,25 @@
 package io.fenceline.coordinator.raft.storage;
 
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a store's writes off the thread that applies the log. One batch fills while the previous
- * one is written in the background, so writes reach the database in order. Not thread-safe.
+ * Moves a store's writes and checkpoints off the thread that applies the log. One batch fills while
+ * the previous one is written in the background, so writes reach the database in order. Reads see
+ * both batches, and a write waits only if the open batch is full. Not thread-safe.
  */
 final class WritePipeline {
-  private static final int BATCH_KEY_COUNT = 256;
+  private static final int MIN_BATCH_KEY_COUNT = 512;
+  private static final long MAX_BATCH_BYTE_COUNT = 16 << 20;
+  private static final int HEAP_BYTES_PER_KEY = 100;
   private static final Executor EXECUTOR =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("state-writer").factory());
 
@@ -23,9 +27,10 @@ final class WritePipeline {
   record Write(byte[] key, byte @Nullable [] value) {}
 
   private final Consumer<Collection<Write>> writer;
-  private Map<ByteBuffer, Write> openBatch = new HashMap<>();
-  private Map<ByteBuffer, Write> submittedBatch = Map.of();
-  private CompletableFuture<?> submittedWrite = CompletableFuture.completedFuture(true);
+  private NavigableMap<byte[], Write> openBatch = createBatch();
+  private NavigableMap<byte[], Write> submittedBatch = createBatch();
+  private long openByteCount;
+  private CompletableFuture<?> backgroundWork = CompletableFuture.completedFuture(true);
 
   WritePipeline(Consumer<Collection<Write>> writer) {
     this.writer = writer;
@@ -33,34 +38,53 @@ final class WritePipeline {
 
   /** Returns the key's last write, or null if the database is known to have it. */
   @Nullable Write findWrite(byte[] key) {
-    ByteBuffer wrappedKey = ByteBuffer.wrap(key);
-    Write write = openBatch.get(wrappedKey);
-    return write != null ? write : submittedBatch.get(wrappedKey);
+    Write write = openBatch.get(key);
+    return write != null ? write : submittedBatch.get(key);
   }
 
+  /**
+   * Returns {@code storedEntries} with both batches applied. {@code selector} gives a batch's view
+   * with the key range and the order of {@code storedEntries}.
+   */
+  EntryCursor applyWrites(
+      EntryCursor storedEntries, UnaryOperator<NavigableMap<byte[], Write>> selector) {
+    return new OverlayCursor(
+        selector.apply(openBatch),
+        new OverlayCursor(selector.apply(submittedBatch), storedEntries));
+  }
+
+  /** After a failure in the background, the next submission of a batch throws. */
   void addWrite(byte[] key, byte @Nullable [] value) {
-    openBatch.put(ByteBuffer.wrap(key), new Write(key, value));
-    if (openBatch.size() >= BATCH_KEY_COUNT) {
-      submittedWrite.join();
-      Map<ByteBuffer, Write> batch = openBatch;
-      submittedBatch = batch;
-      openBatch = HashMap.newHashMap(BATCH_KEY_COUNT);
-      submittedWrite = CompletableFuture.runAsync(() -> writer.accept(batch.values()), EXECUTOR);
+    openBatch.put(key, new Write(key, value));
+    openByteCount += HEAP_BYTES_PER_KEY + key.length + (value == null ? 0 : value.length);
+    if (openByteCount >= MAX_BATCH_BYTE_COUNT
+        || (openBatch.size() >= MIN_BATCH_KEY_COUNT && backgroundWork.isDone())) {
+      submitBatch();
     }
   }
 
-  /** Returns once the database has every write. After a failed batch, every call throws. */
-  void drainWrites() {
-    submittedWrite.join();
-    submittedBatch = Map.of();
-    if (!openBatch.isEmpty()) {
-      writer.accept(openBatch.values());
-      openBatch.clear();
-    }
+  /** Runs {@code action} in the background, while the database has exactly the earlier writes. */
+  CompletableFuture<?> runAfterWrites(Runnable action) {
+    submitBatch();
+    backgroundWork = backgroundWork.thenRunAsync(action, EXECUTOR);
+    return backgroundWork;
   }
 
-  /** Waits for the background write, whatever its outcome, so that the database can be closed. */
+  /** Waits for the background work, whatever its outcome, so that the database can be closed. */
   void awaitIdle() {
-    submittedWrite.handle((_, _) -> true).join();
+    backgroundWork.handle((_, _) -> true).join();
+  }
+
+  private void submitBatch() {
+    backgroundWork.join();
+    Collection<Write> writes = openBatch.values();
+    submittedBatch = openBatch;
+    openBatch = createBatch();
+    openByteCount = 0;
+    backgroundWork = CompletableFuture.runAsync(() -> writer.accept(writes), EXECUTOR);
+  }
+
+  private static NavigableMap<byte[], Write> createBatch() {
+    return new TreeMap<>(Arrays::compareUnsigned);
   }
 }

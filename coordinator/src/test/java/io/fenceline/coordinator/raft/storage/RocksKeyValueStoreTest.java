@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,13 +24,15 @@ class RocksKeyValueStoreTest {
   @TempDir Path directory;
 
   @Test
-  void agreesWithInMemoryStoreAfterCheckpoint() {
+  void agreesWithInMemoryStoreDuringCheckpointAndExcludesLaterWrites() {
     Path stateDirectory = new RaftDirectory(directory).getStateDirectory(GroupId.CATALOG);
     Path checkpoint = directory.resolve("checkpoint");
     var expected = new InMemoryKeyValueStore();
     try (var store = new RocksKeyValueStore(stateDirectory, null)) {
       compareRandomOperations(store, expected);
-      store.createCheckpoint(checkpoint);
+      CompletableFuture<?> completion = store.startCheckpoint(checkpoint);
+      compareRandomOperations(store, expected.createCopy());
+      completion.join();
     }
     try (var store = new RocksKeyValueStore(stateDirectory, checkpoint)) {
       compareRandomOperations(store, expected);
@@ -109,6 +112,6 @@ class RocksKeyValueStoreTest {
   }
 
   private Key createKey() {
-    return Key.of(random.nextBoolean() ? 1 : 200).add(random.nextLong(-50, 50));
+    return Key.of(random.nextBoolean() ? 1 : 200).add(random.nextLong(-200, 200));
   }
 }

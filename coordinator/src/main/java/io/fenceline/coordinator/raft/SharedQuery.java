@@ -1,0 +1,59 @@
+package io.fenceline.coordinator.raft;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares one query among concurrent callers.
+ *
+ * <p>Invariant: a caller gets the answer of a query that started after its call. At most one query
+ * is in flight. Thread-safe.
+ */
+final class SharedQuery<R> {
+  private final Supplier<CompletableFuture<R>> sender;
+  private @Nullable CompletableFuture<R> nextAnswer;
+  private boolean isInFlight;
+
+  SharedQuery(Supplier<CompletableFuture<R>> sender) {
+    this.sender = sender;
+  }
+
+  CompletableFuture<R> requestAnswer() {
+    CompletableFuture<R> answer;
+    synchronized (this) {
+      if (nextAnswer == null) {
+        nextAnswer = new CompletableFuture<>();
+      }
+      answer = nextAnswer;
+      if (isInFlight) {
+        return answer;
+      }
+      isInFlight = true;
+    }
+    startNextQuery();
+    return answer;
+  }
+
+  private void startNextQuery() {
+    CompletableFuture<R> answer;
+    synchronized (this) {
+      answer = nextAnswer;
+      nextAnswer = null;
+      isInFlight = answer != null;
+    }
+    if (answer == null) {
+      return;
+    }
+    sender
+        .get()
+        .whenComplete((value, failure) -> {
+          startNextQuery();
+          if (failure == null) {
+            answer.complete(value);
+          } else {
+            answer.completeExceptionally(failure);
+          }
+        });
+  }
+}

@@ -1,0 +1,54 @@
+package io.fenceline.coordinator.raft.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.coordinator.raft.storage.WritePipeline.Write;
+import io.fenceline.coordinator.state.KeyValueStore.Entry;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/** Merges newer writes into the entries of another cursor, which has their order. */
+final class OverlayCursor implements EntryCursor {
+  private final Comparator<? super byte[]> keyOrder;
+  private final Iterator<Write> writes;
+  private final EntryCursor olderEntries;
+  private @Nullable Write nextWrite;
+  private @Nullable Entry nextEntry;
+
+  /** An older entry is read only when it is needed, because that can cross many deleted keys. */
+  private boolean isEntryConsumed = true;
+
+  OverlayCursor(NavigableMap<byte[], Write> newerWrites, EntryCursor olderEntries) {
+    this.olderEntries = olderEntries;
+    keyOrder = requireNonNull(newerWrites.comparator());
+    writes = newerWrites.values().iterator();
+    advanceWrites();
+  }
+
+  @Override
+  public @Nullable Entry readEntry() {
+    while (true) {
+      if (isEntryConsumed) {
+        nextEntry = olderEntries.readEntry();
+      }
+      Write write = nextWrite;
+      Entry entry = nextEntry;
+      int order =
+          write == null ? 1 : entry == null ? -1 : keyOrder.compare(write.key(), entry.key());
+      isEntryConsumed = order >= 0;
+      if (write == null || order > 0) {
+        return entry;
+      }
+      advanceWrites();
+      if (write.value() != null) {
+        return new Entry(write.key(), write.value());
+      }
+    }
+  }
+
+  private void advanceWrites() {
+    nextWrite = writes.hasNext() ? writes.next() : null;
+  }
+}
