@@ -43,18 +43,23 @@ public record ScratchMemory(Path directory) implements SegmentAllocator {
     try {
       Path file = Files.createTempFile(Files.createDirectories(directory), "scratch", null);
       try (FileChannel channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
-        // Writing the file now makes a full disk fail here, and not at a later memory access.
-        for (long position = 0; position < byteCount; ) {
-          int offset = (int) (position % pattern.length);
-          long length =
-              Math.min(byteCount - position, Math.min(pattern.length - offset, WRITE_BYTE_COUNT));
-          position += channel.write(ByteBuffer.wrap(pattern, offset, (int) length));
-        }
+        fillFile(channel, pattern, byteCount);
         return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(
           "Cannot allocate %d bytes in %s".formatted(byteCount, directory), e);
+    }
+  }
+
+  /** Writing the file makes a full disk fail here, and not at a later memory access. */
+  private static void fillFile(FileChannel channel, byte[] pattern, long byteCount)
+      throws IOException {
+    for (long position = 0; position < byteCount; ) {
+      int offset = (int) (position % pattern.length);
+      long length =
+          Math.min(byteCount - position, Math.min(pattern.length - offset, WRITE_BYTE_COUNT));
+      position += channel.write(ByteBuffer.wrap(pattern, offset, (int) length));
     }
   }
 }

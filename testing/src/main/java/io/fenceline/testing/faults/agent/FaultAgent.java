@@ -29,11 +29,13 @@ import org.rocksdb.RocksDBException;
 public final class FaultAgent {
   private static final String DATABASE_WRITE = "org.rocksdb.RocksDB.write";
   private static final String FREE_SPACE_CHECK = "io.fenceline.store.disk.BlobDisk.checkFreeSpace";
+  private static final String CACHE_WRITE = "io.fenceline.core.segment.ScratchMemory.fillFile";
+  private static final String UPLOAD_WRITE = "io.fenceline.ingest.history.Upload.receiveFile";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_WRITE_DELAY_MILLIS = 1_500;
 
   private static volatile NodeConditions conditions = NodeConditions.HEALTHY;
-  private static volatile String nodeName = "";
+  private static volatile Path controlFile = Path.of("");
 
   private FaultAgent() {}
 
@@ -48,31 +50,24 @@ public final class FaultAgent {
     }
   }
 
-  /** {@code controlFile} is named after the node. */
-  public static void premain(String controlFile, Instrumentation instrumentation) {
-    readConditions(Path.of(controlFile));
-    nodeName = Path.of(controlFile).getFileName().toString();
+  /** {@code controlFileName} ends with the node's name. */
+  public static void premain(String controlFileName, Instrumentation instrumentation) {
+    controlFile = Path.of(controlFileName);
+    readConditions();
     instrumentation.addTransformer(new HookTransformer(listMethodIds()));
-    Thread.ofPlatform()
-        .name("fault-agent")
-        .daemon()
-        .start(() -> pollConditions(Path.of(controlFile)));
+    Thread.ofPlatform().name("fault-agent").daemon().start(FaultAgent::pollConditions);
+  }
+
+  public static Path getDiskFaultMarker(Path nodeControlFile) {
+    return nodeControlFile.resolveSibling(nodeControlFile.getFileName() + ".disk-fault");
   }
 
   /** Called by instrumented methods, whose callers expect these exceptions. */
   public static void enterMethod(String methodId) throws IOException, RocksDBException {
     Disk disk = conditions.disk();
-    if (disk == Disk.SLOW
-        && (methodId.equals(DATABASE_WRITE) || methodId.equals(Step.STORE_SYNC.getMethodId()))) {
-      Futures.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_WRITE_DELAY_MILLIS)));
-    } else if (disk == Disk.FULL && methodId.equals(DATABASE_WRITE)) {
-      throw new RocksDBException("Injected fault: no space left on device");
-    } else if (disk == Disk.FULL && methodId.equals(FREE_SPACE_CHECK)) {
-      throw new FencelineException(ErrorCode.DISK_FULL, "Injected fault: the disk is full");
-    } else if (disk == Disk.FAILING
-        && methodId.equals(Step.STORE_WRITE.getMethodId())
-        && ThreadLocalRandom.current().nextBoolean()) {
-      throw new IOException("Injected fault: input/output error");
+    if (affectsMethod(disk, methodId)) {
+      Files.writeString(getDiskFaultMarker(controlFile), methodId);
+      injectDiskFault(disk, methodId);
     }
     while (conditions.delaysCommits() && methodId.equals(Step.WORKER_COMMIT.getMethodId())) {
       Futures.sleep(POLL_INTERVAL);
@@ -85,7 +80,8 @@ public final class FaultAgent {
   }
 
   static Set<String> listMethodIds() {
-    Set<String> methodIds = new HashSet<>(List.of(DATABASE_WRITE, FREE_SPACE_CHECK));
+    Set<String> methodIds =
+        new HashSet<>(List.of(DATABASE_WRITE, FREE_SPACE_CHECK, CACHE_WRITE, UPLOAD_WRITE));
     Stream.of(Step.values()).map(Step::getMethodId).forEach(methodIds::add);
     return methodIds;
   }
@@ -94,12 +90,42 @@ public final class FaultAgent {
     return conditions;
   }
 
+  private static boolean affectsMethod(Disk disk, String methodId) {
+    boolean isTemporaryFile = methodId.equals(CACHE_WRITE) || methodId.equals(UPLOAD_WRITE);
+    return switch (disk) {
+      case HEALTHY -> false;
+      case SLOW ->
+          isTemporaryFile
+              || methodId.equals(DATABASE_WRITE)
+              || methodId.equals(Step.STORE_SYNC.getMethodId());
+      case FULL ->
+          isTemporaryFile || methodId.equals(DATABASE_WRITE) || methodId.equals(FREE_SPACE_CHECK);
+      case FAILING ->
+          (isTemporaryFile || methodId.equals(Step.STORE_WRITE.getMethodId()))
+              && ThreadLocalRandom.current().nextBoolean();
+    };
+  }
+
+  private static void injectDiskFault(Disk disk, String methodId)
+      throws IOException, RocksDBException {
+    String message = "Injected fault: disk=" + disk;
+    if (disk == Disk.SLOW) {
+      Futures.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_WRITE_DELAY_MILLIS)));
+    } else if (methodId.equals(DATABASE_WRITE)) {
+      throw new RocksDBException(message);
+    } else if (methodId.equals(FREE_SPACE_CHECK) || methodId.equals(UPLOAD_WRITE)) {
+      throw new FencelineException(ErrorCode.DISK_FULL, message);
+    } else {
+      throw new IOException(message);
+    }
+  }
+
   private static void triggerBreakpoint(String methodId, boolean isAfter) throws IOException {
     Breakpoint breakpoint = conditions.breakpoint();
     if (breakpoint != null
         && breakpoint.isAfter() == isAfter
         && breakpoint.step().getMethodId().equals(methodId)
-        && breakpoint.claimMarker(nodeName)) {
+        && breakpoint.claimMarker(controlFile.getFileName().toString())) {
       if (breakpoint.halts()) {
         Runtime.getRuntime().halt(1);
       }
@@ -110,14 +136,14 @@ public final class FaultAgent {
     }
   }
 
-  private static void pollConditions(Path controlFile) {
+  private static void pollConditions() {
     while (true) {
       Futures.sleep(POLL_INTERVAL);
-      readConditions(controlFile);
+      readConditions();
     }
   }
 
-  private static void readConditions(Path controlFile) {
+  private static void readConditions() {
     try {
       conditions = Codec.decode(Files.readAllBytes(controlFile), NodeConditions.class);
     } catch (IOException e) {

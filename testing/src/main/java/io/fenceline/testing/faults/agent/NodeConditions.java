@@ -14,12 +14,12 @@ public record NodeConditions(
     long clockOffsetNanos, Disk disk, @Nullable Breakpoint breakpoint, boolean delaysCommits) {
   public static final NodeConditions HEALTHY = new NodeConditions(0, Disk.HEALTHY, null, false);
 
-  /** How a store's or a coordinator's writes behave. */
+  /** How a node's writes behave. */
   public enum Disk {
     HEALTHY,
     SLOW,
     FULL,
-    /** Half of a store's writes fail, which leaves partial records. */
+    /** Half of the writes fail, which leaves partial records. */
     FAILING
   }
 

@@ -1,12 +1,9 @@
 package io.fenceline.testing.faults.inject;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -29,25 +26,16 @@ final class DiskDamage {
     }
   }
 
-  static void flipBits(Path directory, SplittableRandom random) throws IOException {
+  /** Flips several bits, or truncates or deletes one file. */
+  static void damageFiles(Path directory, FileDamage damage, SplittableRandom random)
+      throws IOException {
     List<Path> files =
         listFiles(directory)
             .filter(file -> file.toFile().length() > 0 && !file.toString().endsWith(".so"))
             .toList();
-    for (int index = 0; index < FLIPPED_BIT_COUNT && !files.isEmpty(); index++) {
-      try (FileChannel channel =
-          FileChannel.open(
-              files.get(random.nextInt(files.size())),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE)) {
-        long position = random.nextLong(channel.size());
-        ByteBuffer buffer = ByteBuffer.allocate(1);
-        channel.read(buffer, position);
-        buffer.put(0, (byte) (buffer.get(0) ^ (1 << random.nextInt(Byte.SIZE))));
-        channel.write(buffer.rewind(), position);
-      } catch (NoSuchFileException _) {
-        // The node has deleted the file.
-      }
+    int count = damage == FileDamage.FLIPPED_BIT ? FLIPPED_BIT_COUNT : 1;
+    for (int index = 0; index < count && !files.isEmpty(); index++) {
+      damage.damageFile(files.get(random.nextInt(files.size())), random);
     }
   }
 

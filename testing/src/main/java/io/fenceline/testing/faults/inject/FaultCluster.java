@@ -69,6 +69,11 @@ final class FaultCluster implements Closeable {
     return controlDirectory.resolve(UUID.randomUUID().toString());
   }
 
+  /** Returns the file that the node creates when a disk fault affects one of its writes. */
+  Path getDiskFaultMarker(NodeProcess node) {
+    return FaultAgent.getDiskFaultMarker(controlDirectory.resolve(node.toString()));
+  }
+
   void setConditions(NodeProcess node, NodeConditions conditions) throws IOException {
     Files.move(
         Files.write(createTemporaryPath(), Codec.encode(conditions)),

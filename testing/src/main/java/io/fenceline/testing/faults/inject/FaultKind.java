@@ -27,6 +27,8 @@ enum FaultKind {
   FULL_DISK,
   FAILING_DISK,
   FLIPPED_BITS,
+  TRUNCATED_FILE,
+  DELETED_FILE,
   OLD_DISK,
   EMPTY_DISK,
   CRASH_AT_STEP,
@@ -45,14 +47,18 @@ enum FaultKind {
       case KILL -> 2;
       case ZOMBIE_COMMIT -> role == NodeRole.WORKER ? 4 : 0;
       case REPEATED_ELECTIONS, MAJORITY_CLOCK_JUMP -> role == COORDINATOR ? 1 : 0;
-      case FAILING_DISK -> role == STORE ? 1 : 0;
-      case SLOW_DISK, FULL_DISK, FLIPPED_BITS, OLD_DISK, EMPTY_DISK ->
+      case FAILING_DISK -> role == COORDINATOR ? 0 : 1;
+      // The other roles read no file that they wrote before their start.
+      case FLIPPED_BITS, TRUNCATED_FILE, DELETED_FILE, OLD_DISK ->
           role == COORDINATOR || role == STORE ? 1 : 0;
       default -> 1;
     };
   }
 
   boolean destroysData() {
-    return this == FLIPPED_BITS || this == OLD_DISK || this == EMPTY_DISK;
+    return switch (this) {
+      case FLIPPED_BITS, TRUNCATED_FILE, DELETED_FILE, OLD_DISK, EMPTY_DISK -> true;
+      default -> false;
+    };
   }
 }

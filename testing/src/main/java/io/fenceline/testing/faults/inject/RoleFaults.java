@@ -34,6 +34,7 @@ final class RoleFaults {
   private final List<NodeProcess> nodes;
   private final SplittableRandom random;
   private final List<FaultKind> remainingKinds = new ArrayList<>();
+  private final List<Step> remainingSteps = new ArrayList<>();
 
   RoleFaults(FaultCluster cluster, NodeRole role, SplittableRandom random) {
     this.cluster = cluster;
@@ -42,7 +43,7 @@ final class RoleFaults {
     nodes = cluster.getCluster().listNodes(role);
   }
 
-  /** Returns after the node's recovery; empty if no node reached the selected step. */
+  /** Returns after the node's recovery; empty if the fault had no effect. */
   Optional<Fault> injectNextFault() throws IOException {
     if (remainingKinds.isEmpty()) {
       Stream.of(FaultKind.values())
@@ -82,29 +83,19 @@ final class RoleFaults {
       case CLOCK_BACKWARD -> shiftClocks(List.of(node), -Times.SECOND << random.nextInt(26));
       case MAJORITY_CLOCK_JUMP ->
           shiftClocks(nodes, random.nextLong(-3 * Times.SECOND, 3 * Times.SECOND));
-      case SLOW_DISK ->
-          holdConditions(List.of(node), new NodeConditions(0, Disk.SLOW, null, false));
-      case FULL_DISK ->
-          holdConditions(List.of(node), new NodeConditions(0, Disk.FULL, null, false));
-      case FAILING_DISK ->
-          holdConditions(List.of(node), new NodeConditions(0, Disk.FAILING, null, false));
-      case FLIPPED_BITS -> {
-        DiskDamage.flipBits(node.getDataDirectory(), random.split());
-        Futures.sleep(drawDuration());
-        // A start verifies the whole disk, which otherwise takes up to an hour.
-        node.kill();
+      case SLOW_DISK, FULL_DISK, FAILING_DISK -> {
+        return degradeDisk(kind, node);
       }
+      case FLIPPED_BITS -> damageFiles(node, FileDamage.FLIPPED_BIT);
+      case TRUNCATED_FILE -> damageFiles(node, FileDamage.TRUNCATION);
+      case DELETED_FILE -> damageFiles(node, FileDamage.DELETION);
       case OLD_DISK -> restoreOldDisk(node);
       case EMPTY_DISK -> cluster.getCluster().wipeNode(node);
       case CRASH_AT_STEP, PAUSE_AT_STEP, ZOMBIE_COMMIT -> {
         return interruptStep(kind);
       }
     }
-    boolean mayExit =
-        kind == FaultKind.KILL
-            || kind.destroysData()
-            || (kind == FaultKind.FULL_DISK && role == NodeRole.COORDINATOR);
-    if (mayExit) {
+    if (kind == FaultKind.KILL || kind.destroysData()) {
       node.kill();
     } else {
       requireRunning(node);
@@ -124,10 +115,7 @@ final class RoleFaults {
         kind == FaultKind.ZOMBIE_COMMIT
             ? new Breakpoint(Step.WORKER_GATE_CALL, false, false, marker)
             : new Breakpoint(
-                drawElement(Step.listSteps(role)),
-                random.nextBoolean(),
-                kind == FaultKind.CRASH_AT_STEP,
-                marker);
+                drawStep(), random.nextBoolean(), kind == FaultKind.CRASH_AT_STEP, marker);
     NodeProcess node = awaitBreakpoint(breakpoint).orElse(null);
     if (node == null) {
       return Optional.empty();
@@ -169,6 +157,39 @@ final class RoleFaults {
     Futures.sleep(drawDuration().plusSeconds(3));
     cluster.getCluster().getLauncher().startNodes(nodes);
     nodes.forEach(cluster::recoverNode);
+  }
+
+  /** Returns empty if the node wrote nothing meanwhile. */
+  private Optional<Fault> degradeDisk(FaultKind kind, NodeProcess node) throws IOException {
+    Disk disk =
+        switch (kind) {
+          case SLOW_DISK -> Disk.SLOW;
+          case FULL_DISK -> Disk.FULL;
+          default -> Disk.FAILING;
+        };
+    Path marker = cluster.getDiskFaultMarker(node);
+    Files.deleteIfExists(marker);
+    cluster.setConditions(node, new NodeConditions(0, disk, null, false));
+    if (role == NodeRole.WORKER) {
+      // A worker writes only while it fills its cache.
+      node.kill();
+      cluster.recoverNode(node);
+    }
+    boolean hasWritten = FaultCluster.waitUntil(() -> Files.exists(marker), STEP_TIMEOUT);
+    Futures.sleep(drawDuration());
+    cluster.setConditions(node, NodeConditions.HEALTHY);
+    if (disk == Disk.FULL && role == NodeRole.COORDINATOR) {
+      node.kill();
+    } else {
+      requireRunning(node);
+    }
+    return hasWritten ? Optional.of(new Fault(kind, node, "")) : Optional.empty();
+  }
+
+  /** The restart that follows verifies the whole disk, which otherwise takes up to an hour. */
+  private void damageFiles(NodeProcess node, FileDamage damage) throws IOException {
+    DiskDamage.damageFiles(node.getDataDirectory(), damage, random.split());
+    Futures.sleep(drawDuration());
   }
 
   private void restoreOldDisk(NodeProcess node) throws IOException {
@@ -214,6 +235,15 @@ final class RoleFaults {
     for (NodeProcess node : targets) {
       cluster.setConditions(node, conditions);
     }
+  }
+
+  /** Returns each of the role's steps once before it repeats one. */
+  private Step drawStep() {
+    if (remainingSteps.isEmpty()) {
+      remainingSteps.addAll(Step.listSteps(role));
+      Collections.shuffle(remainingSteps, random);
+    }
+    return remainingSteps.removeLast();
   }
 
   private Predicate<Link> drawPeers(NodeProcess node) {
