@@ -16,7 +16,7 @@ import java.util.List;
  * <p>Invariant: a result does not depend on which windows were evaluated before it. After an
  * exception the evaluator must be discarded. Not thread-safe.
  */
-public final class Evaluator {
+public final class Evaluator implements AutoCloseable {
   private final Plan plan;
   private final NodeGraph graph;
   private final ResultRows rows;
@@ -58,5 +58,11 @@ public final class Evaluator {
         columnNames,
         rows.getKeys(),
         columns);
+  }
+
+  /** Lets later evaluators reuse this one's memory. It is optional, and results stay valid. */
+  @Override
+  public void close() {
+    graph.releaseRows();
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.Nulls;
+import io.fenceline.flow.kernel.Rows;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 
@@ -16,14 +17,7 @@ final class AdjustmentFactorState extends NodeState {
   void reviseBars(long firstBar, long previousStep, long step) {
     affected.clear();
     arguments[0].changes.forEachBar((slots, _) -> affected.addSlots(slots));
-    for (long bar = previousStep + 1; bar <= step; bar++) {
-      double[] ratios = arguments[0].getRow(bar);
-      for (int slot = 0; slot < ratios.length; slot++) {
-        if (!Double.isNaN(ratios[slot])) {
-          affected.addSlot(slot);
-        }
-      }
-    }
+    addSlotsWithRatios(previousStep + 1, step);
     if (!affected.isEmpty()) {
       selection.selectSlots(affected);
       computeFactors(
@@ -39,13 +33,29 @@ final class AdjustmentFactorState extends NodeState {
 
   @Override
   void appendBars(long firstBar, long step) {
-    selection.selectAll();
+    for (long bar = firstBar; bar <= step; bar++) {
+      Arrays.fill(getRow(bar), 1);
+    }
+    affected.clear();
+    addSlotsWithRatios(firstBar + 1, step);
+    selection.selectSlots(affected);
     computeFactors(firstBar, step, (factors, bar) -> selection.scatterRow(factors, getRow(bar)));
   }
 
+  private void addSlotsWithRatios(long firstBar, long step) {
+    for (long bar = firstBar; bar <= step; bar++) {
+      double[] ratios = arguments[0].getRow(bar);
+      double[] nulls = selection.getNullRow();
+      for (int slot = Rows.findDifference(ratios, nulls, 0);
+          slot < ratios.length;
+          slot = Rows.findDifference(ratios, nulls, slot + 1)) {
+        affected.addSlot(slot);
+      }
+    }
+  }
+
   private void computeFactors(long firstBar, long step, ObjLongConsumer<double[]> consumer) {
-    double[] factors = selection.allocateRow();
-    Arrays.fill(factors, 1);
+    double[] factors = selection.allocateFilledRow(1);
     for (long bar = step; bar >= firstBar; bar--) {
       consumer.accept(factors, bar);
       double[] ratios = arguments[0].getRow(bar);

@@ -1,6 +1,7 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.engine.bars.BarSource;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /** Copies an aggregate's bars and revisions from stage 1. */
@@ -63,6 +64,9 @@ final class AggregateState extends NodeState {
 
   @Override
   void appendBars(long firstBar, long step) {
+    for (long bar = firstBar; bar <= step; bar++) {
+      Arrays.fill(getRow(bar), context.keys.getKeyCount(), selection.getWidth(), Double.NaN);
+    }
     if (firstBar == step) {
       context.source.readBar(aggregateIndex, step, getRow(step));
     } else {

@@ -18,10 +18,12 @@ final class BarStates {
   double[][] createState(
       ReductionKernel kernel, double[][] observations, boolean skipsNulls, Selection selection) {
     double[][] state = new double[kernel.getComponentCount(observations.length)][];
-    state[0] = selection.getPowerOfTwoRow(0);
+    state[0] = selection.getConstantRow(1);
     for (int component = 1; component < state.length; component++) {
       state[component] =
-          component <= observations.length ? observations[component - 1] : selection.getZeroRow();
+          component <= observations.length
+              ? observations[component - 1]
+              : selection.getConstantRow(0);
     }
     if (skipsNulls) {
       double[] counts = selection.allocateRow();

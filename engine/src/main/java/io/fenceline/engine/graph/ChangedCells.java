@@ -44,11 +44,20 @@ final class ChangedCells {
 
   /** Adds the changed slots of {@code bar} to {@code target}. */
   void copySlots(long bar, SlotSet target) {
-    long age = step - bar;
-    SlotSet slots = age < minAge || age > maxAge ? null : slotsByAge[(int) age];
+    SlotSet slots = findSlots(bar);
     if (slots != null) {
       target.addSlots(slots);
     }
+  }
+
+  boolean hasBar(long bar) {
+    SlotSet slots = findSlots(bar);
+    return slots != null && !slots.isEmpty();
+  }
+
+  private @Nullable SlotSet findSlots(long bar) {
+    long age = step - bar;
+    return age < minAge || age > maxAge ? null : slotsByAge[(int) age];
   }
 
   void forEachBar(ObjLongConsumer<SlotSet> consumer) {

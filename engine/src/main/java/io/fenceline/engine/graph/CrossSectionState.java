@@ -1,154 +1,89 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.CrossSectionKernel;
+import io.fenceline.flow.kernel.CrossSectionKernel.Fit;
+import io.fenceline.flow.kernel.CrossSectionKernel.Statistic;
+import io.fenceline.flow.kernel.CrossSectionKernel.Transform;
 import io.fenceline.flow.kernel.Nulls;
-import io.fenceline.flow.operator.Kernel;
+import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Applies a cross-sectional kernel to each group of one bar. */
-final class CrossSectionState extends DerivedState {
-  /** The slots of a group's keys, and its members if the kernel needs them sorted. */
-  private record Group(int[] slots, @Nullable SortedMembers sorted) {}
-
+final class CrossSectionState extends GroupedState {
   private final CrossSectionKernel kernel;
-  private final boolean isSorted;
-  private final int valueCount;
-  private final Partition partition = new Partition();
 
-  /**
-   * The groups of the retained bars. A key that appears later can revise them, so it empties this.
-   */
-  private final NavigableMap<Long, List<Group>> groupsByBar = new TreeMap<>();
-
-  private int groupedKeyCount;
-
-  CrossSectionState(NodeSpec spec, Node.CrossSection node) {
-    super(spec);
-    Kernel created = node.operator().createKernel(node.options(), Kernel.class);
-    isSorted = created instanceof CrossSectionKernel.Sorted;
-    kernel =
-        created instanceof CrossSectionKernel.Sorted sorted
-            ? sorted.kernel()
-            : (CrossSectionKernel) created;
-    valueCount = node.values().size();
-  }
-
-  private boolean isGrouped() {
-    return arguments.length > valueCount;
+  CrossSectionState(NodeSpec spec, Node.CrossSection node, CrossSectionKernel kernel) {
+    super(spec, node);
+    this.kernel = kernel;
   }
 
   @Override
-  void invalidateCaches() {
-    if (groupedKeyCount != context.keys.getSortedSlots().length) {
-      groupedKeyCount = context.keys.getSortedSlots().length;
-      groupsByBar.clear();
-    } else if (isGrouped()) {
-      arguments[valueCount].changes.forEachBar(retention, (_, bar) -> groupsByBar.remove(bar));
-    }
+  void reviseBar(long bar, SlotSet affectedSlots) {
+    selection.selectAll();
+    reviseRow(bar, computeScratchRow(bar));
   }
 
   @Override
   void computeRow(long bar, double[] result) {
-    groupsByBar.headMap(bar - retention).clear();
-    double[][] rows = getKeyRows(bar, 0);
-    Members members = context.members;
-    members.setArguments(Arrays.copyOf(rows, valueCount));
-    Arrays.fill(result, Double.NaN);
-    for (Group group : groupsByBar.computeIfAbsent(bar, _ -> createGroups(rows))) {
-      SortedMembers sorted = group.sorted;
-      if (sorted == null) {
-        int count = members.collectMembers(group.slots);
-        applyKernel(members.getValues(), members.getSlots(), count, group, result);
-      } else {
-        applyKernel(new double[][] {sorted.values}, sorted.slots, sorted.getCount(), group, result);
-      }
-    }
-  }
-
-  @Override
-  double[] recomputeRow(long bar, SlotSet changedSlots) {
-    List<Group> groups = groupsByBar.get(bar);
-    if (isSorted && groups != null) {
-      if (changedSlots.isFull()
-          || (long) groups.size() * changedSlots.getCount() > selection.getWidth()) {
-        groupsByBar.remove(bar);
-      } else {
-        double[][] rows = getKeyRows(bar, 0);
-        groups.forEach(group -> reviseOrder(group, rows, changedSlots));
-      }
-    }
-    selection.selectAll();
-    return computeScratchRow(bar);
-  }
-
-  private List<Group> createGroups(double[][] rows) {
-    int[] sortedSlots = context.keys.getSortedSlots();
-    List<int[]> groups =
-        isGrouped()
-            ? partition.partitionSlots(rows[valueCount], sortedSlots)
-            : List.of(sortedSlots);
-    return groups.stream()
-        .map(slots -> new Group(slots, isSorted ? sortMembers(slots) : null))
-        .toList();
-  }
-
-  private SortedMembers sortMembers(int[] groupSlots) {
-    int count = context.members.collectMembers(groupSlots);
-    return new SortedMembers(context.members, count, context.sorter, groupSlots.length);
-  }
-
-  private void reviseOrder(Group group, double[][] rows, SlotSet changedSlots) {
-    var inserted = new IntArrayList();
-    for (int index = 0; index < changedSlots.getCount(); index++) {
-      int slot = changedSlots.getSlot(index);
-      boolean isInGroup =
-          !isGrouped() || rows[valueCount][slot] == rows[valueCount][group.slots[0]];
-      if (isInGroup && !Double.isNaN(rows[0][slot])) {
-        inserted.add(slot);
-      }
-    }
-    SortedMembers sorted = Objects.requireNonNull(group.sorted);
-    sorted.removeSlots(changedSlots);
-    sorted.insertSlots(inserted, rows[0], context);
-  }
-
-  private void applyKernel(
-      double[][] values, int[] slots, int count, Group group, double[] result) {
-    if (count == 0) {
-      return;
-    }
-    double[] scratch = context.members.getScratchRow();
+    double[][] rows = updateMembers(bar);
     switch (kernel) {
-      case CrossSectionKernel.Transform transform -> {
-        transform.apply(values, scratch, count);
-        scatterValues(scratch, slots, count, result);
+      case Statistic statistic -> applyStatistic(statistic, rows, result);
+      case Transform transform -> applyTransform(transform, rows, result);
+      case Fit fit when isGrouped -> applyTransform(toTransform(fit), rows, result);
+      case Fit fit -> applyFitToRows(fit, rows, result);
+    }
+  }
+
+  private void applyStatistic(Statistic statistic, double[][] rows, double[] result) {
+    double[] valuesByGroup = new double[getGroupCount() + 1];
+    Arrays.fill(valuesByGroup, Double.NaN);
+    for (int group = 1; group < valuesByGroup.length; group++) {
+      int count = members.getSlots(group).size();
+      if (count > 0) {
+        valuesByGroup[group] =
+            Nulls.toFiniteOrNull(statistic.computeValue(members.gatherValues(rows, group), count));
       }
-      case CrossSectionKernel.Statistic statistic ->
-          fillGroup(
-              Nulls.toFiniteOrNull(statistic.computeValue(values, scratch, count)), group, result);
+    }
+    if (isGrouped) {
+      Rows.gatherValues(valuesByGroup, partition.getGroupsBySlot(), result, result.length);
+    } else {
+      Arrays.fill(result, valuesByGroup[Members.SINGLE_GROUP]);
     }
   }
 
-  private static void scatterValues(double[] values, int[] slots, int count, double[] result) {
-    for (int index = 0; index < count; index++) {
-      result[slots[index]] = Nulls.toFiniteOrNull(values[index]);
+  private void applyTransform(Transform transform, double[][] rows, double[] result) {
+    Arrays.fill(result, Double.NaN);
+    for (int group = 1; group <= getGroupCount(); group++) {
+      IntArrayList slots = members.getSlots(group);
+      if (!slots.isEmpty()) {
+        double[][] values = members.gatherValues(rows, group);
+        double[] transformed = context.memberSelection.allocateRow();
+        transform.apply(values, transformed, slots.size());
+        Rows.scatterValues(transformed, slots.elements(), 0, result, slots.size());
+      }
     }
   }
 
-  private void fillGroup(double value, Group group, double[] result) {
-    if (!isGrouped()) {
-      Arrays.fill(result, value);
-      return;
-    }
-    for (int slot : group.slots) {
-      result[slot] = value;
+  private Transform toTransform(Fit fit) {
+    return (values, result, count) -> {
+      double[][] sample = context.memberSelection.allocateRows(values.length);
+      for (int argument = 0; argument < values.length; argument++) {
+        System.arraycopy(values[argument], 0, sample[argument], 0, count);
+      }
+      fit.fitFunction(sample, count).apply(values, result, count);
+    };
+  }
+
+  /** A key that is no member has a null argument, so the function gives it null. */
+  private void applyFitToRows(Fit fit, double[][] rows, double[] result) {
+    int count = members.getSlots(Members.SINGLE_GROUP).size();
+    if (count == 0) {
+      Arrays.fill(result, Double.NaN);
+    } else {
+      fit.fitFunction(members.gatherValues(rows, Members.SINGLE_GROUP), count)
+          .apply(rows, result, result.length);
     }
   }
 }

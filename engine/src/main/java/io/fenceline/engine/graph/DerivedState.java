@@ -1,9 +1,9 @@
 package io.fenceline.engine.graph;
 
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.series.History;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.operator.Scope;
+import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 
 /** A node whose row at a bar is a function of its arguments' rows at that bar and earlier ones. */
@@ -17,26 +17,10 @@ abstract class DerivedState extends NodeState {
     reach = spec.reach();
   }
 
-  /** Runs before the slots of {@code bar} are selected, and may use the selection itself. */
-  void prepareRow(long bar) {}
-
-  /** Computes the selected slots of {@code bar}. */
-  abstract void computeRow(long bar, double[] result);
-
   /**
-   * Selects the slots that can depend on {@code changedSlots} of the arguments, and returns their
-   * values.
+   * Brings a retained bar up to date, given the slots in which an argument that it reads changed.
    */
-  double[] recomputeRow(long bar, SlotSet changedSlots) {
-    selection.selectSlots(changedSlots);
-    return computeScratchRow(bar);
-  }
-
-  final double[] computeScratchRow(long bar) {
-    double[] values = selection.allocateRow();
-    computeRow(bar, values);
-    return values;
-  }
+  abstract void reviseBar(long bar, SlotSet affectedSlots);
 
   /** Returns the only ages at which arguments are read, or none for the whole reach. */
   int[] getAges() {
@@ -101,18 +85,19 @@ abstract class DerivedState extends NodeState {
 
   private void recomputeAffectedSlots(long bar) {
     if (!affectedSlots.isEmpty()) {
-      prepareRow(bar);
-      reviseRow(bar, recomputeRow(bar, affectedSlots));
+      reviseBar(bar, affectedSlots);
     }
   }
 
-  @Override
-  final void appendBars(long firstBar, long step) {
-    for (long bar = firstBar; bar <= step; bar++) {
-      prepareRow(bar);
-      selection.selectAll();
-      computeRow(bar, getRow(bar));
+  /**
+   * Returns the selected slots of the first argument at {@code bar}, and of the others before it.
+   */
+  final double[][] readArguments(long bar, int horizon) {
+    double[][] rows = new double[arguments.length][];
+    for (int index = 0; index < rows.length; index++) {
+      rows[index] = arguments[index].readValues(index == 0 ? bar : bar - horizon, selection);
     }
+    return rows;
   }
 
   /** Returns the selected slots of the arguments, by their age from {@code bar}. */
@@ -130,33 +115,19 @@ abstract class DerivedState extends NodeState {
     };
   }
 
-  /**
-   * Like {@link History#getRows}, with a value for every key's slot even if this node is global.
-   */
+  /** Like {@link #readArguments}, with a value for every key's slot even if this node is global. */
   final double[][] getKeyRows(long bar, int horizon) {
     int width = context.keys.getWidth();
     double[][] rows = new double[arguments.length][];
     for (int index = 0; index < rows.length; index++) {
       double[] row = arguments[index].getRow(index == 0 ? bar : bar - horizon);
-      rows[index] = row.length == width ? row : Selection.createRow(width, row[0]);
+      rows[index] = row;
+      if (row.length < width) {
+        rows[index] = new double[width];
+        Arrays.fill(rows[index], row[0]);
+      }
     }
     return rows;
-  }
-
-  /** Returns -1, which precedes a calendar's first bar, if the scope has no bar of that age. */
-  final long findBarOfAge(long bar, int age, Scope scope) {
-    if (scope == Scope.ALL) {
-      return bar - age;
-    }
-    Schedule schedule = context.schedule;
-    int number = schedule.getBarOfSession(bar);
-    if (scope == Scope.SESSION) {
-      return age > number ? -1 : bar - age;
-    }
-    int session = schedule.getSession(bar) - age;
-    return session < 0 || number >= schedule.getBarCount(session)
-        ? -1
-        : schedule.getFirstBarOfSession(session) + number;
   }
 
   /** Returns the oldest bar that a lookback of consecutive bars covers at {@code bar}. */

@@ -1,10 +1,9 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.ElementwiseKernel;
-import io.fenceline.flow.operator.Scope;
 
 /** Applies an element-wise kernel to the rows of one bar. */
-final class ElementwiseState extends DerivedState {
+class ElementwiseState extends RowwiseState {
   private final ElementwiseKernel kernel;
 
   ElementwiseState(NodeSpec spec, ElementwiseKernel kernel) {
@@ -14,6 +13,6 @@ final class ElementwiseState extends DerivedState {
 
   @Override
   void computeRow(long bar, double[] result) {
-    kernel.apply(getHistory(bar, Scope.ALL).getRows(0), result, selection.getCount());
+    kernel.apply(readArguments(bar, 0), result, selection.getCount());
   }
 }

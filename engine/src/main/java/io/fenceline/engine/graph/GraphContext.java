@@ -16,7 +16,9 @@ final class GraphContext {
   /** The selection of the global nodes, whose rows have one element. */
   final Selection globalSelection = new Selection(1);
 
-  final Members members = new Members(keySelection);
+  /** The scratch rows of one group's members. */
+  final Selection memberSelection = new Selection(0);
+
   final IndexSorter sorter = new IndexSorter();
   final BarStates barStates = new BarStates();
 
@@ -33,6 +35,13 @@ final class GraphContext {
       return false;
     }
     keySelection.setWidth(keys.getWidth());
+    memberSelection.setWidth(keys.getWidth());
     return true;
+  }
+
+  void releaseRows() {
+    keySelection.releaseRows();
+    globalSelection.releaseRows();
+    memberSelection.releaseRows();
   }
 }

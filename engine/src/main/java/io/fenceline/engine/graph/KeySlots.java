@@ -14,6 +14,10 @@ import java.util.Arrays;
 final class KeySlots {
   private final BarSource source;
   private int[] sortedSlots = {};
+
+  /** The inverse of {@link #sortedSlots}. */
+  private int[] positions = {};
+
   private int width;
 
   KeySlots(BarSource source) {
@@ -24,7 +28,7 @@ final class KeySlots {
   void updateKeys() {
     int keyCount = source.getKeyCount();
     if (keyCount >= width) {
-      width = keyCount + 1 + width / 8;
+      width = roundWidth(keyCount + 1 + width / 8);
     }
     if (keyCount > sortedSlots.length) {
       int oldCount = sortedSlots.length;
@@ -33,12 +37,29 @@ final class KeySlots {
         sortedSlots[slot] = slot;
       }
       // The sort is linear in the part that is already in order.
-      IntArrays.mergeSort(sortedSlots, this::compareSlots);
+      IntArrays.mergeSort(
+          sortedSlots,
+          (left, right) -> KeyOrder.compare(source.getKey(left), source.getKey(right)));
+      positions = new int[keyCount];
+      for (int position = 0; position < keyCount; position++) {
+        positions[sortedSlots[position]] = position;
+      }
     }
   }
 
+  /** Rounds up by at most 1/16, so that evaluators with similar key counts share pooled rows. */
+  private static int roundWidth(int minWidth) {
+    int unit = Math.max(1, Integer.highestOneBit(minWidth) / 16);
+    return Math.ceilDiv(minWidth - unit / 2, unit) * unit + unit / 2;
+  }
+
+  /** Compares two slots by their keys. */
   int compareSlots(int left, int right) {
-    return KeyOrder.compare(source.getKey(left), source.getKey(right));
+    return Integer.compare(positions[left], positions[right]);
+  }
+
+  int getKeyCount() {
+    return sortedSlots.length;
   }
 
   int getWidth() {

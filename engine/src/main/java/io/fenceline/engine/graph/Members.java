@@ -1,66 +1,147 @@
 package io.fenceline.engine.graph;
 
-import io.fenceline.flow.kernel.ArithmeticKernels;
+import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.flow.kernel.Nulls;
+import io.fenceline.flow.kernel.Rows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** The keys of a group whose arguments are all non-null, and those arguments. Not thread-safe. */
+/**
+ * For each group, the slots whose arguments are all non-null, in key order. Membership usually
+ * differs little from one row to the next, so vectorized loops find the differences and the lists
+ * are patched. Not thread-safe.
+ */
 final class Members {
-  private final Selection selection;
-  private double[][] buffers = {};
-  private int[] slots = {};
-  private double[][] rows = {};
-  private double[] tested = {};
+  /** The group of all keys, if they are not partitioned. */
+  static final int SINGLE_GROUP = 1;
 
-  Members(Selection selection) {
-    this.selection = selection;
+  /** A patch costs about as much as listing this many slots. */
+  private static final int SLOTS_PER_PATCH = 256;
+
+  private final GraphContext context;
+  private final List<IntArrayList> slotsByGroup = new ArrayList<>();
+  private final IntArrayList movedSlots = new IntArrayList();
+  private int keyCount = -1;
+
+  /** The group of each member, and {@link Partition#NO_GROUP} for the other slots. */
+  private int[] memberGroups = {};
+
+  private int[] nextMemberGroups = {};
+
+  Members(GraphContext context) {
+    this.context = context;
   }
 
-  void setArguments(double[][] rows) {
-    int argumentCount = rows.length;
-    if (slots.length < selection.getWidth() || buffers.length < argumentCount + 2) {
-      slots = new int[selection.getWidth()];
-      buffers = new double[Math.max(buffers.length, argumentCount + 2)][slots.length];
-    }
-    tested = rows[0];
-    for (int argument = 1; argument < argumentCount; argument++) {
-      // The least of the arguments is null if any of them is.
-      ArithmeticKernels.selectLeast(
-          new double[][] {tested, rows[argument]}, buffers[argumentCount + 1], slots.length);
-      tested = buffers[argumentCount + 1];
-    }
-    this.rows = rows;
+  /** Lists the members of {@link #SINGLE_GROUP}. */
+  void updateMembers(double[][] rows) {
+    updateKeyCount();
+    Arrays.fill(nextMemberGroups, SINGLE_GROUP);
+    updateLists(rows, SINGLE_GROUP);
   }
 
-  /** Collects the members among {@code groupSlots}, in that order, and returns their number. */
-  int collectMembers(int[] groupSlots) {
-    int count = removeNulls(tested, groupSlots, slots);
-    for (int argument = 0; argument < rows.length; argument++) {
-      Selection.gatherValues(rows[argument], slots, buffers[argument], count);
-    }
-    return count;
+  void updateMembers(double[][] rows, Partition partition) {
+    updateKeyCount();
+    System.arraycopy(partition.getGroupsBySlot(), 0, nextMemberGroups, 0, keyCount);
+    updateLists(rows, partition.getGroupCount());
   }
 
-  private static int removeNulls(double[] row, int[] candidates, int[] result) {
+  private void updateKeyCount() {
+    if (keyCount != context.keys.getKeyCount()) {
+      keyCount = context.keys.getKeyCount();
+      memberGroups = Arrays.copyOf(memberGroups, keyCount);
+      nextMemberGroups = new int[keyCount];
+    }
+  }
+
+  private void updateLists(double[][] rows, int groupCount) {
+    while (slotsByGroup.size() <= groupCount) {
+      slotsByGroup.add(new IntArrayList());
+    }
+    int[] oldGroups = memberGroups;
+    memberGroups = nextMemberGroups;
+    nextMemberGroups = oldGroups;
+    for (double[] row : rows) {
+      excludeNulls(row, memberGroups);
+    }
+    if (findMovedSlots(oldGroups)) {
+      movedSlots.forEach(slot -> moveSlot(slot, oldGroups[slot], memberGroups[slot]));
+      return;
+    }
+    slotsByGroup.forEach(IntArrayList::clear);
+    if (groupCount == SINGLE_GROUP) {
+      listSingleGroup();
+    } else {
+      listGroups();
+    }
+  }
+
+  private static void excludeNulls(double[] row, int[] groups) {
+    for (int slot = 0; slot < groups.length; slot++) {
+      groups[slot] &= Nulls.getValueMask(row[slot]);
+    }
+  }
+
+  /** Returns false as soon as there are too many to patch the lists. */
+  private boolean findMovedSlots(int[] oldGroups) {
+    movedSlots.clear();
+    for (int slot = 0; movedSlots.size() <= 2 + keyCount / SLOTS_PER_PATCH; slot++) {
+      int offset = Arrays.mismatch(oldGroups, slot, keyCount, memberGroups, slot, keyCount);
+      if (offset < 0) {
+        return true;
+      }
+      slot += offset;
+      movedSlots.add(slot);
+    }
+    return false;
+  }
+
+  private void moveSlot(int slot, int oldGroup, int newGroup) {
+    if (oldGroup != Partition.NO_GROUP) {
+      getSlots(oldGroup).removeInt(findIndex(getSlots(oldGroup), slot));
+    }
+    if (newGroup != Partition.NO_GROUP) {
+      getSlots(newGroup).add(findIndex(getSlots(newGroup), slot), slot);
+    }
+  }
+
+  private int findIndex(IntArrayList slots, int slot) {
+    return BinarySearch.findFirst(
+        0, slots.size(), index -> context.keys.compareSlots(slots.getInt(index), slot) >= 0);
+  }
+
+  /** Has no branch, which unpredictable nulls would make several times slower. */
+  private void listSingleGroup() {
+    IntArrayList list = getSlots(SINGLE_GROUP);
+    list.size(keyCount);
+    int[] slots = list.elements();
     int count = 0;
-    for (int slot : candidates) {
-      result[count] = slot;
-      count += Nulls.countValueAsInt(row[slot]);
+    for (int slot : context.keys.getSortedSlots()) {
+      slots[count] = slot;
+      count += memberGroups[slot];
     }
-    return count;
+    list.size(count);
   }
 
-  int[] getSlots() {
-    return slots;
+  private void listGroups() {
+    for (int slot : context.keys.getSortedSlots()) {
+      getSlots(memberGroups[slot]).add(slot);
+    }
   }
 
-  /** Returns the members' values of each argument. */
-  double[][] getValues() {
-    return Arrays.copyOf(buffers, rows.length);
+  IntArrayList getSlots(int group) {
+    return slotsByGroup.get(group);
   }
 
-  /** Returns a row with room for a value for each member. */
-  double[] getScratchRow() {
-    return buffers[rows.length];
+  /** Returns the values of the members of {@code group}, in rows that the next call reuses. */
+  double[][] gatherValues(double[][] rows, int group) {
+    IntArrayList slots = getSlots(group);
+    context.memberSelection.selectAll();
+    double[][] values = context.memberSelection.allocateRows(rows.length);
+    for (int argument = 0; argument < rows.length; argument++) {
+      Rows.gatherValues(rows[argument], slots.elements(), values[argument], slots.size());
+    }
+    return values;
   }
 }

@@ -1,17 +1,21 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.ElementwiseKernel;
+import io.fenceline.flow.kernel.RankKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.ReductionKernel;
 import io.fenceline.flow.kernel.series.TimeSeriesKernel;
 import io.fenceline.flow.kernel.series.WindowKernel;
 import io.fenceline.flow.model.PredictionKernel;
+import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Retentions;
+import io.fenceline.flow.plan.RowStorage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,6 +35,7 @@ public final class NodeGraph {
   public NodeGraph(Plan plan, BarSource source) {
     context = new GraphContext(plan.getSchedule(), source);
     int[] retentions = Retentions.computeRetentions(plan);
+    RowStorage[] storage = RowStorage.chooseStorage(plan);
     for (Node node : plan.getNodes()) {
       int id = states.size();
       var spec =
@@ -41,14 +46,14 @@ public final class NodeGraph {
               plan.getHistory(id),
               retentions[id],
               plan.getReach(id));
-      states.add(createState(node, spec));
+      states.add(createState(node, spec, storage[id]));
       if (node instanceof Node.FirstRelease) {
         releaseHistory = Math.max(releaseHistory, spec.history());
       }
     }
   }
 
-  private NodeState createState(Node node, NodeSpec spec) {
+  private NodeState createState(Node node, NodeSpec spec, RowStorage storage) {
     return switch (node) {
       case Node.Constant constant -> new ScalarState(spec, _ -> constant.value());
       case Node.Text text -> new ScalarState(spec, _ -> context.source.internString(text.value()));
@@ -56,14 +61,20 @@ public final class NodeGraph {
       case Node.BarOfSession _ -> new ScalarState(spec, context.schedule::getBarOfSession);
       case Node.AtKey atKey -> ScalarState.createAtKey(spec, atKey.key());
       case Node.Aggregate _ -> new AggregateState(spec, aggregateCount++);
-      case Node.Elementwise call ->
-          new ElementwiseState(
-              spec, call.operator().createKernel(Options.NONE, ElementwiseKernel.class));
+      case Node.Elementwise call -> {
+        ElementwiseKernel kernel =
+            call.operator().createKernel(Options.NONE, ElementwiseKernel.class);
+        yield storage == RowStorage.INLINED
+            ? new InlinedState(spec, kernel)
+            : new ElementwiseState(spec, kernel);
+      }
       case Node.Predict _ ->
           new ElementwiseState(spec, new PredictionKernel(context.source::getString));
+      case Node.TimeSeries call when storage == RowStorage.SHIFTED ->
+          new LagState(spec, call.options().getInt("n"), call.options().getScope());
       case Node.TimeSeries call -> createTimeSeriesState(call, spec);
       case Node.Panel call -> new PanelState(spec, call.options());
-      case Node.CrossSection call -> new CrossSectionState(spec, call);
+      case Node.CrossSection call -> createCrossSectionState(call, spec);
       case Node.FirstRelease _ -> new FirstReleaseState(spec);
       case Node.AdjustmentFactor _ -> new AdjustmentFactorState(spec);
     };
@@ -76,6 +87,13 @@ public final class NodeGraph {
       case QuantileKernel kernel -> new QuantileState(spec, kernel, lookback);
       case WindowKernel kernel -> new WindowState(spec, kernel, lookback.scope());
     };
+  }
+
+  private static NodeState createCrossSectionState(Node.CrossSection call, NodeSpec spec) {
+    Kernel kernel = call.operator().createKernel(call.options(), Kernel.class);
+    return kernel instanceof RankKernel rank
+        ? new RankState(spec, call, rank)
+        : new CrossSectionState(spec, call, (CrossSectionKernel) kernel);
   }
 
   /** Moves to the window whose last bar is {@code windowBar}, which must be later than the last. */
@@ -105,5 +123,11 @@ public final class NodeGraph {
   /** Returns the slots of all keys, in key order. */
   public int[] getSortedSlots() {
     return context.keys.getSortedSlots();
+  }
+
+  /** Lets other graphs reuse the rows. This one cannot advance afterwards. */
+  public void releaseRows() {
+    lastStep = Long.MAX_VALUE;
+    context.releaseRows();
   }
 }

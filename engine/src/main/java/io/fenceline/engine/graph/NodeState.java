@@ -1,5 +1,7 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.operator.Scope;
 import java.util.Arrays;
 
 /**
@@ -80,23 +82,46 @@ abstract class NodeState {
   }
 
   /** Returns the row of a retained bar. Before the calendar's first bar it is all null. */
-  final double[] getRow(long bar) {
+  double[] getRow(long bar) {
     if (bar < calendarFirstBar) {
       return selection.getNullRow();
     }
     int distance = (int) (bar - barOfFirstRow);
     int index = distance + (rows.length & (distance >> 31));
     if (rows[index] == null) {
-      rows[index] = selection.getNullRow().clone();
+      rows[index] = selection.acquireRow();
     }
     return rows[index];
+  }
+
+  /**
+   * Returns the values of a retained bar in the slots of {@code readerSelection}, for reading only.
+   */
+  double[] readValues(long bar, Selection readerSelection) {
+    return readerSelection.gatherRow(getRow(bar));
+  }
+
+  /** Returns -1, which precedes a calendar's first bar, if the scope has no bar of that age. */
+  final long findBarOfAge(long bar, int age, Scope scope) {
+    if (scope == Scope.ALL) {
+      return bar - age;
+    }
+    Schedule schedule = context.schedule;
+    int number = schedule.getBarOfSession(bar);
+    if (scope == Scope.SESSION) {
+      return age > number ? -1 : bar - age;
+    }
+    int session = schedule.getSession(bar) - age;
+    return session < 0 || number >= schedule.getBarCount(session)
+        ? -1
+        : schedule.getFirstBarOfSession(session) + number;
   }
 
   /** Replaces the selected cells of a retained bar, and records those that change. */
   final void reviseRow(long bar, double[] values) {
     double[] row = getRow(bar);
     SlotSet changed = changes.openBar(bar);
-    if (selection.isDense()) {
+    if (!selection.isSparse()) {
       findDifferences(row, values, changed);
     } else {
       // A separate loop overlaps the cache misses.
@@ -111,9 +136,11 @@ abstract class NodeState {
   }
 
   /** Adds all slots as soon as the differences are too frequent for a sparse set. */
-  private static void findDifferences(double[] row, double[] values, SlotSet changed) {
-    for (int slot = 0; !changed.isFull(); slot++) {
-      int offset = Arrays.mismatch(row, slot, row.length, values, slot, row.length);
+  private void findDifferences(double[] row, double[] values, SlotSet changed) {
+    int start = selection.getSlot(0);
+    int count = selection.getCount();
+    for (int slot = start; !changed.isFull(); slot++) {
+      int offset = Arrays.mismatch(row, slot, start + count, values, slot - start, count);
       if (offset < 0) {
         return;
       }

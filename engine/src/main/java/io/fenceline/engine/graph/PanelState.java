@@ -10,7 +10,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The pooled forecast: merges the moments of each bar's cross-section, from the oldest bar on. */
-final class PanelState extends DerivedState {
+final class PanelState extends RowwiseState {
+  private final Members members = new Members(context);
   private final Lookback lookback;
   private final Moments moments;
   private final Regression.Model model;
@@ -30,9 +31,9 @@ final class PanelState extends DerivedState {
   }
 
   @Override
-  double[] recomputeRow(long bar, SlotSet changedSlots) {
+  void reviseBar(long bar, SlotSet affectedSlots) {
     selection.selectAll();
-    return computeScratchRow(bar);
+    reviseRow(bar, computeScratchRow(bar));
   }
 
   @Override
@@ -53,9 +54,10 @@ final class PanelState extends DerivedState {
   }
 
   private double[][] summarizeBar(long bar) {
-    Members members = context.members;
-    members.setArguments(getKeyRows(bar, lookback.horizon()));
-    int count = members.collectMembers(context.keys.getSortedSlots());
-    return moments.summarizeSample(members.getValues(), members.getScratchRow(), count);
+    double[][] rows = getKeyRows(bar, lookback.horizon());
+    members.updateMembers(rows);
+    return moments.summarizeSample(
+        members.gatherValues(rows, Members.SINGLE_GROUP),
+        members.getSlots(Members.SINGLE_GROUP).size());
   }
 }

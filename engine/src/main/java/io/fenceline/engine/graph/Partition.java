@@ -1,71 +1,74 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.flow.kernel.Rows;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * The slots of each non-null value of a row, in key order. Groups such as sectors rarely change, so
+ * Numbers the non-null values of a row from 1, as groups. Groups such as sectors rarely change, so
  * only the slots whose value differs from the last row's are looked up. Not thread-safe.
  */
 final class Partition {
-  private static final int NULL_GROUP = 0;
+  static final int NO_GROUP = 0;
 
   private final Long2IntOpenHashMap groupsByValue = new Long2IntOpenHashMap();
-  private int[] sortedSlots = {};
   private double[] values = {};
   private int[] groupsBySlot = {};
-  private List<int[]> groups = List.of();
 
-  List<int[]> partitionSlots(double[] row, int[] currentSortedSlots) {
-    // The second condition bounds the number of values that no slot has any more.
-    boolean isReset = values.length != row.length || groupsByValue.size() > 2 * groups.size() + 16;
+  /** Bounds the number of values that no slot has any more. */
+  private int maxGroupCount;
+
+  private int generation;
+
+  void assignGroups(double[] row) {
+    boolean isReset = values.length != row.length || getGroupCount() > maxGroupCount;
     if (isReset) {
-      groupsByValue.clear();
-      values = Selection.createRow(row.length, Double.NaN);
-      groupsBySlot = new int[row.length];
+      resetGroups(row.length);
     }
-    boolean isChanged = assignGroups(row);
-    if (isReset || isChanged || sortedSlots.length != currentSortedSlots.length) {
-      sortedSlots = currentSortedSlots;
-      groups = listGroups();
+    for (int slot = Rows.findDifference(values, row, 0);
+        slot < row.length;
+        slot = Rows.findDifference(values, row, slot + 1)) {
+      values[slot] = row[slot];
+      groupsBySlot[slot] = Double.isNaN(row[slot]) ? NO_GROUP : findOrAddGroup(row[slot]);
     }
-    return groups;
+    if (isReset) {
+      maxGroupCount = 2 * getGroupCount() + 16;
+    }
   }
 
-  private boolean assignGroups(double[] row) {
-    int firstSlot = Arrays.mismatch(values, row);
-    for (int slot = firstSlot; slot >= 0 && slot < row.length; slot++) {
-      double value = row[slot];
-      if (Double.doubleToRawLongBits(value) != Double.doubleToRawLongBits(values[slot])) {
-        values[slot] = value;
-        groupsBySlot[slot] = Double.isNaN(value) ? NULL_GROUP : findGroup(value);
-      }
-    }
-    return firstSlot >= 0;
+  int[] getGroupsBySlot() {
+    return groupsBySlot;
   }
 
-  private int findGroup(double value) {
-    long bits = Double.doubleToRawLongBits(value + 0.0);
-    int group = groupsByValue.get(bits);
-    if (group == NULL_GROUP) {
-      group = groupsByValue.size() + 1;
-      groupsByValue.put(bits, group);
+  private void resetGroups(int width) {
+    groupsByValue.clear();
+    values = new double[width];
+    Arrays.fill(values, Double.NaN);
+    groupsBySlot = new int[width];
+    generation++;
+  }
+
+  private int findOrAddGroup(double value) {
+    int group = findGroup(value);
+    if (group == NO_GROUP) {
+      group = getGroupCount() + 1;
+      groupsByValue.put(Double.doubleToRawLongBits(value + 0.0), group);
     }
     return group;
   }
 
-  private List<int[]> listGroups() {
-    int[] sizes = new int[groupsByValue.size() + 1];
-    for (int slot : sortedSlots) {
-      sizes[groupsBySlot[slot]]++;
-    }
-    int[][] slotsByGroup = Arrays.stream(sizes).mapToObj(int[]::new).toArray(int[][]::new);
-    Arrays.fill(sizes, 0);
-    for (int slot : sortedSlots) {
-      int group = groupsBySlot[slot];
-      slotsByGroup[group][sizes[group]++] = slot;
-    }
-    return Arrays.stream(slotsByGroup).skip(1).filter(slots -> slots.length > 0).toList();
+  /** Returns {@link #NO_GROUP} for null, and for a value that this generation has not seen. */
+  int findGroup(double value) {
+    return groupsByValue.get(Double.doubleToRawLongBits(value + 0.0));
+  }
+
+  /** Some of the groups can be empty. */
+  int getGroupCount() {
+    return groupsByValue.size();
+  }
+
+  /** A value keeps its group while the generation is the same. */
+  int getGeneration() {
+    return generation;
   }
 }

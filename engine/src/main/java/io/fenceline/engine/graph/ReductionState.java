@@ -1,207 +1,253 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.engine.graph.BlockCache.Block;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.series.Lookback;
+import io.fenceline.flow.kernel.series.PartState;
 import io.fenceline.flow.kernel.series.ReductionKernel;
 import io.fenceline.flow.operator.Scope;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reduces the last n bars by merging O(log n) blocks, from the oldest to the newest.
+ * Reduces the last n bars by merging O(log n) parts, from the oldest to the newest. A part is a
+ * single bar or an aligned block, so the order of operations depends only on the absolute bar
+ * index.
  *
- * <p>A block of level k holds the 2^k bars from a multiple of 2^k, so the order of operations
- * depends only on the absolute bar index. Blocks are cached, and a revision makes only its slot of
- * the blocks around it stale.
+ * <p>Merges of a few slots run at once. Merges of all slots are queued and run tile by tile, so
+ * that a part which several of them read is loaded from memory once.
  */
 final class ReductionState extends DerivedState {
-  /** The cached state of the bars from {@code start}. */
-  private static final class Block {
-    private final double[][] state;
-    private final SlotSet staleSlots;
-    private long start = Long.MIN_VALUE;
-
-    Block(int componentCount, Selection selection) {
-      state = new double[componentCount][selection.getWidth()];
-      staleSlots = new SlotSet(selection);
-    }
-  }
+  private static final int MAX_QUEUED_MERGE_COUNT = 24;
 
   /** A cached block, or without one the single bar {@code start}. */
   private record Part(long start, int barCount, @Nullable Block block) {}
 
+  /**
+   * A queued merge, which refers to parts by their indexes in {@link #queuedParts}.
+   *
+   * @param target the block that it refreshes, or else the bar whose values it computes
+   */
+  private record Merge(int[] partIndexes, Part target, int targetIndex, boolean isRevision) {}
+
   private final ReductionKernel kernel;
   private final Lookback lookback;
-  private final int componentCount;
 
   /** Unless nulls are skipped, a block's count is its number of bars and is not cached. */
   private final int firstCachedComponent;
 
-  private final @Nullable Block[][] blocksByLevel;
-  private List<Part> preparedParts = List.of();
+  private final BlockCache blocks;
+  private final List<Merge> queuedMerges = new ArrayList<>();
+  private final List<Part> queuedParts = new ArrayList<>();
+  private final Map<Part, Integer> queuedPartIndexes = new HashMap<>();
+  private final boolean isLight;
 
   ReductionState(NodeSpec spec, ReductionKernel kernel, Lookback lookback) {
     super(spec);
     this.kernel = kernel;
     this.lookback = lookback;
-    componentCount = kernel.getComponentCount(arguments.length);
     firstCachedComponent = lookback.skipsNulls() ? 0 : 1;
-    blocksByLevel = new Block[lookback.getBlockLevelCount()][];
-    Arrays.setAll(
-        blocksByLevel, level -> new Block[lookback.getCachedBlockCount(level, retention)]);
+    int cachedRowCount = kernel.getComponentCount(arguments.length) - firstCachedComponent;
+    blocks = new BlockCache(lookback, retention, cachedRowCount, selection);
+    isLight = !lookback.skipsNulls() && cachedRowCount <= 1;
   }
 
   @Override
   void widenRows() {
     super.widenRows();
-    for (var blocks : blocksByLevel) {
-      for (Block block : blocks) {
-        if (block != null) {
-          widenRows(block.state, selection.getWidth());
-          if (!block.staleSlots.isEmpty()) {
-            // The spare slot, which the new ones copy, may be among them.
-            block.staleSlots.addAllSlots();
-          }
-        }
-      }
-    }
+    blocks.widenRows();
   }
 
   @Override
   void invalidateCaches() {
     if (lookback.scope() != Scope.TIME_OF_DAY) {
-      forEachChangedObservation(lookback.horizon(), this::markStale);
-    }
-  }
-
-  private void markStale(SlotSet slots, long bar) {
-    for (int level = lookback.getMinBlockLevel(); level < blocksByLevel.length; level++) {
-      Block block = blocksByLevel[level][getBlockIndex(level, bar)];
-      if (block != null && block.start >> level == bar >> level) {
-        block.staleSlots.addSlots(slots);
-      }
+      forEachChangedObservation(lookback.horizon(), blocks::markStale);
     }
   }
 
   @Override
-  void prepareRow(long bar) {
+  void reviseBar(long bar, SlotSet affectedSlots) {
+    List<Part> parts = listParts(bar);
+    if (affectedSlots.isFull()) {
+      queueMerge(parts, new Part(bar, 1, null), true);
+    } else {
+      reviseRow(bar, computeValues(mergeSlots(parts, affectedSlots), bar));
+    }
+  }
+
+  @Override
+  void appendBars(long firstBar, long step) {
+    for (long bar = firstBar; bar <= step; bar++) {
+      queueMerge(listParts(bar), new Part(bar, 1, null), false);
+    }
+    runQueuedMerges();
+  }
+
+  private List<Part> listParts(long bar) {
     if (lookback.scope() != Scope.TIME_OF_DAY) {
-      preparedParts = splitRange(findFirstBarInScope(bar, lookback), bar + 1, Integer.SIZE);
-      return;
+      long firstBar = findFirstBarInScope(bar, lookback);
+      // With too few bars in scope, the newest one alone gives the same null.
+      return splitRange(
+          bar - firstBar + 1 < lookback.minCount() ? bar : firstBar, bar + 1, Integer.SIZE);
     }
-    preparedParts = new ArrayList<>();
+    List<Part> parts = new ArrayList<>();
     for (int age = lookback.barCount() - 1; age >= 0; age--) {
-      preparedParts.add(new Part(findBarOfAge(bar, age, Scope.TIME_OF_DAY), 1, null));
+      parts.add(new Part(findBarOfAge(bar, age, Scope.TIME_OF_DAY), 1, null));
     }
+    return parts;
   }
 
-  @Override
-  void computeRow(long bar, double[] result) {
-    double[][] state = selection.allocateRows(componentCount);
-    mergeParts(preparedParts, state);
-    double[] values = kernel.computeValues(state, getHistory(bar, Scope.ALL), selection);
-    applyMinCount(values, state[0], lookback.minCount() - 1, result, selection.getCount());
-  }
-
-  private static void applyMinCount(
-      double[] values, double[] counts, double maxInsufficientCount, double[] result, int count) {
-    for (int index = 0; index < count; index++) {
-      result[index] =
-          Nulls.keepIfPositive(
-              counts[index] - maxInsufficientCount, Nulls.toFiniteOrNull(values[index]));
-    }
-  }
-
-  /** Splits [start, end) into the largest aligned blocks up to {@code maxLevel}. */
+  /**
+   * Splits [start, end) into the largest aligned blocks up to {@code maxLevel}, and refreshes them
+   * or queues their refresh.
+   */
   private List<Part> splitRange(long start, long end, int maxLevel) {
     List<Part> parts = new ArrayList<>();
     for (long bar = start; bar < end; bar += parts.getLast().barCount()) {
       int level =
           Math.min(maxLevel, Long.numberOfTrailingZeros(bar | Long.highestOneBit(end - bar)));
       parts.add(
-          level < lookback.getMinBlockLevel()
-              ? new Part(bar, 1, null)
-              : new Part(bar, 1 << level, getFreshBlock(level, bar)));
+          level < lookback.getMinBlockLevel() ? new Part(bar, 1, null) : refreshBlock(level, bar));
     }
     return parts;
   }
 
-  private int getBlockIndex(int level, long bar) {
-    return Math.floorMod(bar >> level, blocksByLevel[level].length);
-  }
-
-  private Block getFreshBlock(int level, long start) {
-    int blockIndex = getBlockIndex(level, start);
-    Block block = blocksByLevel[level][blockIndex];
-    if (block == null) {
-      block = new Block(componentCount - firstCachedComponent, selection);
-      blocksByLevel[level][blockIndex] = block;
-    }
-    if (block.start != start) {
-      block.start = start;
-      block.staleSlots.addAllSlots();
-    }
+  private Part refreshBlock(int level, long start) {
+    Block block = blocks.getBlock(level, start);
+    var part = new Part(start, 1 << level, block);
     if (!block.staleSlots.isEmpty()) {
-      refreshBlock(block, splitRange(start, start + (1L << level), level - 1));
+      List<Part> parts = splitRange(start, start + part.barCount, level - 1);
+      if (block.staleSlots.isFull()) {
+        queueMerge(parts, part, false);
+      } else {
+        storeState(mergeSlots(parts, block.staleSlots), block);
+      }
+      block.staleSlots.clear();
     }
-    return block;
+    return part;
   }
 
-  private void refreshBlock(Block block, List<Part> parts) {
-    selection.selectSlots(block.staleSlots);
-    block.staleSlots.clear();
-    double[][] state = selection.allocateRows(componentCount);
-    mergeParts(parts, state);
-    for (int index = 0; index < block.state.length; index++) {
-      selection.scatterRow(state[firstCachedComponent + index], block.state[index]);
+  /** Selects {@code slots}, and returns their merged state. */
+  private double[][] mergeSlots(List<Part> parts, SlotSet slots) {
+    if (!queuedMerges.isEmpty() && parts.stream().anyMatch(this::isQueuedBlock)) {
+      runQueuedMerges();
+    }
+    selection.selectSlots(slots);
+    var states = new PartState[parts.size()];
+    for (int index = 0; index < states.length; index++) {
+      states[index] = readState(parts.get(index));
+    }
+    return kernel.mergeParts(states, lookback.skipsNulls(), selection);
+  }
+
+  private boolean isQueuedBlock(Part part) {
+    return part.block != null && queuedPartIndexes.containsKey(part);
+  }
+
+  private void queueMerge(List<Part> parts, Part target, boolean isRevision) {
+    int[] partIndexes = new int[parts.size()];
+    for (int index = 0; index < partIndexes.length; index++) {
+      partIndexes[index] = queuePart(parts.get(index));
+    }
+    queuedMerges.add(new Merge(partIndexes, target, queuePart(target), isRevision));
+    if (queuedMerges.size() == MAX_QUEUED_MERGE_COUNT || lookback.scope() == Scope.TIME_OF_DAY) {
+      runQueuedMerges();
     }
   }
 
-  private void mergeParts(List<Part> parts, double[][] state) {
+  private int queuePart(Part part) {
+    return queuedPartIndexes.computeIfAbsent(
+        part,
+        _ -> {
+          queuedParts.add(part);
+          return queuedParts.size() - 1;
+        });
+  }
+
+  private void runQueuedMerges() {
+    if (isLight && queuedMerges.size() < 4) {
+      selection.selectAll();
+      runMergesOnSelection();
+    } else {
+      for (int start = 0; start < selection.getWidth(); start += Selection.TILE_WIDTH) {
+        selection.selectTile(start);
+        runMergesOnSelection();
+      }
+    }
+    queuedMerges.clear();
+    queuedParts.clear();
+    queuedPartIndexes.clear();
+  }
+
+  private void runMergesOnSelection() {
+    var loadedStates = new PartState[queuedParts.size()];
+    for (Merge merge : queuedMerges) {
+      runMerge(merge, loadedStates);
+    }
+  }
+
+  private void runMerge(Merge merge, PartState[] loadedStates) {
+    var states = new PartState[merge.partIndexes.length];
+    for (int index = 0; index < states.length; index++) {
+      int partIndex = merge.partIndexes[index];
+      if (loadedStates[partIndex] == null) {
+        loadedStates[partIndex] = readState(queuedParts.get(partIndex));
+      }
+      states[index] = loadedStates[partIndex];
+    }
     int usedRowCount = selection.getUsedRowCount();
-    double[][] first = readState(parts.getFirst());
-    for (int component = 0; component < componentCount; component++) {
-      System.arraycopy(first[component], 0, state[component], 0, selection.getCount());
+    double[][] state = kernel.mergeParts(states, lookback.skipsNulls(), selection);
+    Part target = merge.target;
+    if (target.block != null) {
+      storeState(state, target.block);
+      loadedStates[merge.targetIndex] = new PartState(target.barCount, state);
+      return;
     }
-    for (int index = 1; index < parts.size(); ) {
-      selection.releaseRows(usedRowCount);
-      index += mergeNextParts(parts, index, state);
+    double[] values = computeValues(state, target.start);
+    if (merge.isRevision) {
+      reviseRow(target.start, values);
+    } else {
+      selection.scatterRow(values, getRow(target.start));
     }
-    selection.releaseRows(usedRowCount);
+    selection.setUsedRowCount(usedRowCount);
   }
 
-  /** Merges one or more parts from {@code start} on, and returns their number. */
-  private int mergeNextParts(List<Part> parts, int start, double[][] state) {
-    Part part = parts.get(start);
-    if (part.barCount() > 1 || lookback.skipsNulls()) {
-      kernel.mergeStates(state, readState(part), part.barCount(), selection);
-      return 1;
-    }
-    List<double[][]> bars = new ArrayList<>();
-    int end = Math.min(parts.size(), start + ReductionKernel.MAX_MERGED_BAR_COUNT);
-    for (int index = start; index < end && parts.get(index).barCount() == 1; index++) {
-      bars.add(readState(parts.get(index)));
-    }
-    kernel.mergeBars(state, bars, selection);
-    return bars.size();
-  }
-
-  /** Returns the selected slots of a part's state, for reading only. */
-  private double[][] readState(Part part) {
-    Block block = part.block();
+  /** Returns the selected slots of a part's state. */
+  private PartState readState(Part part) {
+    Block block = part.block;
     if (block == null) {
-      double[][] observations = getHistory(part.start(), Scope.ALL).getRows(lookback.horizon());
-      return context.barStates.createState(kernel, observations, lookback.skipsNulls(), selection);
+      double[][] observations = readArguments(part.start, lookback.horizon());
+      return new PartState(
+          1, context.barStates.createState(kernel, observations, lookback.skipsNulls(), selection));
     }
-    double[][] state = new double[componentCount][];
+    double[][] state = new double[firstCachedComponent + block.rows.length][];
     if (firstCachedComponent > 0) {
-      state[0] = selection.getPowerOfTwoRow(Integer.numberOfTrailingZeros(part.barCount()));
+      state[0] = selection.getConstantRow(part.barCount);
     }
-    for (int index = 0; index < block.state.length; index++) {
-      state[firstCachedComponent + index] = selection.gatherRow(block.state[index]);
+    for (int index = 0; index < block.rows.length; index++) {
+      state[firstCachedComponent + index] = selection.gatherRow(block.rows[index]);
     }
-    return state;
+    return new PartState(part.barCount, state);
+  }
+
+  private void storeState(double[][] state, Block block) {
+    for (int index = 0; index < block.rows.length; index++) {
+      selection.scatterRow(state[firstCachedComponent + index], block.rows[index]);
+    }
+  }
+
+  private double[] computeValues(double[][] state, long bar) {
+    double[] values = kernel.computeValues(state, getHistory(bar, Scope.ALL), selection);
+    applyMinCount(values, state[0], lookback.minCount(), selection.getCount());
+    return values;
+  }
+
+  private static void applyMinCount(double[] values, double[] counts, double minCount, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] = Nulls.keepUnlessNegative(counts[index] - minCount, values[index]);
+    }
   }
 }

@@ -1,23 +1,36 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * The slots that one computation covers. Kernels work on dense arrays, so the values of a few slots
- * are gathered into scratch rows, which stay valid until the next selection. Not thread-safe.
+ * The slots that one computation covers: all, a tile of consecutive ones, or a sparse set. Kernels
+ * work on arrays from index 0, so the values of a tile or a set are copied into scratch rows, which
+ * stay valid until the next selection. Not thread-safe.
  */
 final class Selection implements Workspace {
+  /** The scratch rows of one reduction over a tile fit the level 2 cache. */
+  static final int TILE_WIDTH = 678;
+
+  private final List<double[]> pooledRows = new ArrayList<>();
   private final List<double[]> denseRows = new ArrayList<>();
+  private final List<double[]> tileRows = new ArrayList<>();
   private final List<double[]> sparseRows = new ArrayList<>();
-  private int usedRowCount;
-  private int[] slots = {};
-  private int count;
+  private final Int2ObjectMap<double[]> constantRows = new Int2ObjectOpenHashMap<>();
   private double[] nullRow = {};
-  private double[] zeroRow = {};
-  private final List<double[]> powerOfTwoRows = new ArrayList<>();
+  private int[] slots = {};
+
+  private List<double[]> scratchRows = denseRows;
+  private int scratchWidth;
+  private int usedRowCount;
+  private boolean isSparse;
+  private int firstSlot;
+  private int count;
 
   Selection(int width) {
     setWidth(width);
@@ -27,21 +40,37 @@ final class Selection implements Workspace {
   void setWidth(int width) {
     // A cache line holds 8 values, so gathering more slots costs as much as a vectorized loop.
     slots = new int[Math.min(width / 2, 4 + width / 8)];
+    pooledRows.clear();
     denseRows.clear();
     sparseRows.clear();
-    nullRow = createRow(width, Double.NaN);
-    zeroRow = createRow(width, 0);
-    powerOfTwoRows.clear();
-  }
-
-  static double[] createRow(int width, double value) {
-    double[] row = new double[width];
-    Arrays.fill(row, value);
-    return row;
+    constantRows.clear();
+    nullRow = acquireRow(width, Double.NaN);
   }
 
   int getWidth() {
     return nullRow.length;
+  }
+
+  /** Returns a row of undefined values for all slots, which is valid until {@link #releaseRows}. */
+  double[] acquireRow() {
+    return acquireRow(getWidth());
+  }
+
+  private double[] acquireRow(int width) {
+    pooledRows.add(RowPool.SHARED.acquireRow(width));
+    return pooledRows.getLast();
+  }
+
+  private double[] acquireRow(int width, double value) {
+    double[] row = acquireRow(width);
+    Arrays.fill(row, value);
+    return row;
+  }
+
+  /** Returns all rows to the pool. The selection cannot be used afterwards. */
+  void releaseRows() {
+    RowPool.SHARED.releaseRows(pooledRows);
+    pooledRows.clear();
   }
 
   /** Returns the number of slots above which all slots are computed. */
@@ -53,34 +82,54 @@ final class Selection implements Workspace {
     return nullRow;
   }
 
-  double[] getZeroRow() {
-    return zeroRow;
-  }
-
-  double[] getPowerOfTwoRow(int exponent) {
-    while (powerOfTwoRows.size() <= exponent) {
-      powerOfTwoRows.add(createRow(getWidth(), 1 << powerOfTwoRows.size()));
+  @Override
+  public double[] getConstantRow(int value) {
+    double[] row = constantRows.get(value);
+    if (row == null) {
+      row = acquireRow(getWidth(), value);
+      constantRows.put(value, row);
     }
-    return powerOfTwoRows.get(exponent);
+    return row;
   }
 
   void selectAll() {
-    usedRowCount = 0;
-    count = getWidth();
+    startSelection(denseRows, getWidth(), 0, getWidth());
+  }
+
+  /** Selects up to {@link #TILE_WIDTH} slots from {@code start} on. */
+  void selectTile(int start) {
+    if (getWidth() <= TILE_WIDTH) {
+      selectAll();
+    } else {
+      startSelection(tileRows, TILE_WIDTH, start, Math.min(TILE_WIDTH, getWidth() - start));
+    }
   }
 
   void selectSlots(SlotSet selected) {
-    selectAll();
-    if (!selected.isFull()) {
-      count = selected.getCount();
-      for (int index = 0; index < count; index++) {
-        slots[index] = selected.getSlot(index);
-      }
+    if (selected.isFull()) {
+      selectAll();
+    } else {
+      startSelection(sparseRows, slots.length, 0, selected.getCount());
+      selected.copySlots(slots);
+      isSparse = true;
     }
+  }
+
+  private void startSelection(List<double[]> rows, int rowWidth, int start, int slotCount) {
+    scratchRows = rows;
+    scratchWidth = rowWidth;
+    usedRowCount = 0;
+    isSparse = false;
+    firstSlot = start;
+    count = slotCount;
   }
 
   boolean isDense() {
     return count == getWidth();
+  }
+
+  boolean isSparse() {
+    return isSparse;
   }
 
   @Override
@@ -89,27 +138,23 @@ final class Selection implements Workspace {
   }
 
   int getSlot(int index) {
-    return isDense() ? index : slots[index];
+    return isSparse ? slots[index] : firstSlot + index;
   }
 
   @Override
   public double[] allocateRow() {
-    List<double[]> rows = isDense() ? denseRows : sparseRows;
-    if (usedRowCount == rows.size()) {
-      rows.add(new double[isDense() ? getWidth() : getMaxSparseCount()]);
+    if (usedRowCount == scratchRows.size()) {
+      scratchRows.add(acquireRow(scratchWidth));
     }
-    return rows.get(usedRowCount++);
+    return scratchRows.get(usedRowCount++);
   }
 
   int getUsedRowCount() {
     return usedRowCount;
   }
 
-  /**
-   * Reuses the scratch rows that were allocated since {@link #getUsedRowCount} was {@code
-   * rowCount}.
-   */
-  void releaseRows(int rowCount) {
+  /** Reuses the scratch rows allocated since {@link #getUsedRowCount} was {@code rowCount}. */
+  void setUsedRowCount(int rowCount) {
     usedRowCount = rowCount;
   }
 
@@ -118,28 +163,23 @@ final class Selection implements Workspace {
     if (isDense() && row.length == count) {
       return row;
     }
-    double[] values = allocateRow();
     if (row.length == 1) {
-      Arrays.fill(values, 0, count, row[0]);
+      return allocateFilledRow(row[0]);
+    }
+    double[] values = allocateRow();
+    if (isSparse) {
+      Rows.gatherValues(row, slots, values, count);
     } else {
-      gatherValues(row, slots, values, count);
+      System.arraycopy(row, firstSlot, values, 0, count);
     }
     return values;
   }
 
-  static void gatherValues(double[] row, int[] slots, double[] values, int count) {
-    for (int index = 0; index < count; index++) {
-      values[index] = row[slots[index]];
-    }
-  }
-
   void scatterRow(double[] values, double[] row) {
-    if (isDense()) {
-      System.arraycopy(values, 0, row, 0, count);
-      return;
-    }
-    for (int index = 0; index < count; index++) {
-      row[slots[index]] = values[index];
+    if (isSparse) {
+      Rows.scatterValues(values, slots, 0, row, count);
+    } else {
+      System.arraycopy(values, 0, row, firstSlot, count);
     }
   }
 }

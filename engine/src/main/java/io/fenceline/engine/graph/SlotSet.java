@@ -34,7 +34,12 @@ final class SlotSet {
     return isFull ? index : slots[index];
   }
 
-  boolean hasSlot(int slot) {
+  /** Copies the slots of a set that is not full. */
+  void copySlots(int[] target) {
+    System.arraycopy(slots, 0, target, 0, count);
+  }
+
+  private boolean hasSlot(int slot) {
     return isFull || (slot >>> 6 < words.length && (words[slot >>> 6] & (1L << slot)) != 0);
   }
 

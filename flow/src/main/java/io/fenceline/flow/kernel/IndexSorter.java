@@ -1,112 +1,160 @@
 package io.fenceline.flow.kernel;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts the indexes of numbers by descending value, and by ascending index among equal values.
+ * Sorts finite numbers by descending value, and by ascending index among equal values.
  *
  * <p>A value is mapped monotonically to a key of two digits, which two counting passes sort. Keys
- * follow the bits of the values, so they are spread evenly over the orders of magnitude that occur
- * and few collide. A run of equal keys is sorted again within its own, narrower range. Not
- * thread-safe.
+ * follow the bits of the values as floats, so vectorized loops compute them, they are spread evenly
+ * over the orders of magnitude that occur, and few collide. A long run of equal keys is sorted
+ * again by the differences from its first value. Not thread-safe.
  */
 public final class IndexSorter {
-  private static final int MAX_INSERTION_SORT_COUNT = 12;
+  private static final int MAX_INSERTION_SORT_COUNT = 24;
   private static final int MAX_DIGIT_BIT_COUNT = 11;
+  private static final int MAX_DEPTH = 3;
 
+  private final int depth;
   private final int[] lowOffsets = new int[1 << MAX_DIGIT_BIT_COUNT];
   private final int[] highOffsets = new int[1 << MAX_DIGIT_BIT_COUNT];
+  private float[] floats = {};
+  private int[] keys = {};
+
+  /** An entry holds an index, and in its low bits the high digit of that index's key. */
+  private int[] entriesByLowDigit = {};
+
   private int[] order = {};
+  private double[] sortedValues = {};
+  private boolean hasTies;
+  private @Nullable IndexSorter runSorter;
 
-  /** An entry holds a key in its high half and an index in its low half. */
-  private long[] entries = {};
+  public IndexSorter() {
+    this(0);
+  }
 
-  private long[] entriesByLowDigit = {};
+  private IndexSorter(int depth) {
+    this.depth = depth;
+  }
 
   /** Returns the order of the first {@code count} values, in an array that the next call reuses. */
   public int[] sortDescending(double[] values, int count) {
     if (order.length < count) {
+      floats = new float[values.length];
+      keys = new int[values.length];
+      entriesByLowDigit = new int[values.length];
       order = new int[values.length];
-      entries = new long[values.length];
-      entriesByLowDigit = new long[values.length];
+      sortedValues = new double[values.length];
     }
-    for (int index = 0; index < count; index++) {
-      order[index] = index;
+    if (count > MAX_INSERTION_SORT_COUNT && depth < MAX_DEPTH) {
+      sortByKeys(values, count);
+    } else {
+      sortByComparison(values, count);
     }
-    sortRange(values, 0, count);
     return order;
   }
 
-  private void sortRange(double[] values, int start, int end) {
-    if (end - start <= MAX_INSERTION_SORT_COUNT) {
-      sortByInsertion(values, start, end);
-      return;
+  /** Returns the values in the last order, in an array that the next sort reuses. */
+  public double[] getSortedValues() {
+    return sortedValues;
+  }
+
+  /** Returns whether two values of the last sort were equal. */
+  public boolean hasTies() {
+    return hasTies;
+  }
+
+  private void sortByComparison(double[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      order[index] = index;
     }
+    if (count > MAX_INSERTION_SORT_COUNT) {
+      IntArrays.mergeSort(
+          order,
+          0,
+          count,
+          (left, right) -> Double.compare(values[right] + 0.0, values[left] + 0.0));
+    }
+    Rows.gatherValues(values, order, sortedValues, count);
+    sortByInsertion(0, count);
+    hasTies = Rows.findNonDescending(sortedValues, 0, count) < count;
+  }
+
+  private void sortByKeys(double[] values, int count) {
+    int indexBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(count);
     int digitBitCount =
         Math.min(
-            MAX_DIGIT_BIT_COUNT,
-            (Integer.SIZE - Integer.numberOfLeadingZeros(end - start) + 9) / 2);
-    if (computeKeys(values, start, end, digitBitCount)) {
-      sortByLowDigit(start, end, digitBitCount);
-      sortByHighDigit(start, end, digitBitCount);
-      sortEqualKeys(values, start, end);
+            Math.min(MAX_DIGIT_BIT_COUNT, (indexBitCount + 9) / 2), Integer.SIZE - indexBitCount);
+    convertToFloats(values, depth == 0 ? 0 : values[0], floats, count);
+    MemorySegment.copy(
+        MemorySegment.ofArray(floats),
+        0,
+        MemorySegment.ofArray(keys),
+        0,
+        (long) count * Float.BYTES);
+    convertToKeys(keys, 2 * digitBitCount, count);
+    countDigits(digitBitCount, count);
+    convertCountsToOffsets(1 << digitBitCount);
+    sortByLowDigit(digitBitCount, count);
+    sortByHighDigit(digitBitCount, count);
+    Rows.gatherValues(values, order, sortedValues, count);
+    sortEqualKeys(count);
+  }
+
+  private static void convertToFloats(double[] values, double origin, float[] floats, int count) {
+    for (int index = 0; index < count; index++) {
+      floats[index] = (float) (values[index] - origin);
     }
   }
 
-  /** Fills the entries and the digits' offsets, and returns false if all values are equal. */
-  private boolean computeKeys(double[] values, int start, int end, int digitBitCount) {
-    double min = Double.POSITIVE_INFINITY;
-    double max = Double.NEGATIVE_INFINITY;
-    double minMagnitude = Double.POSITIVE_INFINITY;
-    for (int position = start; position < end; position++) {
-      double value = values[order[position]];
-      if (value < min || value > max || (Math.abs(value) < minMagnitude && value != 0)) {
-        min = Math.min(min, value);
-        max = Math.max(max, value);
-        minMagnitude = value == 0 ? minMagnitude : Math.min(minMagnitude, Math.abs(value));
-      }
+  /** Returns the bits of the float below the least magnitude other than 0. */
+  private static int findZeroBits(int[] floatBits, int count) {
+    int min = Integer.MAX_VALUE;
+    for (int index = 0; index < count; index++) {
+      min = Math.min(min, (floatBits[index] - 1) & Integer.MAX_VALUE);
     }
-    if (min == max) {
-      return false;
-    }
-    // The range omits the magnitudes below the least one, which would take most of the keys.
-    long zeroBits = Double.doubleToRawLongBits(minMagnitude) - 1;
-    long maxOrdinal = toOrdinal(max, zeroBits);
-    int rangeBitCount =
-        Long.SIZE - Long.numberOfLeadingZeros(maxOrdinal - toOrdinal(min, zeroBits));
-    int shift = Math.max(0, rangeBitCount - 2 * digitBitCount);
-    fillEntries(values, start, end, zeroBits, maxOrdinal, shift);
-    countDigits(start, end, digitBitCount);
-    return true;
+    return min;
   }
 
-  private void fillEntries(
-      double[] values, int start, int end, long zeroBits, long maxOrdinal, int shift) {
-    for (int position = start; position < end; position++) {
-      int index = order[position];
-      entries[position] =
-          (((maxOrdinal - toOrdinal(values[index], zeroBits)) >>> shift) << Integer.SIZE) | index;
+  /** Omits the magnitudes below the least one, which would take most of the keys. */
+  private static void convertToKeys(int[] floatBits, int keyBitCount, int count) {
+    int zeroBits = findZeroBits(floatBits, count);
+    int min = Integer.MAX_VALUE;
+    int max = Integer.MIN_VALUE;
+    for (int index = 0; index < count; index++) {
+      int bits = floatBits[index];
+      int signMask = bits >> (Integer.SIZE - 1);
+      int ordinal = (Math.max((bits & Integer.MAX_VALUE) - zeroBits, 0) ^ signMask) - signMask;
+      floatBits[index] = ordinal;
+      min = Math.min(min, ordinal);
+      max = Math.max(max, ordinal);
+    }
+    int rangeBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(max - min);
+    scaleOrdinals(floatBits, max, Math.max(0, rangeBitCount - keyBitCount), count);
+  }
+
+  private static void scaleOrdinals(int[] ordinals, int maxOrdinal, int shift, int count) {
+    for (int index = 0; index < count; index++) {
+      ordinals[index] = (maxOrdinal - ordinals[index]) >>> shift;
     }
   }
 
-  /** Returns a signed integer with the order of the values. */
-  private static long toOrdinal(double value, long zeroBits) {
-    long bits = Double.doubleToRawLongBits(value);
-    long distance = (bits & Long.MAX_VALUE) - zeroBits;
-    long signMask = bits >> 63;
-    return ((distance & ~(distance >> 63)) ^ signMask) - signMask;
-  }
-
-  private void countDigits(int start, int end, int digitBitCount) {
+  private void countDigits(int digitBitCount, int count) {
     int digitMask = (1 << digitBitCount) - 1;
     Arrays.fill(lowOffsets, 0, digitMask + 1, 0);
     Arrays.fill(highOffsets, 0, digitMask + 1, 0);
-    for (int position = start; position < end; position++) {
-      int key = getKey(entries[position]);
+    for (int index = 0; index < count; index++) {
+      int key = keys[index];
       lowOffsets[key & digitMask]++;
       highOffsets[key >>> digitBitCount]++;
     }
-    for (int digit = 0, low = start, high = start; digit <= digitMask; digit++) {
+  }
+
+  private void convertCountsToOffsets(int digitCount) {
+    for (int digit = 0, low = 0, high = 0; digit < digitCount; digit++) {
       int lowCount = lowOffsets[digit];
       int highCount = highOffsets[digit];
       lowOffsets[digit] = low;
@@ -116,58 +164,70 @@ public final class IndexSorter {
     }
   }
 
-  private void sortByLowDigit(int start, int end, int digitBitCount) {
+  private void sortByLowDigit(int digitBitCount, int count) {
     int digitMask = (1 << digitBitCount) - 1;
-    for (int position = start; position < end; position++) {
-      long entry = entries[position];
-      entriesByLowDigit[lowOffsets[getKey(entry) & digitMask]++] = entry;
+    for (int index = 0; index < count; index++) {
+      int key = keys[index];
+      entriesByLowDigit[lowOffsets[key & digitMask]++] =
+          (index << digitBitCount) | (key >>> digitBitCount);
     }
   }
 
-  private void sortByHighDigit(int start, int end, int digitBitCount) {
-    for (int position = start; position < end; position++) {
-      long entry = entriesByLowDigit[position];
-      entries[highOffsets[getKey(entry) >>> digitBitCount]++] = entry;
+  private void sortByHighDigit(int digitBitCount, int count) {
+    int digitMask = (1 << digitBitCount) - 1;
+    for (int position = 0; position < count; position++) {
+      int entry = entriesByLowDigit[position];
+      order[highOffsets[entry & digitMask]++] = entry >>> digitBitCount;
     }
   }
 
-  /** Copies the indexes from the sorted entries, and sorts each run of equal keys. */
-  private void sortEqualKeys(double[] values, int start, int end) {
-    for (int position = start; position < end; position++) {
-      order[position] = (int) entries[position];
-    }
-    for (int runStart = findRun(start, end); runStart < end; ) {
-      int runEnd = runStart + 2;
-      while (runEnd < end && getKey(entries[runEnd]) == getKey(entries[runStart])) {
-        runEnd++;
+  /** Sorts each run of equal keys whose values do not descend strictly. */
+  private void sortEqualKeys(int count) {
+    hasTies = false;
+    for (int start = Rows.findNonDescending(sortedValues, 0, count), end;
+        start < count;
+        start = Rows.findNonDescending(sortedValues, end, count)) {
+      int key = keys[order[start]];
+      end = start + 2;
+      while (end < count && keys[order[end]] == key) {
+        end++;
       }
-      sortRange(values, runStart, runEnd);
-      runStart = findRun(runEnd, end);
-    }
-  }
-
-  /** Returns the first position whose key equals the next one, or else {@code end}. */
-  private int findRun(int start, int end) {
-    for (int position = start; position < end - 1; position++) {
-      if (getKey(entries[position] ^ entries[position + 1]) == 0) {
-        return position;
+      while (start > 0 && keys[order[start - 1]] == key) {
+        start--;
       }
+      sortRun(start, end);
+      hasTies |= Rows.findNonDescending(sortedValues, start, end) < end;
     }
-    return end;
   }
 
-  private static int getKey(long entry) {
-    return (int) (entry >>> Integer.SIZE);
+  private void sortRun(int start, int end) {
+    if (end - start <= MAX_INSERTION_SORT_COUNT) {
+      sortByInsertion(start, end);
+    } else if (!Arrays.equals(sortedValues, start, end - 1, sortedValues, start + 1, end)) {
+      if (runSorter == null) {
+        runSorter = new IndexSorter(depth + 1);
+      }
+      int[] runOrder =
+          runSorter.sortDescending(Arrays.copyOfRange(sortedValues, start, end), end - start);
+      for (int position = 0; position < end - start; position++) {
+        runOrder[position] = order[start + runOrder[position]];
+      }
+      System.arraycopy(runOrder, 0, order, start, end - start);
+      System.arraycopy(runSorter.sortedValues, 0, sortedValues, start, end - start);
+    }
   }
 
-  private void sortByInsertion(double[] values, int start, int end) {
+  private void sortByInsertion(int start, int end) {
     for (int next = start + 1; next < end; next++) {
       int index = order[next];
+      double value = sortedValues[next];
       int position = next;
-      for (; position > start && values[order[position - 1]] < values[index]; position--) {
+      for (; position > start && sortedValues[position - 1] < value; position--) {
         order[position] = order[position - 1];
+        sortedValues[position] = sortedValues[position - 1];
       }
       order[position] = index;
+      sortedValues[position] = value;
     }
   }
 }

@@ -28,9 +28,9 @@ public record Moments(int variableCount) {
 
   /**
    * Returns the state of one sample: the first {@code count} observations, which have no null. It
-   * subtracts the pivots from {@code variables}, and overwrites {@code scratch}.
+   * subtracts the pivots from {@code variables}.
    */
-  public double[][] summarizeSample(double[][] variables, double[] scratch, int count) {
+  public double[][] summarizeSample(double[][] variables, int count) {
     double[][] state = Workspace.createScalar().allocateRows(getComponentCount());
     state[0][0] = count;
     for (int first = 0; first < variableCount && count > 0; first++) {
@@ -39,8 +39,8 @@ public record Moments(int variableCount) {
       Rows.subtractValue(x, x[0], count);
       state[getSumIndex(first)][0] = Rows.computeSum(x, count);
       for (int second = 0; second <= first; second++) {
-        ArithmeticKernels.multiply(new double[][] {x, variables[second]}, scratch, count);
-        state[getProductIndex(first, second)][0] = Rows.computeSum(scratch, count);
+        state[getProductIndex(first, second)][0] =
+            Rows.computeProductSum(x, variables[second], count);
       }
     }
     return state;

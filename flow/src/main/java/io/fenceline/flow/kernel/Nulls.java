@@ -19,9 +19,12 @@ public final class Nulls {
     return (int) (value * 0.0 + 1);
   }
 
-  /** Returns {@code value} if {@code tested} is positive, and null otherwise. */
-  public static double keepIfPositive(double tested, double value) {
-    return value + 0.0 / Math.max(tested, 0);
+  /**
+   * Returns {@link #toFiniteOrNull} of {@code value}, or null if the integer {@code tested} is
+   * negative.
+   */
+  public static double keepUnlessNegative(double tested, double value) {
+    return toFiniteOrNull(value + (Math.abs(tested) - tested) * Double.MAX_VALUE);
   }
 
   /** Equals {@link #countValue}, and is faster in a loop that is not vectorized. */
@@ -39,6 +42,11 @@ public final class Nulls {
   /** Equals {@link #replaceIfNull} on the bits of its arguments. */
   public static long replaceNullBits(long bits, long replacementBits) {
     return ((bits ^ replacementBits) & getPresenceMask(bits)) ^ replacementBits;
+  }
+
+  /** Returns -1 for a finite number, and otherwise 0. */
+  public static int getValueMask(double value) {
+    return (int) (value * 0.0 - 1);
   }
 
   /** Returns -1 for the bits of a finite number, and otherwise 0. */

@@ -54,8 +54,7 @@ public final class Regression {
       }
       double[] diagonal = computeMeanProducts(row + 1, row + 1);
       Rows.subtractValue(diagonal, -model.ridge, count);
-      double[] pivots = workspace.allocateRow();
-      System.arraycopy(diagonal, 0, pivots, 0, count);
+      double[] pivots = workspace.copyRow(diagonal);
       subtractDotProducts(pivots, factor[row], factor[row], row);
       nullifySingularPivots(pivots, diagonal);
       Rows.computeSquareRoots(pivots, pivots, count);
@@ -114,8 +113,7 @@ public final class Regression {
 
   /** Applies each sample's fit to that sample's element of the variables after the first. */
   public double[] predictForEachSample(double[][] variables) {
-    double[] result = workspace.allocateRow();
-    Arrays.fill(result, 0, count, 0);
+    double[] result = workspace.allocateFilledRow(0);
     double[] centered = workspace.allocateRow();
     for (int variable = 1; variable < means.length; variable++) {
       double[] x = variables[variable];
@@ -137,20 +135,19 @@ public final class Regression {
   public void predictFromFirstSample(double[][] variables, double[] result, int rowCount) {
     Arrays.fill(result, 0, rowCount, getCenter(0));
     for (int variable = 1; variable < means.length; variable++) {
-      addTerm(result, getSlope(variable), variables[variable], getCenter(variable), rowCount);
+      addTerm(result, getSlope(variable), variables[variable], 0, getCenter(variable), rowCount);
     }
   }
 
-  /** Computes the first sample's residuals, from variables whose pivots are subtracted. */
-  void computeResiduals(double[][] deviations, double[] result, int rowCount) {
+  /** Computes the residuals of {@code rowCount} observations from the first sample's fit. */
+  void computeResiduals(double[][] variables, double[] result, int rowCount) {
     Arrays.fill(result, 0, rowCount, 0);
     for (int variable = 0; variable < means.length; variable++) {
+      double pivot = moments.getPivots(state, variable)[0];
       double center =
-          model.hasIntercept
-              ? moments.computeMeanOffsets(state, variable, workspace)[0]
-              : -moments.getPivots(state, variable)[0];
-      addTerm(
-          result, variable == 0 ? 1 : -getSlope(variable), deviations[variable], center, rowCount);
+          model.hasIntercept ? moments.computeMeanOffsets(state, variable, workspace)[0] : -pivot;
+      double slope = variable == 0 ? 1 : -getSlope(variable);
+      addTerm(result, slope, variables[variable], pivot, center, rowCount);
     }
   }
 
@@ -159,9 +156,9 @@ public final class Regression {
   }
 
   private static void addTerm(
-      double[] sums, double slope, double[] x, double center, int rowCount) {
+      double[] sums, double slope, double[] x, double pivot, double center, int rowCount) {
     for (int index = 0; index < rowCount; index++) {
-      sums[index] = Nulls.toFiniteOrNull(sums[index] + slope * (x[index] - center));
+      sums[index] = Nulls.toFiniteOrNull(sums[index] + slope * (x[index] - pivot - center));
     }
   }
 }

@@ -1,13 +1,13 @@
 package io.fenceline.flow.kernel;
 
+import java.util.Arrays;
+
 /** The loops over the first {@code count} elements of rows that several kernels share. */
 public final class Rows {
   private Rows() {}
 
   public static void addRow(double[] sums, double[] addends, int count) {
-    for (int index = 0; index < count; index++) {
-      sums[index] += addends[index];
-    }
+    addTwoRows(sums, addends, sums, count);
   }
 
   static void subtractValue(double[] values, double subtrahend, int count) {
@@ -29,6 +29,61 @@ public final class Rows {
     }
   }
 
+  /** Writes the sums of two or more {@code rows}, which it adds from the first to the last. */
+  public static void addRows(double[][] rows, double[] sums, int count) {
+    double[] partialSums = rows[0];
+    int next = 1;
+    for (; next + 2 < rows.length; next += 3, partialSums = sums) {
+      addFourRows(partialSums, rows[next], rows[next + 1], rows[next + 2], sums, count);
+    }
+    for (; next < rows.length; next++, partialSums = sums) {
+      addTwoRows(partialSums, rows[next], sums, count);
+    }
+  }
+
+  private static void addTwoRows(double[] a, double[] b, double[] sums, int count) {
+    for (int index = 0; index < count; index++) {
+      sums[index] = a[index] + b[index];
+    }
+  }
+
+  private static void addFourRows(
+      double[] a, double[] b, double[] c, double[] d, double[] sums, int count) {
+    for (int index = 0; index < count; index++) {
+      sums[index] = a[index] + b[index] + c[index] + d[index];
+    }
+  }
+
+  public static void gatherValues(double[] row, int[] indexes, double[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] = row[indexes[index]];
+    }
+  }
+
+  /** Writes {@code values[i]} to the element {@code indexes[offset + i]} of {@code row}. */
+  public static void scatterValues(
+      double[] values, int[] indexes, int offset, double[] row, int count) {
+    for (int index = 0; index < count; index++) {
+      row[indexes[offset + index]] = values[index];
+    }
+  }
+
+  /** Returns the first index from {@code start} at which the rows differ, or else their length. */
+  public static int findDifference(double[] x, double[] y, int start) {
+    int offset = Arrays.mismatch(x, start, x.length, y, start, x.length);
+    return offset < 0 ? x.length : start + offset;
+  }
+
+  /** Returns the first index whose value is at most the next one, or else {@code end}. */
+  public static int findNonDescending(double[] x, int start, int end) {
+    for (int index = start; index < end - 1; index++) {
+      if (x[index] <= x[index + 1]) {
+        return index;
+      }
+    }
+    return end;
+  }
+
   /** Adds in four interleaved partial sums, which hides the latency of an addition. */
   static double computeSum(double[] x, int count) {
     double sum0 = 0;
@@ -44,6 +99,25 @@ public final class Rows {
     }
     for (; index < count; index++) {
       sum0 += x[index];
+    }
+    return (sum0 + sum1) + (sum2 + sum3);
+  }
+
+  /** Adds the products in the order of {@link #computeSum}. */
+  static double computeProductSum(double[] x, double[] y, int count) {
+    double sum0 = 0;
+    double sum1 = 0;
+    double sum2 = 0;
+    double sum3 = 0;
+    int index = 0;
+    for (; index < count - 3; index += 4) {
+      sum0 += x[index] * y[index];
+      sum1 += x[index + 1] * y[index + 1];
+      sum2 += x[index + 2] * y[index + 2];
+      sum3 += x[index + 3] * y[index + 3];
+    }
+    for (; index < count; index++) {
+      sum0 += x[index] * y[index];
     }
     return (sum0 + sum1) + (sum2 + sum3);
   }

@@ -1,5 +1,7 @@
 package io.fenceline.flow.kernel;
 
+import java.util.Arrays;
+
 /** The scratch memory of one kernel call, whose rows have an element for each selected key. */
 public interface Workspace {
   /** Returns a workspace for one element, such as the state of a cross-section. */
@@ -22,6 +24,23 @@ public interface Workspace {
 
   /** Returns a row of undefined values, which the kernel must not retain. */
   double[] allocateRow();
+
+  default double[] copyRow(double[] row) {
+    double[] copy = allocateRow();
+    System.arraycopy(row, 0, copy, 0, getCount());
+    return copy;
+  }
+
+  default double[] allocateFilledRow(double value) {
+    double[] row = allocateRow();
+    Arrays.fill(row, 0, getCount(), value);
+    return row;
+  }
+
+  /** Returns a read-only row whose elements equal {@code value}. */
+  default double[] getConstantRow(int value) {
+    return allocateFilledRow(value);
+  }
 
   default double[][] allocateRows(int rowCount) {
     double[][] rows = new double[rowCount][];

@@ -3,6 +3,7 @@ package io.fenceline.flow.operator;
 import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.CrossSectionKernels;
 import io.fenceline.flow.kernel.MomentStatistic;
+import io.fenceline.flow.kernel.RankKernel;
 import java.util.List;
 
 /** Defines the operators that read all keys of one bar. */
@@ -22,7 +23,7 @@ final class CrossSectionOperators {
                   "x")
               .kernel(_ -> CrossSectionKernels.createMomentStatistic(MomentStatistic.DEVIATION)),
           defineStatistic("cs_count", "The number of members.", "x")
-              .kernel(_ -> (CrossSectionKernel.Statistic) (_, _, count) -> count),
+              .kernel(_ -> (CrossSectionKernel.Statistic) (_, count) -> count),
           defineStatistic(
                   "cs_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
               .kernel(CrossSectionKernels::createQuantile)
@@ -39,7 +40,7 @@ final class CrossSectionOperators {
               .kernel(_ -> CrossSectionKernels.createCentering(true)),
           defineTransform(
                   "cs_rank", "The average rank (from 1), divided by the number of members.", "x")
-              .kernel(_ -> CrossSectionKernels.createRank()),
+              .kernel(_ -> new RankKernel()),
           defineTransform(
                   "cs_top",
                   "1 for the n greatest, with ties resolved by ascending key; 0 for the other members.",

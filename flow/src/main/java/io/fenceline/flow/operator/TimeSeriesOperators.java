@@ -33,19 +33,19 @@ final class TimeSeriesOperators {
                   "ts_var",
                   "The sample variance; null below 2 observations, exactly 0 if x is constant.",
                   "x")
-              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.VARIANCE, options)),
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.VARIANCE)),
           defineRolling("ts_std", "The square root of `ts_var`.", "x")
-              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.DEVIATION, options)),
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.DEVIATION)),
           defineRolling(
                   "ts_cov",
                   "The sample covariance; null below 2 observations, exactly 0 if x or y is constant.",
                   "x",
                   "y")
-              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.COVARIANCE, options)),
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.COVARIANCE)),
           defineRolling("ts_corr", "Pearson's correlation; null if x or y is constant.", "x", "y")
-              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.CORRELATION, options)),
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.CORRELATION)),
           defineRolling("ts_beta", "cov(y, x) / var(x); null if x is constant.", "y", "x")
-              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.BETA, options)),
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.BETA)),
           defineRolling(
                   "ts_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
               .kernel(options -> new QuantileKernel(new Quantile(options.getDouble("q"))))

@@ -1,7 +1,7 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.flow.kernel.CrossSectionKernel;
+import io.fenceline.flow.kernel.RankKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.ReductionKernel;
@@ -84,8 +84,7 @@ final class PlanEstimates {
 
   private static Demand estimateCrossSection(Node.CrossSection call, int retention) {
     boolean isSorted =
-        call.operator().createKernel(call.options(), Kernel.class)
-            instanceof CrossSectionKernel.Sorted;
+        call.operator().createKernel(call.options(), Kernel.class) instanceof RankKernel;
     long cachedBytes =
         (isSorted ? Double.BYTES + Integer.BYTES : 0)
             + (call.by().isPresent() ? Integer.BYTES : 0L);

@@ -38,7 +38,10 @@ final class PluginKernels {
   private void applyCrossSection(double[][] members, double[] result, int count) {
     double[][] columns =
         Arrays.stream(members).map(column -> Arrays.copyOf(column, count)).toArray(double[][]::new);
-    System.arraycopy(executeBatch(columns, count), 0, result, 0, count);
+    double[] values = executeBatch(columns, count);
+    for (int index = 0; index < count; index++) {
+      result[index] = Nulls.toFiniteOrNull(values[index]);
+    }
   }
 
   private void applyTimeSeries(History history, double[] result, Workspace workspace) {

@@ -17,6 +17,25 @@ public record LinearDecayKernel(int n) implements ReductionKernel {
     }
   }
 
+  /** Without skipped nulls, the count and the sum of ages are equal for all keys. */
+  @Override
+  public double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
+    if (skipsNulls) {
+      return ReductionKernel.super.mergeParts(parts, true, workspace);
+    }
+    int barCount = PartState.countBars(parts);
+    double[][] state = {
+      workspace.getConstantRow(barCount),
+      workspace.copyRow(parts[0].components()[1]),
+      workspace.allocateFilledRow(0.5 * barCount * (barCount - 1)),
+      workspace.copyRow(parts[0].components()[3])
+    };
+    for (int index = 1; index < parts.length; index++) {
+      mergeSums(state, parts[index].components(), 1, parts[index].barCount(), workspace.getCount());
+    }
+    return state;
+  }
+
   private static void mergeSums(
       double[][] state, double[][] newer, int component, double newerBarCount, int count) {
     double[] sums = state[component];

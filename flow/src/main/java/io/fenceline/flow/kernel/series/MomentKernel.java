@@ -1,24 +1,22 @@
 package io.fenceline.flow.kernel.series;
 
-import io.fenceline.flow.kernel.CompleteObservations;
+import io.fenceline.flow.kernel.CompleteMoments;
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.Regression;
 import io.fenceline.flow.kernel.Workspace;
 import io.fenceline.flow.operator.Options;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The reductions whose state is the {@link Moments} of all their arguments. */
 public abstract class MomentKernel implements ReductionKernel {
-  private final boolean skipsNulls;
   private Moments moments = new Moments(0);
 
-  private MomentKernel(Options options) {
-    skipsNulls = Lookback.of(options).skipsNulls();
-  }
+  private MomentKernel() {}
 
-  public static MomentKernel forStatistic(MomentStatistic statistic, Options options) {
-    return new MomentKernel(options) {
+  public static MomentKernel forStatistic(MomentStatistic statistic) {
+    return new MomentKernel() {
       @Override
       public double[] computeValues(double[][] state, History history, Workspace workspace) {
         return statistic.computeValues(state, workspace);
@@ -28,7 +26,7 @@ public abstract class MomentKernel implements ReductionKernel {
 
   public static MomentKernel forForecast(Options options) {
     var model = Regression.Model.of(options);
-    return new MomentKernel(options) {
+    return new MomentKernel() {
       @Override
       public double[] computeValues(double[][] state, History history, Workspace workspace) {
         return new Regression(model, new Moments(history.getArgumentCount()), state, workspace)
@@ -46,9 +44,7 @@ public abstract class MomentKernel implements ReductionKernel {
   public void mergeStates(
       double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
     updateLayout(state);
-    if (skipsNulls) {
-      moments.adoptPivots(state, newer, workspace.getCount());
-    }
+    moments.adoptPivots(state, newer, workspace.getCount());
     if (newerBarCount == 1) {
       moments.addObservations(state, newer, workspace);
     } else {
@@ -57,9 +53,28 @@ public abstract class MomentKernel implements ReductionKernel {
   }
 
   @Override
-  public void mergeBars(double[][] state, List<double[][]> bars, Workspace workspace) {
-    updateLayout(state);
-    CompleteObservations.addObservations(moments, state, bars, workspace.getCount());
+  public double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
+    if (skipsNulls) {
+      return ReductionKernel.super.mergeParts(parts, true, workspace);
+    }
+    updateLayout(parts[0].components());
+    var merged = new CompleteMoments(moments, parts[0].components(), workspace);
+    List<double[][]> bars = new ArrayList<>(CompleteMoments.MAX_OBSERVATION_COUNT);
+    for (int index = 1; index < parts.length; index++) {
+      PartState part = parts[index];
+      if (part.barCount() > 1) {
+        merged.mergeState(part.components(), part.barCount());
+        continue;
+      }
+      bars.add(part.components());
+      if (bars.size() == CompleteMoments.MAX_OBSERVATION_COUNT
+          || index == parts.length - 1
+          || parts[index + 1].barCount() > 1) {
+        merged.addObservations(bars);
+        bars.clear();
+      }
+    }
+    return merged.finishState(workspace.getConstantRow(PartState.countBars(parts)));
   }
 
   private void updateLayout(double[][] state) {

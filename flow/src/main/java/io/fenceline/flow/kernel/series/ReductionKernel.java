@@ -1,7 +1,6 @@
 package io.fenceline.flow.kernel.series;
 
 import io.fenceline.flow.kernel.Workspace;
-import java.util.List;
 
 /**
  * A time-series operator whose state for a range of bars follows from the states of its parts. The
@@ -12,9 +11,6 @@ import java.util.List;
  * leaves nulls in the arguments, and the kernel must propagate them to its value.
  */
 public non-sealed interface ReductionKernel extends TimeSeriesKernel {
-  /** The most bars that {@link #mergeBars} receives. It is only called if nulls are not skipped. */
-  int MAX_MERGED_BAR_COUNT = 4;
-
   int getComponentCount(int argumentCount);
 
   /** Returns the finite number that stands for a skipped null in the state of one bar. */
@@ -28,9 +24,19 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel {
   /** Extends {@code state} by the next {@code newerBarCount} bars, whose state is {@code newer}. */
   void mergeStates(double[][] state, double[][] newer, int newerBarCount, Workspace workspace);
 
-  /** Extends {@code state} by the next single bars, exactly as merging each of them does. */
-  default void mergeBars(double[][] state, List<double[][]> bars, Workspace workspace) {
-    bars.forEach(bar -> mergeStates(state, bar, 1, workspace));
+  /**
+   * Returns the state of consecutive parts, in rows that {@link #computeValues} may overwrite. An
+   * override must give the same bits as merging from the first part to the last.
+   */
+  default double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
+    double[][] state = parts[0].components().clone();
+    for (int component = 0; component < state.length; component++) {
+      state[component] = workspace.copyRow(state[component]);
+    }
+    for (int index = 1; index < parts.length; index++) {
+      mergeStates(state, parts[index].components(), parts[index].barCount(), workspace);
+    }
+    return state;
   }
 
   /**

@@ -35,23 +35,56 @@ public enum SimpleReduction implements ReductionKernel {
   @Override
   public void mergeStates(
       double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
-    int count = workspace.getCount();
-    Rows.addRow(state[0], newer[0], count);
-    double[][] values = {state[1], newer[1]};
+    Rows.addRow(state[0], newer[0], workspace.getCount());
+    mergeValues(state[1], newer, state[1], workspace.getCount());
+  }
+
+  @Override
+  public double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
+    if (parts.length == 1) {
+      return ReductionKernel.super.mergeParts(parts, skipsNulls, workspace);
+    }
+    double[] counts =
+        skipsNulls
+            ? addComponents(parts, 0, workspace)
+            : workspace.getConstantRow(PartState.countBars(parts));
+    if (this == SUM || this == MEAN) {
+      return new double[][] {counts, addComponents(parts, 1, workspace)};
+    }
+    double[] values = workspace.allocateRow();
+    for (int index = 1; index < parts.length; index++) {
+      double[] older = index == 1 ? parts[0].components()[1] : values;
+      mergeValues(older, parts[index].components(), values, workspace.getCount());
+    }
+    return new double[][] {counts, values};
+  }
+
+  private static double[] addComponents(PartState[] parts, int component, Workspace workspace) {
+    double[][] rows = new double[parts.length][];
+    for (int index = 0; index < parts.length; index++) {
+      rows[index] = parts[index].components()[component];
+    }
+    double[] sums = workspace.allocateRow();
+    Rows.addRows(rows, sums, workspace.getCount());
+    return sums;
+  }
+
+  private void mergeValues(double[] older, double[][] newer, double[] result, int count) {
+    double[][] values = {older, newer[1]};
     switch (this) {
-      case SUM, MEAN -> Rows.addRow(state[1], newer[1], count);
-      case PRODUCT -> ArithmeticKernels.multiply(values, state[1], count);
-      case MIN -> ArithmeticKernels.selectLeast(values, state[1], count);
-      case MAX, COUNT -> ArithmeticKernels.selectGreatest(values, state[1], count);
-      case LAST -> replaceObserved(state[1], newer[1], newer[0], count);
+      case SUM, MEAN -> Rows.addRows(values, result, count);
+      case PRODUCT -> ArithmeticKernels.multiply(values, result, count);
+      case MIN -> ArithmeticKernels.selectLeast(values, result, count);
+      case MAX, COUNT -> ArithmeticKernels.selectGreatest(values, result, count);
+      case LAST -> selectNewest(older, newer[1], newer[0], result, count);
     }
   }
 
-  private static void replaceObserved(
-      double[] values, double[] newer, double[] newerCounts, int count) {
+  private static void selectNewest(
+      double[] older, double[] newer, double[] newerCounts, double[] result, int count) {
     for (int index = 0; index < count; index++) {
       double isObserved = Math.signum(newerCounts[index]);
-      values[index] = isObserved * newer[index] + (1 - isObserved) * values[index];
+      result[index] = isObserved * newer[index] + (1 - isObserved) * older[index];
     }
   }
 

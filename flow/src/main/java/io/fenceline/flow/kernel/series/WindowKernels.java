@@ -50,11 +50,10 @@ public final class WindowKernels {
       for (int age = 0; age < lookback.barCount(); age++) {
         addComparisons(current, history.getRow(0, age), result, counts, count);
       }
-      double maxInsufficientCount = lookback.minCount() - 1;
+      double minCount = lookback.minCount();
       for (int index = 0; index < count; index++) {
         double rank = (result[index] + counts[index] + 1) / 2;
-        result[index] =
-            Nulls.keepIfPositive(counts[index] - maxInsufficientCount, rank / counts[index]);
+        result[index] = Nulls.keepUnlessNegative(counts[index] - minCount, rank / counts[index]);
       }
     }
 

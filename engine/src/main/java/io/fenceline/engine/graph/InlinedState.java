@@ -1,0 +1,26 @@
+package io.fenceline.engine.graph;
+
+import io.fenceline.flow.kernel.ElementwiseKernel;
+
+/**
+ * An element-wise node without rows. Its only reader is element-wise too, and computes it into a
+ * scratch row for the slots that it needs.
+ */
+final class InlinedState extends ElementwiseState {
+  InlinedState(NodeSpec spec, ElementwiseKernel kernel) {
+    super(spec, kernel);
+  }
+
+  @Override
+  void reviseBar(long bar, SlotSet affectedSlots) {
+    changes.openBar(bar).addSlots(affectedSlots);
+  }
+
+  @Override
+  void appendBars(long firstBar, long step) {}
+
+  @Override
+  double[] readValues(long bar, Selection readerSelection) {
+    return computeScratchRow(bar);
+  }
+}
