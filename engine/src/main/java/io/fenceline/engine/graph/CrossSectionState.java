@@ -20,12 +20,6 @@ final class CrossSectionState extends GroupedState {
   }
 
   @Override
-  void reviseBar(long bar, SlotSet affectedSlots) {
-    selection.selectAll();
-    reviseRow(bar, computeScratchRow(bar));
-  }
-
-  @Override
   void computeRow(long bar, double[] result) {
     double[][] rows = updateMembers(bar);
     switch (kernel) {

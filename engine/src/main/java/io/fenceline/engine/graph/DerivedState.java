@@ -8,7 +8,10 @@ import java.util.function.ObjLongConsumer;
 
 /** A node whose row at a bar is a function of its arguments' rows at that bar and earlier ones. */
 abstract class DerivedState extends NodeState {
+  private static final int MAX_UNCOMPARED_REVISION_COUNT = 15;
+
   private final int reach;
+  private int uncomparedRevisionCount;
   private SlotSet affectedSlots = new SlotSet(selection);
   private SlotSet recentSlots = new SlotSet(selection);
 
@@ -17,10 +20,46 @@ abstract class DerivedState extends NodeState {
     reach = spec.reach();
   }
 
+  /** Runs before the slots of {@code bar} are selected, and may use the selection itself. */
+  void prepareRow(long bar) {}
+
+  /** Computes the selected slots of {@code bar}. */
+  abstract void computeRow(long bar, double[] result);
+
+  /** Selects the slots that can depend on {@code changedSlots} of the arguments. */
+  void selectDependentSlots(SlotSet changedSlots) {
+    selection.selectSlots(changedSlots);
+  }
+
   /**
-   * Brings a retained bar up to date, given the slots in which an argument that it reads changed.
+   * Brings a retained bar up to date. After a revision that changed most cells, the next dense ones
+   * are assumed to do so too, and are made in place without a comparison.
    */
-  abstract void reviseBar(long bar, SlotSet affectedSlots);
+  void reviseBar(long bar, SlotSet changedSlots) {
+    prepareRow(bar);
+    selectDependentSlots(changedSlots);
+    if (selection.isDense() && uncomparedRevisionCount > 0) {
+      uncomparedRevisionCount--;
+      computeRow(bar, getRow(bar));
+      changes.openBar(bar).addAllSlots();
+      return;
+    }
+    double[] values = selection.allocateRow();
+    computeRow(bar, values);
+    reviseRow(bar, values);
+    if (selection.getWidth() > 1 && changes.openBar(bar).isFull()) {
+      uncomparedRevisionCount = MAX_UNCOMPARED_REVISION_COUNT;
+    }
+  }
+
+  @Override
+  void appendBars(long firstBar, long step) {
+    for (long bar = firstBar; bar <= step; bar++) {
+      prepareRow(bar);
+      selection.selectAll();
+      computeRow(bar, getRow(bar));
+    }
+  }
 
   /** Returns the only ages at which arguments are read, or none for the whole reach. */
   int[] getAges() {

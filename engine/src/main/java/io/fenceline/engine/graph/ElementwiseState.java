@@ -3,7 +3,7 @@ package io.fenceline.engine.graph;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 
 /** Applies an element-wise kernel to the rows of one bar. */
-class ElementwiseState extends RowwiseState {
+class ElementwiseState extends DerivedState {
   private final ElementwiseKernel kernel;
 
   ElementwiseState(NodeSpec spec, ElementwiseKernel kernel) {

@@ -4,7 +4,7 @@ import io.fenceline.flow.plan.Node;
 import java.util.Arrays;
 
 /** A node that reads the members of each group of one bar. Groups are numbered from 1. */
-abstract class GroupedState extends RowwiseState {
+abstract class GroupedState extends DerivedState {
   final Partition partition = new Partition();
   final Members members = new Members(context);
 
@@ -31,5 +31,10 @@ abstract class GroupedState extends RowwiseState {
 
   final int getGroupCount() {
     return isGrouped ? partition.getGroupCount() : 1;
+  }
+
+  @Override
+  final void selectDependentSlots(SlotSet changedSlots) {
+    selection.selectAll();
   }
 }

@@ -12,8 +12,8 @@ final class InlinedState extends ElementwiseState {
   }
 
   @Override
-  void reviseBar(long bar, SlotSet affectedSlots) {
-    changes.openBar(bar).addSlots(affectedSlots);
+  void reviseBar(long bar, SlotSet changedSlots) {
+    changes.openBar(bar).addSlots(changedSlots);
   }
 
   @Override
@@ -21,6 +21,10 @@ final class InlinedState extends ElementwiseState {
 
   @Override
   double[] readValues(long bar, Selection readerSelection) {
-    return computeScratchRow(bar);
+    double[] values = selection.allocateRow();
+    int usedRowCount = selection.getUsedRowCount();
+    computeRow(bar, values);
+    selection.setUsedRowCount(usedRowCount);
+    return values;
   }
 }

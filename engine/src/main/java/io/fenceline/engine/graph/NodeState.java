@@ -1,6 +1,7 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.operator.Scope;
 import java.util.Arrays;
 
@@ -121,7 +122,7 @@ abstract class NodeState {
   final void reviseRow(long bar, double[] values) {
     double[] row = getRow(bar);
     SlotSet changed = changes.openBar(bar);
-    if (!selection.isSparse()) {
+    if (selection.isDense()) {
       findDifferences(row, values, changed);
     } else {
       // A separate loop overlaps the cache misses.
@@ -136,15 +137,10 @@ abstract class NodeState {
   }
 
   /** Adds all slots as soon as the differences are too frequent for a sparse set. */
-  private void findDifferences(double[] row, double[] values, SlotSet changed) {
-    int start = selection.getSlot(0);
-    int count = selection.getCount();
-    for (int slot = start; !changed.isFull(); slot++) {
-      int offset = Arrays.mismatch(row, slot, start + count, values, slot - start, count);
-      if (offset < 0) {
-        return;
-      }
-      slot += offset;
+  private static void findDifferences(double[] row, double[] values, SlotSet changed) {
+    for (int slot = Rows.findDifference(row, values, 0);
+        slot < row.length && !changed.isFull();
+        slot = Rows.findDifference(row, values, slot + 1)) {
       changed.addSlot(slot);
       if (changed.getCount() > 32 + slot / 8) {
         changed.addAllSlots();

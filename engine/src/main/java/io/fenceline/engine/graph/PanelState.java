@@ -10,7 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The pooled forecast: merges the moments of each bar's cross-section, from the oldest bar on. */
-final class PanelState extends RowwiseState {
+final class PanelState extends DerivedState {
   private final Members members = new Members(context);
   private final Lookback lookback;
   private final Moments moments;
@@ -31,9 +31,8 @@ final class PanelState extends RowwiseState {
   }
 
   @Override
-  void reviseBar(long bar, SlotSet affectedSlots) {
+  void selectDependentSlots(SlotSet changedSlots) {
     selection.selectAll();
-    reviseRow(bar, computeScratchRow(bar));
   }
 
   @Override

@@ -12,7 +12,7 @@ import java.util.Arrays;
  * Applies a {@link QuantileKernel} to a sorted sample for each slot. Moving a sample by one bar, or
  * revising one of its bars, replaces one value.
  */
-final class QuantileState extends RowwiseState {
+final class QuantileState extends DerivedState {
   private static final long NOT_LOADED = Long.MIN_VALUE / 2;
 
   private final QuantileKernel kernel;

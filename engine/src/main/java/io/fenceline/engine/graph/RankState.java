@@ -87,16 +87,15 @@ final class RankState extends GroupedState {
   }
 
   @Override
-  void reviseBar(long bar, SlotSet affectedSlots) {
+  void reviseBar(long bar, SlotSet changedSlots) {
     maxRevisedAge = Math.max(maxRevisedAge, newestBar - bar);
     RankOrder order = ordersByBar.get(bar);
-    selection.selectSlots(affectedSlots);
+    selection.selectSlots(changedSlots);
     if (order == null
-        || affectedSlots.isFull()
+        || changedSlots.isFull()
         || (isGrouped && arguments[1].changes.hasBar(bar))
         || !reviseOrder(order, bar)) {
-      selection.selectAll();
-      reviseRow(bar, computeScratchRow(bar));
+      super.reviseBar(bar, changedSlots);
     }
   }
 

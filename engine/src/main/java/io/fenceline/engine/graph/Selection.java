@@ -9,27 +9,17 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The slots that one computation covers: all, a tile of consecutive ones, or a sparse set. Kernels
- * work on arrays from index 0, so the values of a tile or a set are copied into scratch rows, which
- * stay valid until the next selection. Not thread-safe.
+ * The slots that one computation covers. Kernels work on dense arrays, so the values of a few slots
+ * are gathered into scratch rows, which stay valid until the next selection. Not thread-safe.
  */
 final class Selection implements Workspace {
-  /** The scratch rows of one reduction over a tile fit the level 2 cache. */
-  static final int TILE_WIDTH = 678;
-
   private final List<double[]> pooledRows = new ArrayList<>();
   private final List<double[]> denseRows = new ArrayList<>();
-  private final List<double[]> tileRows = new ArrayList<>();
   private final List<double[]> sparseRows = new ArrayList<>();
   private final Int2ObjectMap<double[]> constantRows = new Int2ObjectOpenHashMap<>();
   private double[] nullRow = {};
   private int[] slots = {};
-
-  private List<double[]> scratchRows = denseRows;
-  private int scratchWidth;
   private int usedRowCount;
-  private boolean isSparse;
-  private int firstSlot;
   private int count;
 
   Selection(int width) {
@@ -93,43 +83,20 @@ final class Selection implements Workspace {
   }
 
   void selectAll() {
-    startSelection(denseRows, getWidth(), 0, getWidth());
-  }
-
-  /** Selects up to {@link #TILE_WIDTH} slots from {@code start} on. */
-  void selectTile(int start) {
-    if (getWidth() <= TILE_WIDTH) {
-      selectAll();
-    } else {
-      startSelection(tileRows, TILE_WIDTH, start, Math.min(TILE_WIDTH, getWidth() - start));
-    }
+    usedRowCount = 0;
+    count = getWidth();
   }
 
   void selectSlots(SlotSet selected) {
-    if (selected.isFull()) {
-      selectAll();
-    } else {
-      startSelection(sparseRows, slots.length, 0, selected.getCount());
+    selectAll();
+    if (!selected.isFull()) {
+      count = selected.getCount();
       selected.copySlots(slots);
-      isSparse = true;
     }
-  }
-
-  private void startSelection(List<double[]> rows, int rowWidth, int start, int slotCount) {
-    scratchRows = rows;
-    scratchWidth = rowWidth;
-    usedRowCount = 0;
-    isSparse = false;
-    firstSlot = start;
-    count = slotCount;
   }
 
   boolean isDense() {
     return count == getWidth();
-  }
-
-  boolean isSparse() {
-    return isSparse;
   }
 
   @Override
@@ -138,23 +105,25 @@ final class Selection implements Workspace {
   }
 
   int getSlot(int index) {
-    return isSparse ? slots[index] : firstSlot + index;
+    return isDense() ? index : slots[index];
   }
 
   @Override
   public double[] allocateRow() {
-    if (usedRowCount == scratchRows.size()) {
-      scratchRows.add(acquireRow(scratchWidth));
+    List<double[]> rows = isDense() ? denseRows : sparseRows;
+    if (usedRowCount == rows.size()) {
+      rows.add(acquireRow(isDense() ? getWidth() : getMaxSparseCount()));
     }
-    return scratchRows.get(usedRowCount++);
+    return rows.get(usedRowCount++);
   }
 
-  int getUsedRowCount() {
+  @Override
+  public int getUsedRowCount() {
     return usedRowCount;
   }
 
-  /** Reuses the scratch rows allocated since {@link #getUsedRowCount} was {@code rowCount}. */
-  void setUsedRowCount(int rowCount) {
+  @Override
+  public void setUsedRowCount(int rowCount) {
     usedRowCount = rowCount;
   }
 
@@ -167,19 +136,15 @@ final class Selection implements Workspace {
       return allocateFilledRow(row[0]);
     }
     double[] values = allocateRow();
-    if (isSparse) {
-      Rows.gatherValues(row, slots, values, count);
-    } else {
-      System.arraycopy(row, firstSlot, values, 0, count);
-    }
+    Rows.gatherValues(row, slots, values, count);
     return values;
   }
 
   void scatterRow(double[] values, double[] row) {
-    if (isSparse) {
+    if (!isDense()) {
       Rows.scatterValues(values, slots, 0, row, count);
     } else {
-      System.arraycopy(values, 0, row, firstSlot, count);
+      System.arraycopy(values, 0, row, 0, count);
     }
   }
 }

@@ -4,7 +4,7 @@ import io.fenceline.flow.kernel.series.WindowKernel;
 import io.fenceline.flow.operator.Scope;
 
 /** Applies a time-series kernel that reads its arguments directly. */
-final class WindowState extends RowwiseState {
+final class WindowState extends DerivedState {
   private final WindowKernel kernel;
   private final Scope scope;
 

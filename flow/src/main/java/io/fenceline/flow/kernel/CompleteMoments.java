@@ -41,7 +41,11 @@ public final class CompleteMoments {
       for (int position = 0; position < others.size(); position++) {
         values[first][position] = moments.getPivots(others.get(position), first);
       }
-      addSquares(values[first], first);
+      if (others.size() > 2) {
+        addFourSquares(values[first], first);
+      } else {
+        addTwoSquares(values[first], first);
+      }
       for (int second = 0; second < first; second++) {
         for (int position = 0; position < others.size(); position += 2) {
           addProducts(values, first, second, position);
@@ -50,7 +54,23 @@ public final class CompleteMoments {
     }
   }
 
-  private void addSquares(double[][] x, int variable) {
+  private void addTwoSquares(double[][] x, int variable) {
+    double[] pivots = moments.getPivots(state, variable);
+    double[] sums = state[moments.getSumIndex(variable)];
+    double[] squares = state[moments.getProductIndex(variable, variable)];
+    double[] x0 = x[0];
+    double[] x1 = x[1];
+    for (int index = 0; index < count; index++) {
+      double pivot = pivots[index];
+      double d0 = x0[index] - pivot;
+      double d1 = x1[index] - pivot;
+      double squareSum = squares[index] + d0 * d0 + d1 * d1;
+      sums[index] = sums[index] + d0 + d1;
+      squares[index] = squareSum;
+    }
+  }
+
+  private void addFourSquares(double[][] x, int variable) {
     double[] pivots = moments.getPivots(state, variable);
     double[] sums = state[moments.getSumIndex(variable)];
     double[] squares = state[moments.getProductIndex(variable, variable)];

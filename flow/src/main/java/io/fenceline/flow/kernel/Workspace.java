@@ -25,6 +25,14 @@ public interface Workspace {
   /** Returns a row of undefined values, which the kernel must not retain. */
   double[] allocateRow();
 
+  /** Returns the number of allocated rows, if the workspace reuses rows. */
+  default int getUsedRowCount() {
+    return 0;
+  }
+
+  /** Frees the rows that were allocated since {@link #getUsedRowCount} was {@code rowCount}. */
+  default void setUsedRowCount(int rowCount) {}
+
   default double[] copyRow(double[] row) {
     double[] copy = allocateRow();
     System.arraycopy(row, 0, copy, 0, getCount());

@@ -6,6 +6,8 @@ import io.fenceline.flow.operator.Family;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Parameter;
+import io.fenceline.flow.syntax.CompileException;
+import io.fenceline.testing.reference.TestCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,55 @@ public final class FlowGenerator {
     generator.addHeader();
     generator.addDefinitions();
     return generator.text.toString();
+  }
+
+  /**
+   * Generates a flow whose operators read each other directly, without the masks and rounding that
+   * {@link #generateFlow} puts between them. It keeps the definitions that compile.
+   */
+  public static String generateNestedFlow(SplittableRandom random, TestCatalog catalog) {
+    var generator = new FlowGenerator(random, Precision.FULL);
+    generator.addHeader();
+    generator.addNestedDefinitions(catalog);
+    return generator.text.toString();
+  }
+
+  private void addNestedDefinitions(TestCatalog catalog) {
+    names.addAll(List.of("last(trades.price)", "sum(trades.size)"));
+    int nameCount = random.nextInt(4, 12);
+    while (names.size() < nameCount) {
+      String name = "x" + names.size();
+      String definition = "let %s = %s".formatted(name, generateNestedExpression());
+      String output = "output y%s = %s".formatted(names.size(), name);
+      try {
+        catalog.compileFlow(text + definition + "\n" + output);
+      } catch (CompileException _) {
+        continue;
+      }
+      addLine(definition);
+      names.add(name);
+      if (names.size() == nameCount || random.nextInt(3) == 0) {
+        addLine(output);
+      }
+    }
+  }
+
+  private String generateNestedExpression() {
+    String name = chooseName();
+    return switch (random.nextInt(8)) {
+      case 0 -> "abs(%s) / lag(%s, %s) - 1".formatted(generateOperand(), name, random.nextInt(3));
+      case 1 -> "cs_rank(%s%s)".formatted(name, choose("", ", by = " + generateString()));
+      case 2 -> "ts_sum(%s, %s, min_count = 1)".formatted(name, random.nextInt(2, 12));
+      case 3 ->
+          "%s(%s, %s%s)"
+              .formatted(
+                  choose(
+                      "ts_median", "ts_rank", "ts_std", "ts_mean", "ts_decay_linear", "ts_argmax"),
+                  name,
+                  random.nextInt(2, choose(10, 150)),
+                  choose("", ", min_count = 2"));
+      default -> generateBarExpression();
+    };
   }
 
   private void addHeader() {

@@ -33,8 +33,10 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel {
     for (int component = 0; component < state.length; component++) {
       state[component] = workspace.copyRow(state[component]);
     }
+    int usedRowCount = workspace.getUsedRowCount();
     for (int index = 1; index < parts.length; index++) {
       mergeStates(state, parts[index].components(), parts[index].barCount(), workspace);
+      workspace.setUsedRowCount(usedRowCount);
     }
     return state;
   }

@@ -1,0 +1,44 @@
+package io.fenceline.testing.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.result.WindowResult;
+import io.fenceline.engine.Evaluator;
+import io.fenceline.engine.bars.BarSource;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Checks stage 2 on random nested flows, with enough keys for its sparse and incremental paths. The
+ * system properties {@code fenceline.firstSeed} and {@code fenceline.seedCount} select the cases.
+ */
+class EvaluatorFuzzTest {
+  private static final long FIRST_SEED = Long.getLong("fenceline.firstSeed", 0);
+  private static final long SEED_COUNT = Long.getLong("fenceline.seedCount", 200);
+
+  @Test
+  void liveEvaluationEqualsBatchTasksThatStartFromScratch() {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      NestedCase test = NestedCase.generate(seed);
+      try {
+        assertTasksEqual(test, test.evaluateLive(), new SplittableRandom(seed));
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("%s\nseed=%s\n%s".formatted(e, seed, test.text()), e);
+      }
+    }
+  }
+
+  private static void assertTasksEqual(
+      NestedCase test, List<WindowResult> expected, SplittableRandom random) {
+    BarSource source = test.bars().createBatchSource();
+    for (int start = 0, end; start < expected.size(); start = end) {
+      end = Math.min(expected.size(), start + random.nextInt(1, 60));
+      try (var evaluator = new Evaluator(test.plan(), source)) {
+        for (WindowResult result : expected.subList(start, end)) {
+          assertThat(result.findDifference(evaluator.evaluateWindow(result.window()))).isEmpty();
+        }
+      }
+    }
+  }
+}
