@@ -24,9 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts and stops one host's nodes of a cluster directory. Thread-safe. */
 public final class LocalCluster {
   public static final String LOOPBACK_HOST = "127.0.0.1";
-  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** Additions to a node's JVM options and to its arguments. */
   public record ExtraOptions(List<String> jvmOptions, List<String> arguments) {
@@ -120,20 +118,7 @@ public final class LocalCluster {
 
   /** Waits until every group has a leader and {@code nodes} are up. Fails if one of them exits. */
   public void awaitReady(List<NodeProcess> nodes) {
-    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
-    try (var probe = new ReadinessProbe(directory)) {
-      for (Optional<String> problem = probe.findProblem(readPids(nodes));
-          problem.isPresent();
-          problem = probe.findProblem(readPids(nodes))) {
-        if (System.nanoTime() - deadlineNanos > 0) {
-          throw new FencelineException(
-              ErrorCode.UNAVAILABLE,
-              "The cluster in %s is not ready after %d s: %s"
-                  .formatted(directory.path(), READY_TIMEOUT.toSeconds(), problem.get()));
-        }
-        Futures.sleep(POLL_INTERVAL.multipliedBy(1 + nodes.size() / 16));
-      }
-    }
+    ReadinessProbe.awaitReady(directory, () -> readPids(nodes));
   }
 
   /** Sends SIGTERM to the nodes, and SIGKILL to those that still run after a timeout. */

@@ -1,6 +1,8 @@
 package io.fenceline.node.launcher;
 
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.node.config.ClusterDirectory;
@@ -21,21 +23,46 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Asks the coordinators whether every group has a leader and given processes have registered. */
 final class ReadinessProbe implements AutoCloseable {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
   private final ClusterConfig config;
   private final SocketTransport transport;
   private final GroupClient groupClient;
 
-  ReadinessProbe(ClusterDirectory directory) {
+  private ReadinessProbe(ClusterDirectory directory) {
     config = directory.readConfig();
     transport = new SocketTransport(directory.loadCredentials(new NodeId("launcher")));
     groupClient = new GroupClient(transport, config);
   }
 
+  /** Waits until the cluster is ready. {@code expectedPids} is called before each poll. */
+  static void awaitReady(ClusterDirectory directory, Supplier<Map<NodeId, Long>> expectedPids) {
+    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+    try (var probe = new ReadinessProbe(directory)) {
+      while (true) {
+        Map<NodeId, Long> pids = expectedPids.get();
+        Optional<String> problem = probe.findProblem(pids);
+        if (problem.isEmpty()) {
+          return;
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new FencelineException(
+              ErrorCode.UNAVAILABLE,
+              "The cluster in %s is not ready after %d s: %s"
+                  .formatted(directory.path(), READY_TIMEOUT.toSeconds(), problem.get()));
+        }
+        Futures.sleep(POLL_INTERVAL.multipliedBy(1 + pids.size() / 16));
+      }
+    }
+  }
+
   /** Returns why the cluster is not ready, or empty if it is. */
-  Optional<String> findProblem(Map<NodeId, Long> expectedPids) {
+  private Optional<String> findProblem(Map<NodeId, Long> expectedPids) {
     Map<NodeId, Long> missingNodes = new TreeMap<>(expectedPids);
     try {
       for (NodeStatus status : groupClient.call(new ListNodes(null), Duration.ZERO)) {
