@@ -13,8 +13,10 @@ import ch.qos.logback.core.LayoutBase;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import io.fenceline.core.Codec;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Logs one JSON object a line to stderr: Fenceline at {@code FENCELINE_LOG_LEVEL} (default INFO),
@@ -34,7 +36,7 @@ public final class JsonLogConfigurator extends ContextAwareBase implements Confi
     encoder.setContext(loggerContext);
     encoder.setLayout(new JsonLayout());
     encoder.setCharset(UTF_8);
-    var appender = new ConsoleAppender<ILoggingEvent>();
+    var appender = new RotatingAppender();
     appender.setContext(loggerContext);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
@@ -48,6 +50,23 @@ public final class JsonLogConfigurator extends ContextAwareBase implements Confi
         .getLogger("io.fenceline")
         .setLevel(Level.toLevel(System.getenv("FENCELINE_LOG_LEVEL"), Level.INFO));
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** No event is written between the copy and the truncation of a rotation. */
+  private static final class RotatingAppender extends ConsoleAppender<ILoggingEvent> {
+    private final Optional<LogRotation> rotation = LogRotation.findConfigured();
+
+    @Override
+    protected synchronized void append(ILoggingEvent event) {
+      try {
+        if (rotation.isPresent()) {
+          rotation.get().rotateIfFull();
+        }
+      } catch (IOException e) {
+        addError("Cannot rotate " + rotation.get().logFile(), e);
+      }
+      super.append(event);
+    }
   }
 
   private static final class JsonLayout extends LayoutBase<ILoggingEvent> {

@@ -2,7 +2,6 @@ package io.fenceline.node;
 
 import io.fenceline.core.FencelineException;
 import io.fenceline.node.command.NodeCommand;
-import picocli.CommandLine;
 
 /** The main class of a node that the launcher starts: {@code fenceline node} without the rest. */
 public final class NodeMain {
@@ -10,10 +9,8 @@ public final class NodeMain {
 
   public static void main(String[] arguments) {
     System.exit(
-        new CommandLine(new NodeCommand())
-            .setExpandAtFiles(false)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setOverwrittenOptionsAllowed(true)
+        new NodeCommand()
+            .createCommandLine()
             .setExecutionExceptionHandler((failure, command, _) -> {
               if (!(failure instanceof FencelineException)) {
                 throw failure;

@@ -77,8 +77,11 @@ public final class ClusterUpCommand implements Callable<Integer> {
     int shardCount = requireNonNullElse(gateShardCount, ClusterConfig.DEFAULT_GATE_SHARD_COUNT);
     Limits.checkRange("gate-shards", shardCount, 1, 256);
     Topology.checkWorkerSettings(slotCount, workerHeapMegabytes);
+    if (!directory.isInitialized()) {
+      checkNewCluster(directory, newClusterCounts);
+    }
     try (var _ = directoryOption.lockDirectory()) {
-      if (!directory.isInitialized() && host == null) {
+      if (!directory.isInitialized()) {
         LocalCluster.initialize(directory, newClusterCounts, shardCount);
       }
       updateTopology(directory);
@@ -87,6 +90,17 @@ public final class ClusterUpCommand implements Callable<Integer> {
       printSummary(cluster);
     }
     return 0;
+  }
+
+  /** Runs before the directory is locked, because locking creates it. */
+  private void checkNewCluster(ClusterDirectory directory, NodeCounts counts) {
+    if (host != null) {
+      throw new FencelineException(
+          ErrorCode.NOT_FOUND,
+          "%s holds no cluster: --host needs a directory from 'cluster init'"
+              .formatted(directory.path()));
+    }
+    Topology.checkRoles(counts::getCount);
   }
 
   private void updateTopology(ClusterDirectory directory) throws IOException {

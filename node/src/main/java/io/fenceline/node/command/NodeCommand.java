@@ -15,6 +15,7 @@ import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.Limits;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
+import io.fenceline.node.launcher.JvmOptions;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.transport.Address;
@@ -24,9 +25,11 @@ import io.fenceline.worker.WorkerNode;
 import io.fenceline.worker.WorkerOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -69,8 +72,11 @@ public final class NodeCommand implements Callable<Integer> {
       description = "Its host or rack. A blob's copies go to distinct failure domains.")
   private @Nullable String failureDomain;
 
-  @Option(names = "--slots", paramLabel = "N", description = "A worker's concurrent tasks.")
-  int slotCount = Topology.DEFAULT_SLOT_COUNT;
+  @Option(
+      names = "--slots",
+      paramLabel = "N",
+      description = "A worker's concurrent tasks. Default: the topology's slot_count.")
+  private @Nullable Integer slotCount;
 
   @Option(
       names = "--capacity-bytes",
@@ -116,6 +122,22 @@ public final class NodeCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Returns a parser of this command alone, without the other commands of {@code fenceline}. */
+  public CommandLine createCommandLine() {
+    return new CommandLine(this)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOverwrittenOptionsAllowed(true);
+  }
+
+  List<String> listJvmOptions() {
+    ClusterDirectory directory = directoryOption.getDirectory();
+    return JvmOptions.listOptions(
+        resolveSpec(directory, new NodeId(name)),
+        directory.readTopology(),
+        JvmOptions.readVariable("FENCELINE_JAVA_OPTIONS"));
+  }
+
   private NodeSpec resolveSpec(ClusterDirectory directory, NodeId nodeId) {
     Optional<NodeSpec> entry =
         directory.readTopology().listNodes(role).stream()
@@ -152,7 +174,8 @@ public final class NodeCommand implements Callable<Integer> {
           WorkerNode.start(
               context,
               new WorkerOptions(
-                  slotCount,
+                  requireNonNullElse(
+                      slotCount, directoryOption.getDirectory().readTopology().slotCount()),
                   requireNonNullElse(
                       capacityByteCount, WorkerOptions.DEFAULT_SEGMENT_CACHE_BYTE_COUNT)));
       case STORE ->

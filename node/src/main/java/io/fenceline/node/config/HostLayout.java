@@ -63,7 +63,8 @@ public record HostLayout(
                 role, counts.getCount(role), host.host, nextPort::getAndIncrement, failureDomain);
       }
     }
-    topology.checkRoles();
-    return topology;
+    Topology completed = topology;
+    Topology.checkRoles(role -> completed.listNodes(role).size());
+    return completed;
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The content of {@code topology.json}: the nodes that the launcher starts, on all hosts. */
@@ -94,10 +95,10 @@ public record Topology(
     return Objects.requireNonNullElse(host, hosts.getFirst());
   }
 
-  /** Refuses a topology that cannot serve a request. Workers can be added later. */
-  public void checkRoles() {
+  /** Refuses node counts with which no request can be served. Workers can be added later. */
+  public static void checkRoles(ToIntFunction<NodeRole> nodeCounts) {
     for (NodeRole role : NodeRole.values()) {
-      if (role != NodeRole.WORKER && listNodes(role).isEmpty()) {
+      if (role != NodeRole.WORKER && nodeCounts.applyAsInt(role) == 0) {
         throw new FencelineException(
             ErrorCode.INVALID_ARGUMENT, "A cluster needs at least 1 " + role);
       }

@@ -3,12 +3,13 @@ package io.fenceline.node.launcher;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.rpc.cluster.NodeRole;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Chooses the JVM options of a node. journal/node-jvm-options.md has the measurements. */
-final class JvmOptions {
+public final class JvmOptions {
   private static final List<String> COMMON_OPTIONS =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -19,7 +20,10 @@ final class JvmOptions {
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
           "-XX:MetaspaceSize=256m",
-          "-XX:MaxHeapFreeRatio=100");
+          // Returns the compilers' freed arenas to the operating system.
+          "-XX:TrimNativeHeapInterval=30000",
+          // Each carrier thread would keep a direct buffer of the size of its largest write.
+          "-Djdk.nio.maxCachedBufferSize=1048576");
 
   private static final List<String> QUICK_COMPILER_OPTIONS =
       List.of(
@@ -27,48 +31,78 @@ final class JvmOptions {
           "-XX:ReservedCodeCacheSize=128m",
           "-XX:CompileThresholdScaling=0.05");
 
-  /** Code that runs once a request leaves the interpreter after 10 requests instead of 200. */
+  /**
+   * Code that runs once a request leaves the interpreter after 10 requests instead of 200. Less
+   * inlining halves the optimizing compiler's work, which is half of a new node's CPU time.
+   */
   private static final List<String> TIERED_COMPILER_OPTIONS =
       List.of(
           "-XX:Tier0InvokeNotifyFreqLog=3",
           "-XX:Tier3InvocationThreshold=10",
           "-XX:Tier3MinInvocationThreshold=5",
-          "-XX:Tier3CompileThreshold=200");
+          "-XX:Tier3CompileThreshold=200",
+          "-XX:InlineSmallCode=1000",
+          "-XX:FreqInlineSize=150");
 
   /**
-   * Batch threads have the lowest Java priority, so streams and lease renewals preempt them. It is
-   * only nice 5, because a starved thread delays every safepoint.
+   * Batch and import threads have the lowest Java priority, so streams, feeds and lease renewals
+   * preempt them. It is only nice 5, because a starved thread delays every safepoint.
    */
   private static final List<String> THREAD_PRIORITY_OPTIONS =
       List.of("-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=5");
+
+  private static final Predicate<String> SELECTS_COLLECTOR =
+      Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah)GC").asMatchPredicate();
 
   private static final int MAX_SMALL_CLUSTER_CORE_COUNT = 8;
 
   private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 4;
 
+  private static final int MAX_COMPILER_THREAD_COUNT = 12;
+
   private JvmOptions() {}
 
-  /** Returns the defaults, then the user's options for all nodes and for the node's role. */
-  static List<String> listOptions(NodeSpec node, Topology topology) {
+  /**
+   * Returns the defaults, the user's options for all nodes and for the node's role, and then {@code
+   * extraOptions}. The JVM uses the last value of an option, but refuses two collectors.
+   */
+  public static List<String> listOptions(
+      NodeSpec node, Topology topology, List<String> extraOptions) {
+    List<String> overrides = new ArrayList<>(readVariable("FENCELINE_NODE_JAVA_OPTIONS"));
+    overrides.addAll(readVariable("FENCELINE_" + node.role().name() + "_JAVA_OPTIONS"));
+    overrides.addAll(extraOptions);
+    List<String> options = listDefaults(node, topology);
+    if (overrides.stream().anyMatch(SELECTS_COLLECTOR)) {
+      options.removeIf(SELECTS_COLLECTOR);
+    }
+    options.addAll(overrides);
+    return options;
+  }
+
+  /** Returns the options in an environment variable, which whitespace separates. */
+  public static List<String> readVariable(String name) {
+    String text = System.getenv().getOrDefault(name, "").strip();
+    return text.isEmpty() ? List.of() : List.of(text.split("\\s+"));
+  }
+
+  private static List<String> listDefaults(NodeSpec node, Topology topology) {
     int processorCount = computeProcessorCount(node, topology);
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     options.add("-XX:ActiveProcessorCount=" + processorCount);
-    options.addAll(listStartupCacheOptions());
     options.addAll(
         switch (node.role()) {
-          case COORDINATOR, STORE -> List.of("-XX:+UseParallelGC", "-Xms192m", "-Xmx1g");
-          case GATEWAY -> List.of("-XX:+UseParallelGC", "-Xms192m", "-Xmx3g");
+          case COORDINATOR -> listServerOptions("1g", "128m");
+          case STORE -> listServerOptions("1g", "64m");
+          case GATEWAY -> listServerOptions("3g", "256m");
           case WORKER -> listWorkerOptions(processorCount, topology.workerHeapMegabytes());
         });
     boolean usesQuickCompiler = usesQuickCompiler(node, topology);
     options.addAll(usesQuickCompiler ? QUICK_COMPILER_OPTIONS : TIERED_COMPILER_OPTIONS);
-    if (node.role() == NodeRole.WORKER) {
+    if (node.role() == NodeRole.WORKER || node.role() == NodeRole.GATEWAY) {
       options.addAll(THREAD_PRIORITY_OPTIONS);
     } else if (usesQuickCompiler) {
       options.add("-Djdk.virtualThreadScheduler.parallelism=3");
     }
-    options.addAll(readUserOptions("NODE"));
-    options.addAll(readUserOptions(node.role().name()));
     return options;
   }
 
@@ -91,6 +125,20 @@ final class JvmOptions {
     };
   }
 
+  /**
+   * A small young generation with early promotion keeps pauses short. G1 frees promoted garbage
+   * concurrently, so the heap follows the live data and not its limit.
+   */
+  private static List<String> listServerOptions(String maxHeapSize, String youngSize) {
+    return List.of(
+        "-XX:+UseG1GC",
+        "-Xms192m",
+        "-Xmx" + maxHeapSize,
+        "-XX:MaxNewSize=" + youngSize,
+        "-XX:MaxTenuringThreshold=2",
+        "-XX:G1HeapRegionSize=4m");
+  }
+
   /** G1 never copies large arrays, such as bar blocks. The serial collector is the smallest. */
   private static List<String> listWorkerOptions(int processorCount, int heapMegabytes) {
     String maxHeap = "-Xmx" + heapMegabytes + "m";
@@ -100,21 +148,17 @@ final class JvmOptions {
             "-Xms16m",
             maxHeap,
             "-XX:GCTimeRatio=99",
+            "-XX:MaxHeapFreeRatio=100",
+            "-XX:MaxTenuringThreshold=2",
+            "-XX:CICompilerCount=" + Math.min(processorCount, MAX_COMPILER_THREAD_COUNT),
             "-XX:+UseTransparentHugePages")
         : List.of("-XX:+UseSerialGC", "-Xms16m", maxHeap);
-  }
-
-  /** Nodes share the launcher's ahead-of-time cache, because they have its class path. */
-  private static List<String> listStartupCacheOptions() {
-    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(option -> option.startsWith("-XX:AOTCache=") || option.startsWith("-Xlog:aot"))
-        .toList();
   }
 
   /** Thread pools get twice the node's share of the cores, because load is never even. */
   private static int computeProcessorCount(NodeSpec node, Topology topology) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    long peerCount = countHostPeers(node, topology);
+    long peerCount = Math.max(1, countHostPeers(node, topology));
     int limit = node.role() == NodeRole.STORE || node.role() == NodeRole.COORDINATOR ? 8 : 64;
     return (int) Math.max(2, Math.min(Math.min(coreCount, limit), 2L * coreCount / peerCount));
   }
@@ -124,10 +168,5 @@ final class JvmOptions {
     return topology.listNodes(node.role()).stream()
         .filter(peer -> peer.address().host().equals(node.address().host()))
         .count();
-  }
-
-  private static List<String> readUserOptions(String scope) {
-    String text = System.getenv().getOrDefault("FENCELINE_" + scope + "_JAVA_OPTIONS", "").strip();
-    return text.isEmpty() ? List.of() : List.of(text.split("\\s+"));
   }
 }

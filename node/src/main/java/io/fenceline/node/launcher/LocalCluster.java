@@ -4,6 +4,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.NodeId;
+import io.fenceline.node.LogRotation;
 import io.fenceline.node.NodeMain;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
@@ -53,8 +54,8 @@ public final class LocalCluster {
   /** Writes the configuration of a new cluster on loopback, with default worker settings. */
   public static void initialize(ClusterDirectory directory, NodeCounts counts, int gateShardCount)
       throws IOException {
+    Topology.checkRoles(counts::getCount);
     Topology topology = growTopology(Topology.createEmpty(), LOOPBACK_HOST, counts);
-    topology.checkRoles();
     directory.createDirectory();
     directory.initialize(topology, gateShardCount);
   }
@@ -172,8 +173,9 @@ public final class LocalCluster {
   private Process spawnNode(NodeProcess node, Topology topology) {
     NodeSpec spec = node.getSpec();
     ExtraOptions extra = extraOptions.apply(spec);
-    List<String> jvmOptions = new ArrayList<>(JvmOptions.listOptions(spec, topology));
-    jvmOptions.addAll(extra.jvmOptions());
+    List<String> jvmOptions =
+        new ArrayList<>(JvmOptions.listOptions(spec, topology, extra.jvmOptions()));
+    jvmOptions.add("-D%s=%s".formatted(LogRotation.FILE_PROPERTY, node.getLogFile()));
     jvmOptions.addAll(List.of("-cp", System.getProperty("java.class.path")));
     List<String> arguments =
         new ArrayList<>(
@@ -186,8 +188,6 @@ public final class LocalCluster {
                 "--failure-domain=" + spec.failureDomain()));
     if (spec.role() == NodeRole.GATEWAY) {
       arguments.add("--http-address=" + spec.httpAddress());
-    } else if (spec.role() == NodeRole.WORKER) {
-      arguments.add("--slots=" + topology.slotCount());
     }
     arguments.addAll(extra.arguments());
     try {

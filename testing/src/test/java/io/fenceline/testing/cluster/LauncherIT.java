@@ -62,12 +62,14 @@ class LauncherIT {
   }
 
   @Test
-  void refusesInvalidCountsWithoutCreatingACluster(@TempDir Path directory) {
-    for (String option : List.of("--workers=-1", "--stores=0", "--slots=0", "--gate-shards=0")) {
+  void refusesInvalidOptionsWithoutCreatingTheDirectory(@TempDir Path parent) {
+    Path directory = parent.resolve("cluster");
+    for (String option :
+        List.of("--workers=-1", "--stores=0", "--slots=0", "--gate-shards=0", "--host=localhost")) {
       assertThat(runCli("cluster", "up", "--dir", directory, option).exitCode())
           .as(option)
           .isEqualTo(2);
-      assertThat(directory.resolve("topology.json")).as(option).doesNotExist();
+      assertThat(directory).as(option).doesNotExist();
     }
   }
 
