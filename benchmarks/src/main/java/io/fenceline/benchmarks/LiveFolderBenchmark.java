@@ -8,20 +8,18 @@ import io.fenceline.benchmarks.bars.AggregateSet;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.EncodedSegment;
-import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
-import io.fenceline.engine.bars.live.Sharding;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.ingest.market.MarketDataset;
 import io.fenceline.ingest.market.MarketGenerator;
 import io.fenceline.ingest.market.MarketOptions;
 import io.fenceline.testing.generator.TestSegments;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,7 +27,7 @@ import java.util.Map;
 /**
  * Times the live folder over a recording of 150,000 trades a second in batches of 10 ms, and checks
  * the last lookback against blocks. Arguments: the recording's length in seconds, the bar duration,
- * the thread count, then one or more {@link AggregateSet}s.
+ * then one or more {@link AggregateSet}s.
  */
 public final class LiveFolderBenchmark {
   private static final long BATCH_INTERVAL = 10 * Times.MILLISECOND;
@@ -37,8 +35,6 @@ public final class LiveFolderBenchmark {
 
   private final long endTime;
   private final TestSegments segments = new TestSegments();
-  private final ScratchMemory memory =
-      new ScratchMemory(Path.of(System.getProperty("java.io.tmpdir")));
   private long allocatedBytes;
 
   private LiveFolderBenchmark(long duration) {
@@ -58,25 +54,20 @@ public final class LiveFolderBenchmark {
 
   public static void main(String[] arguments) {
     var benchmark = new LiveFolderBenchmark(Long.parseLong(arguments[0]) * Times.SECOND);
-    for (int index = 3; index < arguments.length; index++) {
+    for (int index = 2; index < arguments.length; index++) {
       System.out.print(arguments[index] + ": ");
-      benchmark.replay(
-          AggregateSet.valueOf(arguments[index]).compileFlow(arguments[1]),
-          Integer.parseInt(arguments[2]));
+      benchmark.replay(AggregateSet.valueOf(arguments[index]).compileFlow(arguments[1]));
     }
   }
 
-  private void replay(Plan plan, int shardCount) {
+  private void replay(Plan plan) {
     long firstStep = plan.getSchedule().findBar(START_TIME) + 1;
     long lastStep = plan.getSchedule().findWindowAtOrBefore(endTime);
     allocatedBytes = 0;
     var folder =
         new LiveFolder(
-            LiveFolder.findWarmUpTime(plan, firstStep),
-            segments,
-            this::allocate,
-            new Sharding(shardCount, tasks -> tasks.parallelStream().forEach(Runnable::run)));
-    LiveBarSource source = folder.subscribe(plan, Map.of());
+            LiveFolder.findStartTime(plan.getSchedule(), firstStep), segments, this::allocate);
+    LiveBarSource source = folder.subscribe(plan, firstStep, Map.of());
     requireNonNull(segments.getManifests().get(DATASET))
         .forEach(each -> folder.append(DATASET, each));
     double[] closeMillis = new double[(int) (lastStep - firstStep + 1)];
@@ -100,19 +91,22 @@ public final class LiveFolderBenchmark {
         closeMillis[closeMillis.length / 2],
         closeMillis[closeMillis.length - 1],
         allocatedBytes / 1_000_000);
-    long blockStart = System.nanoTime();
+    long joinStart = System.nanoTime();
+    LiveBarSource joined = folder.subscribe(plan, lastStep, Map.of());
+    joined.acceptSteps();
+    System.out.printf("Joining the folder: %.0f ms%n", (System.nanoTime() - joinStart) / 1e6);
     var blocks =
         BlockBarSource.compute(plan, segments.getManifests(), segments, lastStep, lastStep);
-    System.out.printf(
-        "Blocks from the uncompacted batches: %.1f s%n", (System.nanoTime() - blockStart) / 1e9);
-    if (!listCells(plan, source, lastStep).equals(listCells(plan, blocks, lastStep))) {
+    Map<Cell, Double> expected = listCells(plan, blocks, lastStep);
+    if (!listCells(plan, source, lastStep).equals(expected)
+        || !listCells(plan, joined, lastStep).equals(expected)) {
       throw new IllegalStateException("Live bars differ from blocks at step " + lastStep);
     }
   }
 
-  private synchronized MemorySegment allocate(long byteCount, long byteAlignment) {
+  private MemorySegment allocate(long byteCount, long byteAlignment) {
     allocatedBytes += byteCount;
-    return memory.allocate(byteCount, byteAlignment);
+    return Arena.ofAuto().allocate(byteCount, byteAlignment);
   }
 
   private record Cell(int aggregateIndex, int barOffset, String key) {}

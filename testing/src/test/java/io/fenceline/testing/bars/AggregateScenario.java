@@ -3,7 +3,6 @@ package io.fenceline.testing.bars;
 import io.fenceline.core.Times;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
-import io.fenceline.engine.bars.live.Sharding;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.DataGenerator;
 import io.fenceline.testing.generator.Precision;
@@ -46,11 +45,7 @@ final class AggregateScenario {
   LiveFolder createFolder(TestSegments segments, long startTime) {
     var folder =
         new LiveFolder(
-            startTime,
-            segments,
-            (size, _) -> MemorySegment.ofArray(new byte[(int) size]),
-            new Sharding(
-                random.nextInt(1, 4), tasks -> tasks.parallelStream().forEach(Runnable::run)));
+            startTime, segments, (size, _) -> MemorySegment.ofArray(new byte[(int) size]));
     segments
         .getManifests()
         .forEach((name, list) -> list.forEach(each -> folder.append(name, each)));

@@ -32,7 +32,7 @@ class LiveFolderTest {
   private int allocationCount;
   private final TestSegments segments = new TestSegments();
   private final LiveFolder folder = new LiveFolder(-3 * SECOND, segments, this::allocate);
-  private final LiveBarSource source = folder.subscribe(PLAN, Map.of());
+  private final LiveBarSource source = folder.subscribe(PLAN, 0, Map.of());
 
   @Test
   void reusesTheMemoryOfRowsThatLeaveTheLookback() {
@@ -72,7 +72,7 @@ class LiveFolderTest {
     appendRows(rows, 1);
     segments.addSegment("trades", SegmentWriter.write(rows.build()));
 
-    folder.subscribe(compileOutput("last(trades.price)"), segments.getManifests());
+    folder.subscribe(compileOutput("last(trades.price)"), 2, segments.getManifests());
     appendRows(new RecordBatchBuilder(SCHEMA).addRow("A", 500, 0, 2 * SECOND, true), 2);
 
     assertThat(readCells(2)).isEqualTo(Map.of(new Cell("A", 1), 999.0));

@@ -59,13 +59,16 @@ class VersionedBarsTest {
       long first = findWindowAfter(plan, scenario.random.nextInt(40));
       long last = findWindowAfter(plan, 70);
       TestSegments segments = scenario.partitionRandomly();
-      LiveFolder folder = scenario.createFolder(segments, LiveFolder.findWarmUpTime(plan, first));
-      LiveBarSource source = folder.subscribeForReplay(plan, segments.getManifests());
+      LiveFolder folder =
+          scenario.createFolder(segments, LiveFolder.findStartTime(plan.getSchedule(), first));
+      LiveBarSource source = folder.subscribe(plan, first, segments.getManifests());
       var actual = new BarFollower(plan, source);
       var expected = new BarFollower(plan, scenario.computeBlocks(plan, first, last));
 
       for (long step = first; step <= last; step++) {
-        folder.advanceTo(plan.getSchedule().getAsOfTime(step));
+        long asOfTime = plan.getSchedule().getAsOfTime(step);
+        folder.advanceTo(asOfTime - scenario.random.nextLong(200 * Times.MILLISECOND));
+        folder.advanceTo(asOfTime);
         source.acceptSteps();
         assertThat(actual.readStep(step))
             .as("seed %d, step %d%n%s", seed, step, flow)
@@ -123,7 +126,9 @@ class VersionedBarsTest {
             .isCloseTo(value, within(1e-9 * (1 + Math.abs(value)))));
   }
 
-  /** A subscription that takes its lookback from blocks, and is compared with blocks. */
+  /**
+   * A subscription that starts up to 5 steps from the folder's time, and is compared with blocks.
+   */
   private static final class CheckedStream {
     private final String flow;
     private final Plan plan;
@@ -136,9 +141,12 @@ class VersionedBarsTest {
         AggregateScenario scenario, String flow, LiveFolder folder, TestSegments segments) {
       this.flow = flow;
       plan = scenario.catalog.compileFlow(flow);
-      source = folder.subscribe(plan, segments.getManifests());
-      nextStep = source.getFirstStep();
-      source.copyHistory(scenario.computeBlocks(plan, nextStep, nextStep), nextStep);
+      nextStep =
+          Math.max(
+              plan.getSchedule().getFirstBar(),
+              LiveFolder.findNextStep(plan.getSchedule(), folder.getTime())
+                  + scenario.random.nextInt(-5, 2));
+      source = folder.subscribe(plan, nextStep, segments.getManifests());
       actual = new BarFollower(plan, source);
       expected =
           new BarFollower(plan, scenario.computeBlocks(plan, nextStep, findWindowAfter(plan, 70)));

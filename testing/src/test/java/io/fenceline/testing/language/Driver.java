@@ -7,6 +7,7 @@ import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.testing.generator.TestSegments;
@@ -22,7 +23,7 @@ import java.util.stream.LongStream;
 enum Driver {
   BATCH,
   REPLAY,
-  /** A live stream that takes the lookback before its start from batch blocks. */
+  /** A live stream that joins its folder after some of its windows are due. */
   LIVE;
 
   List<ContentHash> computeHashes(
@@ -50,34 +51,24 @@ enum Driver {
                     BlockBarSource.compute(
                         plan, segments.getManifests(), segments, first, windows.end() - 1))
                 ::evaluateWindow
-            : startStream(plan, segments, first);
+            : startStream(plan, segments, first, random.nextLong(first, windows.end()));
     return LongStream.range(first, windows.end()).mapToObj(evaluator).toList();
   }
 
   private LongFunction<WindowResult> startStream(
-      Plan plan, TestSegments segments, long firstWindow) {
+      Plan plan, TestSegments segments, long firstWindow, long joinWindow) {
     Schedule schedule = plan.getSchedule();
     long startTime =
         this == LIVE
-            ? schedule.getAsOfTime(firstWindow) - 1
-            : LiveFolder.findWarmUpTime(plan, firstWindow);
+            ? schedule.getAsOfTime(joinWindow) - 1
+            : LiveFolder.findStartTime(schedule, firstWindow);
     var folder = new LiveFolder(startTime, segments, Arena.ofAuto());
-    LiveBarSource source = folder.subscribe(plan, segments.getManifests());
-    if (this == LIVE) {
-      source.copyHistory(
-          BlockBarSource.compute(plan, segments.getManifests(), segments, firstWindow, firstWindow),
-          firstWindow);
-    }
+    LiveBarSource source = folder.subscribe(plan, firstWindow, segments.getManifests());
     segments
         .getManifests()
         .forEach((name, manifest) -> manifest.forEach(segment -> folder.append(name, segment)));
-    var evaluator = new Evaluator(plan, source);
-    return window -> {
-      folder.advanceTo(schedule.getAsOfTime(window));
-      source.acceptSteps();
-      WindowResult result = evaluator.evaluateWindow(window);
-      source.releaseSteps(schedule.getLastBarOfWindow(window));
-      return result;
-    };
+    return new StepEvaluator(
+            plan, source, step -> folder.advanceTo(schedule.getBarEnd(step) + schedule.getDelay()))
+        ::evaluateWindow;
   }
 }

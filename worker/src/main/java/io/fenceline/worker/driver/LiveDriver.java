@@ -3,8 +3,7 @@ package io.fenceline.worker.driver;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.engine.bars.BarSource;
-import io.fenceline.engine.bars.live.LiveBarSource;
+import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.gate.InputState;
@@ -17,8 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Runs a live stream. It catches up from bar blocks, subscribes to the shared folder, and takes the
- * steps before the subscription from bar blocks too, so no step is missed or read twice.
+ * Runs a live stream. One that is far behind catches up from bar blocks. It then subscribes to the
+ * shared folder, which provides every step that its remaining windows read.
  */
 public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDriver batchDriver)
     implements Driver {
@@ -27,32 +26,33 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
 
   @Override
   public void computeWindows(TaskContext task) {
-    List<Manifest> manifests = catchUp(task);
-    if (task.getOutput().isComplete()) {
-      return;
-    }
+    Plan plan = task.getPlan();
+    TaskOutput output = task.getOutput();
     checkCalendar(task);
-    downloadLookback(task, LiveInputs.findFrontier(manifests));
-    try (var membership =
-        liveInputs.joinFolder(task.getPlan(), task.getOutput().getNextWindow(), manifests)) {
-      Subscription subscription = task.await(membership.subscription());
-      copyHistory(task, subscription);
-      followFolder(task, subscription);
+    if (!task.await(liveInputs.hasLookback(plan, output.getNextWindow()))) {
+      long frontier = catchUp(task);
+      if (output.isComplete()) {
+        return;
+      }
+      checkCalendar(task);
+      downloadLookback(task, frontier);
+    }
+    try (var membership = liveInputs.joinFolder(plan, output.getNextWindow())) {
+      followFolder(task, task.await(membership.subscription()));
     }
   }
 
-  /** Returns current manifests whose frontier is close to the stream's next window. */
-  private List<Manifest> catchUp(TaskContext task) {
+  /** Returns a current frontier, once it is close to the stream's next window. */
+  private long catchUp(TaskContext task) {
     Plan plan = task.getPlan();
     TaskOutput output = task.getOutput();
     while (true) {
       List<Manifest> manifests = inputs.manifests().reloadManifests(plan);
+      long frontier = LiveInputs.findFrontier(manifests);
       long lastWindow =
-          Math.min(
-              output.getLastWindow(),
-              plan.getSchedule().findLastSealedWindow(LiveInputs.findFrontier(manifests)));
+          Math.min(output.getLastWindow(), plan.getSchedule().findLastSealedWindow(frontier));
       if (!isFarBehind(plan, output.getNextWindow(), lastWindow)) {
-        return manifests;
+        return frontier;
       }
       // The producers that are silent now say nothing about the past.
       output.setLiveInputs(
@@ -75,24 +75,9 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
     new ReadAheadLoader(task, inputs.segments(), segments, frontier).downloadAll();
   }
 
-  private void copyHistory(TaskContext task, Subscription subscription) {
-    Schedule schedule = task.getPlan().getSchedule();
-    LiveBarSource source = subscription.getSource();
-    long firstWindow = task.getOutput().getNextWindow();
-    long firstStepStart =
-        schedule.getBarStart(Math.min(source.getFirstStep(), schedule.getLastBar()));
-    long lastWindow = Math.max(firstWindow, schedule.findWindowAtOrBefore(firstStepStart) + 1);
-    BarSource history =
-        batchDriver
-            .barLoader()
-            .loadBars(task, subscription.getHistorySegments(), firstWindow, lastWindow, lastWindow)
-            .source();
-    source.copyHistory(history, firstWindow);
-    awaitStep(task, subscription, source.getFirstStep() - 1);
-  }
-
   private static void followFolder(TaskContext task, Subscription subscription) {
     TaskOutput output = task.getOutput();
+    awaitStep(task, subscription, subscription.getSource().getFirstStep() - 1);
     var evaluator =
         new StepEvaluator(
             task.getPlan(), subscription.getSource(), step -> awaitStep(task, subscription, step));

@@ -4,6 +4,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.live.ViewMemory;
@@ -53,10 +54,10 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
     Map<String, List<SegmentRef>> segments = inputs.manifests().getSegments(plan, lastAsOfTime);
     var folder =
         new LiveFolder(
-            LiveFolder.findWarmUpTime(plan, firstWindow),
+            LiveFolder.findStartTime(schedule, firstWindow),
             new ReadAheadLoader(task, inputs.segments(), segments, lastAsOfTime),
             memory.createAllocator(() -> arena));
-    LiveBarSource source = folder.subscribeForReplay(plan, segments);
+    LiveBarSource source = folder.subscribe(plan, firstWindow, segments);
     segments.forEach((name, list) -> list.forEach(segment -> folder.append(name, segment)));
     return new StepEvaluator(
         plan,

@@ -67,25 +67,36 @@ public final class LiveInputs {
         manifests.stream().flatMap(manifest -> manifest.silentProducerIds().stream()).toList());
   }
 
-  /** Subscribes {@code plan}. A new folder, if one is needed, starts from {@code manifests}. */
-  public synchronized Membership joinFolder(Plan plan, long firstWindow, List<Manifest> manifests) {
-    var key =
-        new FolderKey(classifyRetention(plan, firstWindow), plan.getSchedule().getBarDuration());
+  /** Tells whether a folder holds all the records that the windows from firstWindow on read. */
+  public synchronized CompletableFuture<Boolean> hasLookback(Plan plan, long firstWindow) {
+    SharedFolder folder = folders.get(createKey(plan, firstWindow));
+    return folder == null
+        ? CompletableFuture.completedFuture(false)
+        : folder.hasLookback(plan, firstWindow);
+  }
+
+  /** Subscribes {@code plan}. A new folder, if one is needed, starts at the current frontier. */
+  public synchronized Membership joinFolder(Plan plan, long firstWindow) {
+    FolderKey key = createKey(plan, firstWindow);
     SharedFolder folder =
         folders.compute(
             key,
             (_, current) ->
                 current == null || current.isClosed()
-                    ? SharedFolder.start(inputs, memory, manifests)
+                    ? SharedFolder.start(inputs, memory, inputs.manifests().reloadManifests(plan))
                     : current);
     memberCounts.merge(folder, 1, Integer::sum);
-    CompletableFuture<Subscription> subscription = folder.subscribe(plan);
+    CompletableFuture<Subscription> subscription = folder.subscribe(plan, firstWindow);
     return new Membership(
         subscription,
         () -> {
           subscription.thenAccept(folder::unsubscribe);
           leaveFolder(key, folder);
         });
+  }
+
+  private static FolderKey createKey(Plan plan, long window) {
+    return new FolderKey(classifyRetention(plan, window), plan.getSchedule().getBarDuration());
   }
 
   /** Classifies how long each input's records are kept: up to 4 minutes, up to 32, and so on. */

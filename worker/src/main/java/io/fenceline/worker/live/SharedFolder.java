@@ -7,7 +7,6 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.LiveFolder;
-import io.fenceline.engine.bars.live.Sharding;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.gate.InputState;
@@ -39,12 +38,6 @@ final class SharedFolder {
   /** A longer advance, as after a pause, would queue too many segments and steps. */
   private static final int MAX_PREFETCHED_SEGMENT_COUNT = 256;
 
-  /** Nothing else in a worker uses the common pool, so batch work cannot queue ahead in it. */
-  private static final Sharding SHARDING =
-      new Sharding(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-          tasks -> tasks.parallelStream().forEach(Runnable::run));
-
   private final InputServices inputs;
   private final LiveFolder folder;
   private final Map<String, Manifest> lastAdvances = new TreeMap<>();
@@ -65,8 +58,7 @@ final class SharedFolder {
     this.inputs = inputs;
     manifests.forEach(manifest -> lastAdvances.put(manifest.dataset().name(), manifest));
     folder =
-        new LiveFolder(
-            findFrontier(), inputs.segments(), memory.createAllocator(Arena::ofAuto), SHARDING);
+        new LiveFolder(findFrontier(), inputs.segments(), memory.createAllocator(Arena::ofAuto));
     lastAdvances.forEach(
         (name, manifest) -> manifest.segments().forEach(segment -> folder.append(name, segment)));
   }
@@ -82,8 +74,13 @@ final class SharedFolder {
     return folder;
   }
 
-  CompletableFuture<Subscription> subscribe(Plan plan) {
-    return CompletableFuture.supplyAsync(() -> addSubscription(plan), thread);
+  CompletableFuture<Boolean> hasLookback(Plan plan, long firstWindow) {
+    return CompletableFuture.supplyAsync(
+        () -> !isClosed() && folder.hasLookback(plan, firstWindow), thread);
+  }
+
+  CompletableFuture<Subscription> subscribe(Plan plan, long firstWindow) {
+    return CompletableFuture.supplyAsync(() -> addSubscription(plan, firstWindow), thread);
   }
 
   void unsubscribe(Subscription subscription) {
@@ -132,13 +129,16 @@ final class SharedFolder {
     thread.execute(() -> closeFolder(cause));
   }
 
-  private Subscription addSubscription(Plan plan) {
+  private Subscription addSubscription(Plan plan, long firstWindow) {
     FencelineException cause = failure;
     if (cause != null) {
       throw cause;
     }
-    Map<String, List<SegmentRef>> segments = inputs.manifests().getSegments(plan, folder.getTime());
-    var subscription = new Subscription(folder.subscribe(plan, segments), segments);
+    Map<String, List<SegmentRef>> segments =
+        folder.hasLookback(plan, firstWindow)
+            ? Map.of()
+            : inputs.manifests().getSegments(plan, folder.getTime());
+    var subscription = new Subscription(folder.subscribe(plan, firstWindow, segments));
     subscription.addSteps(subscription.getNextStep() - 1, describeInputs());
     subscriptions.put(subscription, plan.getSchedule());
     return subscription;

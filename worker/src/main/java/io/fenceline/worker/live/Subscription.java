@@ -1,13 +1,10 @@
 package io.fenceline.worker.live;
 
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.rpc.gate.InputState;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,27 +13,20 @@ public final class Subscription {
   private record ComputedStep(long step, InputState inputs) {}
 
   private final LiveBarSource source;
-  private final Map<String, List<SegmentRef>> historySegments;
   private final Deque<ComputedStep> unreadSteps = new ArrayDeque<>();
   private long nextStep;
   private long awaitedStep;
   private CompletableFuture<InputState> awaitedInputs = new CompletableFuture<>();
   private @Nullable FencelineException failure;
 
-  Subscription(LiveBarSource source, Map<String, List<SegmentRef>> historySegments) {
+  Subscription(LiveBarSource source) {
     this.source = source;
-    this.historySegments = historySegments;
     nextStep = source.getFirstStep();
     awaitedStep = nextStep;
   }
 
   public LiveBarSource getSource() {
     return source;
-  }
-
-  /** Returns, by dataset name, segments that are complete for the steps before the first. */
-  public Map<String, List<SegmentRef>> getHistorySegments() {
-    return historySegments;
   }
 
   /**

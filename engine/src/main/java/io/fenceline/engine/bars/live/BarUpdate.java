@@ -4,13 +4,15 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
- * One aggregate's output at one step: the non-null cells of the new bar, followed by the revised
- * cells of earlier bars. Not modified once it is published, and then shared between threads.
+ * One aggregate's output at one step: the non-null cells of the new bar, and the revised cells of
+ * earlier bars. Not modified once it is published, and then shared between threads.
  */
 final class BarUpdate {
   final long step;
   final IntArrayList slots;
   final DoubleArrayList values;
+  final IntArrayList revisedSlots = new IntArrayList();
+  final DoubleArrayList revisedValues = new DoubleArrayList();
 
   /** For each revised cell, the step minus its bar. */
   final IntArrayList revisionAges = new IntArrayList();
@@ -21,22 +23,14 @@ final class BarUpdate {
     values = new DoubleArrayList(expectedCellCount);
   }
 
-  /** Returns the number of the new bar's cells. */
-  int getCellCount() {
-    return slots.size() - revisionAges.size();
-  }
-
-  /** Adds a cell of the new bar unless it is null. All cells precede the first revision. */
   void addCell(int slot, double value) {
-    if (!Double.isNaN(value)) {
-      slots.add(slot);
-      values.add(value);
-    }
+    slots.add(slot);
+    values.add(value);
   }
 
   void addRevision(long bar, int slot, double value) {
-    slots.add(slot);
-    values.add(value);
+    revisedSlots.add(slot);
+    revisedValues.add(value);
     revisionAges.add((int) (step - bar));
   }
 }

@@ -1,15 +1,24 @@
 package io.fenceline.engine.bars.live;
 
+import static io.fenceline.engine.bars.live.PagePool.EVENT_TIME;
+import static io.fenceline.engine.bars.live.PagePool.KNOWN_TIME;
+import static io.fenceline.engine.bars.live.PagePool.NO_PAGE;
+import static io.fenceline.engine.bars.live.PagePool.ROWS_PER_PAGE;
+
 import io.fenceline.flow.plan.Input;
 import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The part of one dataset's current view that a folder's aggregates can read. Not thread-safe. */
+/**
+ * The known versions of one dataset's records that a folder's aggregates can read. Appending to a
+ * key and reading its newest rows use only dense arrays, not its {@link KeyPages}. Not thread-safe.
+ */
 final class DatasetView {
   /**
    * Which rows and columns a view holds.
@@ -25,6 +34,10 @@ final class DatasetView {
           expiryTime,
           List.copyOf(columnNames),
           input.keys() == null ? null : Set.copyOf(input.keys()));
+    }
+
+    Coverage withExpiryTime(long time) {
+      return new Coverage(time, columnNames, keys);
     }
 
     /**
@@ -43,18 +56,22 @@ final class DatasetView {
     }
   }
 
+  private static final int PREFETCH_ROW_COUNT = 6;
+
   private final IntPredicate keyFilter;
   private final PagePool pool;
-  private final VersionBuffer buffer;
   private Coverage coverage;
-  private @Nullable KeyRecords[] recordsBySlot = {};
+  private KeyPages[] pagesBySlot = {};
+  private int[] lastPages = {};
+  private long[] lastEventTimes = {};
 
-  DatasetView(Coverage coverage, ShardKeys keys, SegmentAllocator allocator) {
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching reads.
+  private long prefetchResult;
+
+  DatasetView(Coverage coverage, FolderKeys keys, SegmentAllocator allocator) {
     this.coverage = coverage;
     keyFilter = keys.createFilter(coverage.keys);
-    int fieldCount = KeyRecords.FIRST_VALUE + coverage.columnNames.size();
-    pool = new PagePool(allocator, fieldCount);
-    buffer = new VersionBuffer(fieldCount, this::applyVersion);
+    pool = new PagePool(allocator, PagePool.FIRST_VALUE + coverage.columnNames.size());
   }
 
   boolean includesSlot(int slot) {
@@ -71,31 +88,109 @@ final class DatasetView {
 
   /** Lets the view drop the rows at or before {@code time}. */
   void expireThrough(long time) {
-    coverage = new Coverage(time, coverage.columnNames, coverage.keys);
+    coverage = coverage.withExpiryTime(Math.max(time, coverage.expiryTime));
   }
 
-  @Nullable KeyRecords findRecords(int slot) {
-    return slot < recordsBySlot.length ? recordsBySlot[slot] : null;
+  /** Returns the minimum for a key without rows. */
+  long getLastEventTime(int slot) {
+    return slot < lastEventTimes.length ? lastEventTimes[slot] : Long.MIN_VALUE;
   }
 
-  /** Adds a version that is inside the coverage. It is readable after the next {@link #flush}. */
-  void addVersion(int slot, long[] fields) {
-    buffer.addVersion(slot, fields);
+  /** Returns a key's last page that starts at or before {@code time}, or {@code NO_PAGE}. */
+  int findPage(int slot, long time) {
+    int page = slot < lastPages.length ? lastPages[slot] : NO_PAGE;
+    return page == NO_PAGE || pool.getFirstEventTime(page) <= time
+        ? page
+        : pagesBySlot[slot].findPage(time);
   }
 
-  void flush() {
-    buffer.flush();
-  }
-
-  private void applyVersion(int slot, long[] fields) {
-    KeyRecords records = findRecords(slot);
-    if (records == null) {
-      if (slot >= recordsBySlot.length) {
-        recordsBySlot = Arrays.copyOf(recordsBySlot, 2 * slot + 1);
-      }
-      records = new KeyRecords(pool);
-      recordsBySlot[slot] = records;
+  /** Adds versions that are inside the coverage. */
+  void addVersions(int[] slots, long[] fields, int versionCount) {
+    prefetchNextRows(slots, versionCount);
+    for (int index = 0; index < versionCount; index++) {
+      addVersion(slots[index], fields, index * pool.getFieldCount());
     }
-    records.applyVersion(fields, coverage.expiryTime);
+  }
+
+  /** Loads the newest rows of the keys {@code slots[from, to)} into the CPU cache. */
+  void prefetchLastRows(int[] slots, int from, int to, long afterTime) {
+    long result = 0;
+    for (int index = from; index < to; index++) {
+      if (getLastEventTime(slots[index]) > afterTime) {
+        int page = lastPages[slots[index]];
+        int rowCount = pool.getRowCount(page);
+        result += pool.getFirstEventTime(page) + pool.getPreviousPage(page);
+        for (int distance = 1; distance <= PREFETCH_ROW_COUNT; distance++) {
+          result += pool.getField(page, Math.max(0, rowCount - distance), EVENT_TIME);
+        }
+      }
+    }
+    prefetchResult = result;
+  }
+
+  /** Reads where the keys' next rows go. These reads are independent, so their misses overlap. */
+  private void prefetchNextRows(int[] slots, int count) {
+    long result = 0;
+    int lastField = pool.getFieldCount() - 1;
+    for (int index = 0; index < count; index++) {
+      int slot = slots[index];
+      if (slot < lastPages.length && lastPages[slot] != NO_PAGE) {
+        int page = lastPages[slot];
+        int row = Math.min(pool.getRowCount(page), ROWS_PER_PAGE - 1);
+        result += pool.getField(page, row, EVENT_TIME) + pool.getField(page, row, lastField);
+      }
+    }
+    prefetchResult = result;
+  }
+
+  private void addVersion(int slot, long[] fields, int offset) {
+    if (slot >= lastPages.length) {
+      addSlots(2 * slot + 1);
+    }
+    long eventTime = fields[offset + EVENT_TIME];
+    int page = lastPages[slot];
+    if (eventTime > lastEventTimes[slot]
+        && page != NO_PAGE
+        && pool.getRowCount(page) < ROWS_PER_PAGE) {
+      pool.insertRow(page, pool.getRowCount(page), fields, offset);
+      lastEventTimes[slot] = eventTime;
+    } else {
+      addToPages(slot, fields, offset);
+    }
+  }
+
+  /** Reports the event time of each of a key's versions that became known after {@code time}. */
+  void listChangedTimes(int slot, long time, LongConsumer consumer) {
+    int page = findPage(slot, Long.MAX_VALUE);
+    for (; page != NO_PAGE; page = pool.getPreviousPage(page)) {
+      for (int row = 0; row < pool.getRowCount(page); row++) {
+        if (pool.getField(page, row, KNOWN_TIME) > time) {
+          consumer.accept(pool.getField(page, row, EVENT_TIME));
+        }
+      }
+    }
+  }
+
+  private void addToPages(int slot, long[] fields, int offset) {
+    KeyPages pages = pagesBySlot[slot];
+    if (fields[offset + EVENT_TIME] > lastEventTimes[slot]) {
+      pages.appendPage(fields, offset, coverage.expiryTime);
+      lastEventTimes[slot] = fields[offset + EVENT_TIME];
+    } else {
+      pages.insertVersion(fields, offset, coverage.expiryTime);
+    }
+    lastPages[slot] = pages.getLastPage();
+  }
+
+  private void addSlots(int slotCount) {
+    int oldCount = lastPages.length;
+    pagesBySlot = Arrays.copyOf(pagesBySlot, slotCount);
+    lastPages = Arrays.copyOf(lastPages, slotCount);
+    lastEventTimes = Arrays.copyOf(lastEventTimes, slotCount);
+    for (int slot = oldCount; slot < slotCount; slot++) {
+      pagesBySlot[slot] = new KeyPages(pool);
+      lastPages[slot] = NO_PAGE;
+      lastEventTimes[slot] = Long.MIN_VALUE;
+    }
   }
 }

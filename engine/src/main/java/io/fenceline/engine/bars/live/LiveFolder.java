@@ -1,25 +1,27 @@
 package io.fenceline.engine.bars.live;
 
+import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.engine.bars.fold.InputUsage;
+import io.fenceline.engine.bars.live.DatasetView.Coverage;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.lang.foreign.SegmentAllocator;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Stage 1 for live streams and replay. It keeps the view of its datasets as of one time, and moves
- * that time forward, computing each step whose as-of time it passes.
+ * Stage 1 for live streams and replay. It keeps the record versions that are known at one time, and
+ * moves that time forward, computing each step whose as-of time it passes.
  *
  * <p>Subscribers share the views, and equal aggregates are computed once. A view holds only the
  * columns and event times that a lookback can read, so memory does not grow with time, however late
@@ -29,39 +31,37 @@ public final class LiveFolder {
   private record QueuedSegment(String datasetName, long minKnownTime, Supplier<Segment> loader) {}
 
   private final SegmentLoader loader;
-  private final Sharding sharding;
-  private final List<FolderShard> shards = new ArrayList<>();
+  private final SegmentAllocator allocator;
+  private final FolderKeys keys = new FolderKeys();
+  private final StringDictionary strings = new StringDictionary();
+  private final Map<String, LiveDataset> datasets = new HashMap<>();
+  private final ScanRoutes scans = new ScanRoutes(input -> getDataset(input.name()), keys, strings);
   private final PriorityQueue<QueuedSegment> queue =
       new PriorityQueue<>(Comparator.comparingLong(QueuedSegment::minKnownTime));
   private long time;
 
-  /** Creates a folder that uses only the calling thread. */
-  public LiveFolder(long startTime, SegmentLoader loader, SegmentAllocator allocator) {
-    this(startTime, loader, allocator, Sharding.NONE);
-  }
-
   /**
-   * Creates a folder as of {@code startTime}. Its shards call the loader and allocator
-   * concurrently.
+   * Creates a folder as of {@code startTime}.
    *
    * @param allocator provides the views' memory a few megabytes at a time, which must stay valid
-   *     while it is reachable. A record in a lookback takes 32 bytes, and 8 for each column read
+   *     while it is reachable. A version in a lookback takes 32 bytes, and 8 for each column read
    */
-  public LiveFolder(
-      long startTime, SegmentLoader loader, SegmentAllocator allocator, Sharding sharding) {
+  public LiveFolder(long startTime, SegmentLoader loader, SegmentAllocator allocator) {
     this.time = startTime;
     this.loader = loader;
-    this.sharding = sharding;
-    for (int index = 0; index < sharding.shardCount(); index++) {
-      shards.add(new FolderShard(index, sharding.shardCount(), startTime, loader, allocator));
-    }
+    this.allocator = allocator;
   }
 
-  /** Returns the start time from which a folder provides every step that {@code window} reads. */
-  public static long findWarmUpTime(Plan plan, long window) {
-    Schedule schedule = plan.getSchedule();
-    long firstBar = schedule.getLastBarOfWindow(window) - plan.getLookbackBars();
-    return schedule.getBarEnd(Math.max(schedule.getFirstBar(), firstBar)) + schedule.getDelay() - 1;
+  /** Returns the start time from which a folder's first step is the last that a window reads. */
+  public static long findStartTime(Schedule schedule, long window) {
+    return schedule.getBarStart(schedule.getLastBarOfWindow(window)) + schedule.getDelay();
+  }
+
+  /** Returns the first step of {@code schedule} whose as-of time is after {@code time}. */
+  public static long findNextStep(Schedule schedule, long time) {
+    return Math.max(
+        schedule.getFirstBar(),
+        schedule.findBar(Schedule.subtractSaturating(time, schedule.getDelay()) + 1));
   }
 
   /** Returns the as-of time of the views. */
@@ -69,41 +69,32 @@ public final class LiveFolder {
     return time;
   }
 
+  /** Tells whether {@link #subscribe} would need no segment. */
+  public boolean hasLookback(Plan plan, long firstWindow) {
+    return findMissingCoverages(plan, firstWindow).isEmpty();
+  }
+
   /**
-   * Subscribes to the steps of {@code plan} whose as-of time is after {@link #getTime}. If loading
-   * a segment fails, the other subscribers are not affected.
+   * Subscribes to the steps that the windows from {@code firstWindow} on read. Those up to {@link
+   * #getTime} are computed at once. A failure does not affect the other subscribers.
    *
    * @param manifests by dataset name, at least every segment with a row known by {@link #getTime}.
    *     They are read only if a view lacks something. Their later rows must still be appended
    */
-  public LiveBarSource subscribe(Plan plan, Map<String, List<SegmentRef>> manifests) {
-    return addSubscriber(plan, manifests, true);
-  }
-
-  /** As {@link #subscribe}, but neither loads nor revises the bars before the first step. */
-  public LiveBarSource subscribeForReplay(Plan plan, Map<String, List<SegmentRef>> manifests) {
-    return addSubscriber(plan, manifests, false);
-  }
-
-  private LiveBarSource addSubscriber(
-      Plan plan, Map<String, List<SegmentRef>> manifests, boolean hasHistory) {
-    Schedule schedule = plan.getSchedule();
-    long firstStep =
-        Math.max(
-            schedule.getFirstBar(),
-            schedule.findBar(Schedule.subtractSaturating(time, schedule.getDelay()) + 1));
-    var source = new LiveBarSource(plan, firstStep, hasHistory);
-    try {
-      runOnShards(shard -> shard.subscribe(source, plan, manifests));
-    } catch (RuntimeException e) {
-      unsubscribe(source);
-      throw e;
-    }
+  public LiveBarSource subscribe(
+      Plan plan, long firstWindow, Map<String, List<SegmentRef>> manifests) {
+    var source = new LiveBarSource(plan, findNextStep(plan.getSchedule(), time));
+    findMissingCoverages(plan, firstWindow)
+        .forEach((name, coverage) ->
+            getDataset(name)
+                .extendView(coverage, time, manifests.getOrDefault(name, List.of()), loader));
+    scans.publishPastSteps(source, plan, firstWindow);
+    scans.addRoutes(source, plan, time);
     return source;
   }
 
   public void unsubscribe(LiveBarSource source) {
-    shards.forEach(shard -> shard.unsubscribe(source));
+    scans.removeRoutes(source, time);
   }
 
   /** Queues a segment, in any order. Its rows known by {@link #getTime} are ignored. */
@@ -119,19 +110,42 @@ public final class LiveFolder {
   /**
    * Applies the rows known by {@code frontier}, and queues the steps up to it at the subscribers.
    * Every such row of every dataset must have been appended. The caller bounds the queues, by not
-   * advancing far ahead of a subscriber. If loading a segment fails, the call can be repeated.
+   * advancing far ahead of a subscriber. After an exception the folder must be discarded.
    */
   public void advanceTo(long frontier) {
     while (time < frontier) {
-      long nextTime = Math.min(frontier, shards.getFirst().findNextAsOfTime());
-      while (!queue.isEmpty() && queue.element().minKnownTime <= nextTime) {
-        Segment segment = queue.element().loader.get();
-        String datasetName = queue.remove().datasetName;
-        shards.forEach(shard -> shard.addSegment(datasetName, segment));
+      long nextTime = Math.min(frontier, scans.findNextAsOfTime());
+      for (LiveDataset dataset : datasets.values()) {
+        dataset.updateBounds(time);
+        dataset.applyPendingRows(nextTime);
       }
-      runOnShards(shard -> shard.advanceTo(nextTime));
+      while (!queue.isEmpty() && queue.element().minKnownTime <= nextTime) {
+        QueuedSegment next = queue.remove();
+        getDataset(next.datasetName).addSegment(next.loader.get(), time, nextTime);
+      }
+      scans.runDueScans(time, nextTime);
       time = nextTime;
     }
+  }
+
+  /** Returns, for each dataset whose view lacks some of it, what a subscriber reads. */
+  private Map<String, Coverage> findMissingCoverages(Plan plan, long firstWindow) {
+    Schedule schedule = plan.getSchedule();
+    long firstStep =
+        Math.min(schedule.getLastBarOfWindow(firstWindow), findNextStep(schedule, time));
+    Map<String, Coverage> coverages = new HashMap<>();
+    for (Node.Aggregate aggregate : plan.getAggregates()) {
+      var usage = new InputUsage(List.of(aggregate));
+      long firstBar = firstStep - InputUsage.findLookbackBars(plan, List.of(aggregate));
+      for (Map.Entry<Input, Long> reach : usage.getReaches().entrySet()) {
+        Input input = reach.getKey();
+        long expiryTime = LiveScan.findExpiryTime(schedule, firstBar, reach.getValue());
+        var coverage = Coverage.of(input, expiryTime, usage.getColumnNames(input));
+        coverages.merge(input.name(), coverage, Coverage::extend);
+      }
+    }
+    coverages.entrySet().removeIf(entry -> getDataset(entry.getKey()).covers(entry.getValue()));
+    return coverages;
   }
 
   private void enqueueSegment(
@@ -141,22 +155,7 @@ public final class LiveFolder {
     }
   }
 
-  /** Throws a shard's failure only after every shard has ended, so that none is still running. */
-  private void runOnShards(Consumer<FolderShard> action) {
-    Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
-    List<Runnable> tasks = new ArrayList<>();
-    for (FolderShard shard : shards) {
-      tasks.add(() -> {
-        try {
-          action.accept(shard);
-        } catch (RuntimeException e) {
-          failures.add(e);
-        }
-      });
-    }
-    sharding.runner().accept(tasks);
-    if (!failures.isEmpty()) {
-      throw failures.element();
-    }
+  private LiveDataset getDataset(String name) {
+    return datasets.computeIfAbsent(name, _ -> new LiveDataset(name, keys, strings, allocator));
   }
 }

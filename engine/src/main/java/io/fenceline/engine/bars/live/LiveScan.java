@@ -12,6 +12,7 @@ import io.fenceline.engine.bars.fold.KeyFolder;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,8 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /**
  * Computes aggregates that read the same rows, step by step from the current views. A step folds
@@ -30,10 +30,12 @@ final class LiveScan {
   /** Bounds the heap. With more changes in a step, each changed key's whole lookback is folded. */
   private static final int MAX_CHANGE_COUNT = 500_000;
 
+  private static final int PREFETCH_KEY_COUNT = 32;
+
   private final List<Node.Aggregate> aggregates;
   private final Schedule schedule;
-  private final ShardKeys keys;
   private final IntPredicate isSelectedSlot;
+  private final Supplier<int[]> selectedSlots;
   private final Map<String, Long> reaches = new HashMap<>();
   private final List<LiveDataset> inputs;
   private final List<SingleCell> cells;
@@ -42,8 +44,14 @@ final class LiveScan {
   private final Int2ObjectOpenHashMap<LongOpenHashSet> changedTimesBySlot =
       new Int2ObjectOpenHashMap<>();
   private int changeCount;
-  private LongUnaryOperator oldestBarOfStep = step -> step;
-  private int lastCellCount;
+  private int lookbackBars;
+
+  /** The next step's updates, one an aggregate. They have the same revised cells. */
+  private BarUpdate[] updates;
+
+  /** The index in those updates of each revised cell, by its age and slot. */
+  private final Long2IntOpenHashMap revisionIndexes = new Long2IntOpenHashMap();
+
   private long nextStep;
   private long oldestBar;
   private long releasedTime;
@@ -53,11 +61,11 @@ final class LiveScan {
       Schedule schedule,
       long firstStep,
       Function<Input, LiveDataset> datasets,
-      ShardKeys keys,
+      FolderKeys keys,
       StringDictionary strings) {
     this.aggregates = aggregates;
     this.schedule = schedule;
-    this.keys = keys;
+    selectedSlots = keys.createSlotList(aggregates.getFirst().input().keys());
     isSelectedSlot = keys.createFilter(aggregates.getFirst().input().keys());
     Map<Input, Long> reachByInput = new InputUsage(aggregates).getReaches();
     reachByInput.forEach((input, reach) -> reaches.put(input.name(), reach));
@@ -69,9 +77,9 @@ final class LiveScan {
             cells,
             schedule,
             strings,
-            input ->
-                new ViewReader(datasets.apply(input)::getView, keys.createFilter(input.keys())));
+            input -> new ViewReader(datasets.apply(input), keys.createFilter(input.keys()), false));
     summaries = new SummaryCache(schedule, folder);
+    updates = createUpdates(firstStep, 0);
     moveToStep(firstStep);
   }
 
@@ -98,26 +106,25 @@ final class LiveScan {
         : -1;
   }
 
-  /** Sets the oldest bar whose revisions each step reports. */
-  void setOldestBar(LongUnaryOperator newOldestBarOfStep) {
-    if (newOldestBarOfStep.applyAsLong(nextStep) < oldestBar) {
-      markChangesSinceLastStep();
+  /** Sets the greatest age of the revisions to report. The views are as of {@code time}. */
+  void setLookbackBars(int newLookbackBars, long time) {
+    if (newLookbackBars > lookbackBars) {
+      markChangesSinceLastStep(time);
     }
-    oldestBarOfStep = newOldestBarOfStep;
+    lookbackBars = newLookbackBars;
     moveToStep(nextStep);
   }
 
   /** Finds the changes that arrived before this scan existed, or outside its earlier lookback. */
-  private void markChangesSinceLastStep() {
-    flushViews();
+  private void markChangesSinceLastStep(long time) {
     summaries.discardBefore(Long.MAX_VALUE);
     long lastAsOfTime = BarRange.addSaturating(releasedTime, schedule.getDelay());
+    if (time <= lastAsOfTime) {
+      return;
+    }
     for (LiveDataset dataset : inputs) {
-      for (int slot : IntStream.range(0, keys.getSlotCount()).toArray()) {
-        KeyRecords records = dataset.getView().findRecords(slot);
-        if (records != null) {
-          records.listChangedTimes(lastAsOfTime, eventTime -> markChanged(slot, eventTime));
-        }
+      for (int slot : selectedSlots.get()) {
+        dataset.getView().listChangedTimes(slot, lastAsOfTime, each -> markChanged(slot, each));
       }
     }
   }
@@ -150,68 +157,95 @@ final class LiveScan {
 
   /** Computes the next step, at whose as-of time the views must be. One update an aggregate. */
   BarUpdate[] computeStep() {
-    flushViews();
-    BarUpdate[] updates = new BarUpdate[cells.size()];
-    Arrays.setAll(updates, _ -> new BarUpdate(nextStep, lastCellCount + lastCellCount / 8));
     var range = new BarRange(schedule, nextStep, 1, 0);
-    for (int slot = 0; slot < keys.getSlotCount(); slot++) {
-      if (!isSelectedSlot.test(slot)) {
-        continue;
-      }
-      folder.foldKey(slot, range);
-      summaries.recordFold(slot, nextStep);
-      for (int index = 0; index < updates.length; index++) {
-        updates[index].addCell(slot, cells.get(index).takeValue());
+    int[] slots = selectedSlots.get();
+    for (int from = 0; from < slots.length; from += PREFETCH_KEY_COUNT) {
+      int to = Math.min(slots.length, from + PREFETCH_KEY_COUNT);
+      inputs.getFirst().getView().prefetchLastRows(slots, from, to, range.getStartTime(0));
+      for (int index = from; index < to; index++) {
+        foldNewCell(slots[index], range);
       }
     }
-    changedTimesBySlot.forEach((slot, times) -> reviseKey(slot, times.toLongArray(), updates));
-    changedTimesBySlot.clear();
-    changeCount = 0;
-    lastCellCount = updates[0].slots.size();
+    reviseChangedCells();
+    BarUpdate[] result = updates;
+    revisionIndexes.clear();
+    updates = createUpdates(nextStep + 1, result[0].slots.size() * 9 / 8);
     moveToStep(nextStep + 1);
-    return updates;
+    return result;
   }
 
-  private void reviseKey(int slot, long[] changedTimes, BarUpdate[] updates) {
+  /** Does the part of the next step that the changes so far allow, before its as-of time. */
+  void reviseChangedCells() {
+    changedTimesBySlot.forEach((slot, times) -> reviseKey(slot, times.toLongArray()));
+    changedTimesBySlot.clear();
+    changeCount = 0;
+  }
+
+  private BarUpdate[] createUpdates(long step, int expectedCellCount) {
+    return cells.stream()
+        .map(_ -> new BarUpdate(step, expectedCellCount))
+        .toArray(BarUpdate[]::new);
+  }
+
+  private void foldNewCell(int slot, BarRange range) {
+    folder.foldKey(slot, range);
+    summaries.recordFold(slot, nextStep);
+    for (int index = 0; index < updates.length; index++) {
+      double value = cells.get(index).takeValue();
+      if (!Double.isNaN(value)) {
+        updates[index].addCell(slot, value);
+      }
+    }
+  }
+
+  private void reviseKey(int slot, long[] changedTimes) {
     Arrays.sort(changedTimes);
     for (long time : changedTimes) {
       summaries.applyRecords(slot, time, true);
     }
     long bar = Math.max(schedule.getFirstBar(), oldestBar);
     while (changeCount == MAX_CHANGE_COUNT && bar < nextStep) {
-      reviseCell(slot, bar++, updates);
+      reviseCell(slot, bar++);
     }
     // The bars from `bar` on depend on no record at or before this time.
     long dependencyBound = findExpiryTime(schedule, bar, folder.getMaxReach());
     for (long time : changedTimes) {
       while (time > dependencyBound && bar < nextStep) {
         bar = Math.max(bar, schedule.findBar(time));
-        dependencyBound = reviseCell(slot, bar++, updates);
+        dependencyBound = reviseCell(slot, bar++);
       }
     }
   }
 
   /** Reports a cell's new values. Later bars depend on no record up to the returned time. */
-  private long reviseCell(int slot, long bar, BarUpdate[] updates) {
+  private long reviseCell(int slot, long bar) {
     CellSummary summary = summaries.findValidSummary(slot, bar);
     if (summary == null) {
       folder.foldKey(slot, new BarRange(schedule, bar, 1, 0));
       summaries.recordFold(slot, bar);
     }
+    int revisionIndex = findOrAddRevision(slot, bar);
     for (int index = 0; index < updates.length; index++) {
       double value = summary == null ? cells.get(index).takeValue() : summary.getValue(index);
-      updates[index].addRevision(bar, slot, value);
+      updates[index].revisedValues.set(revisionIndex, value);
     }
     return summary == null ? folder.findDependencyBound() : schedule.getBarEnd(bar);
   }
 
-  void flushViews() {
-    inputs.forEach(dataset -> dataset.getView().flush());
+  private int findOrAddRevision(int slot, long bar) {
+    return revisionIndexes.computeIfAbsent(
+        ((nextStep - bar) << Integer.SIZE) | slot,
+        (long _) -> {
+          for (BarUpdate update : updates) {
+            update.addRevision(bar, slot, Double.NaN);
+          }
+          return revisionIndexes.size();
+        });
   }
 
   private void moveToStep(long step) {
     nextStep = step;
-    oldestBar = oldestBarOfStep.applyAsLong(step);
+    oldestBar = step - lookbackBars;
     summaries.discardBefore(oldestBar);
     boolean canRevise = step > schedule.getFirstBar() && step <= schedule.getLastBar();
     releasedTime = canRevise ? schedule.getBarEnd(step - 1) : Long.MIN_VALUE;

@@ -1,45 +1,54 @@
 package io.fenceline.engine.bars.live;
 
-import static io.fenceline.engine.bars.live.KeyRecords.EVENT_TIME;
-import static io.fenceline.engine.bars.live.KeyRecords.ORDINAL_AND_DELETED;
+import static io.fenceline.engine.bars.live.PagePool.DELETED;
+import static io.fenceline.engine.bars.live.PagePool.EVENT_TIME;
+import static io.fenceline.engine.bars.live.PagePool.KNOWN_TIME;
+import static io.fenceline.engine.bars.live.PagePool.NO_PAGE;
+import static io.fenceline.engine.bars.live.PagePool.ORDINAL_AND_FLAGS;
+import static io.fenceline.engine.bars.live.PagePool.SUPERSEDED;
 
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordReader;
 import io.fenceline.engine.bars.fold.RecordTable;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 
-/** Loads keys from a {@link DatasetView}, in which no row has a later version. Not thread-safe. */
+/** Loads keys from a dataset's {@link DatasetView}. Not thread-safe. */
 final class ViewReader extends RecordReader {
-  /** Consecutive rows of a page, and the index of the first in the buffers. */
-  private record Run(int page, int fromRow, int offset, int rowCount) {}
+  private final LiveDataset dataset;
+  private final boolean readsPastSteps;
 
-  private final Supplier<DatasetView> view;
-  private final List<Run> runs = new ArrayList<>();
+  /**
+   * The loaded rows, which end with the array because pages are read from the last to the first.
+   */
+  private long[] fields = {};
+
+  private int firstOffset;
+  private int fieldCount;
+  private int rowCount;
   private long[] eventTimes = {};
-  private long[] ordinalsAndDeleted = {};
 
-  /** Creates a reader of the view that {@code view} gives at each load. */
-  ViewReader(Supplier<DatasetView> view, IntPredicate isIncludedSlot) {
+  /**
+   * Creates a reader.
+   *
+   * @param readsPastSteps whether each version is visible at the steps that knew it. Otherwise the
+   *     newest version of each record is visible at all steps
+   */
+  ViewReader(LiveDataset dataset, IntPredicate isIncludedSlot, boolean readsPastSteps) {
     super(isIncludedSlot);
-    this.view = view;
+    this.dataset = dataset;
+    this.readsPastSteps = readsPastSteps;
   }
 
   @Override
   protected long findCutoffTime(int slot, long earliestTime, long startTime, int minRowCount) {
-    KeyRecords records = view.get().findRecords(slot);
-    if (records == null) {
-      return earliestTime;
-    }
+    PagePool pool = dataset.getView().getPool();
     int row = -minRowCount;
-    for (int pageIndex = records.findPageIndex(startTime); pageIndex >= 0; pageIndex--) {
-      row += records.countRowsThrough(pageIndex, startTime);
+    int page = dataset.getView().findPage(slot, startTime);
+    for (; page != NO_PAGE; page = pool.getPreviousPage(page)) {
+      row += pool.countRowsThrough(page, startTime);
       if (row >= 0) {
-        long time = view.get().getPool().getField(records.getPage(pageIndex), EVENT_TIME, row);
-        return Math.max(earliestTime, time - 1);
+        return Math.max(earliestTime, pool.getField(page, row, EVENT_TIME) - 1);
       }
     }
     return earliestTime;
@@ -47,51 +56,86 @@ final class ViewReader extends RecordReader {
 
   @Override
   protected void loadRows(int slot, BarRange range, long afterTime) {
-    PagePool pool = view.get().getPool();
-    int rowCount = selectRuns(slot, afterTime, range.getEndTime());
+    copyRows(slot, afterTime, range.getEndTime());
     eventTimes = LongArrays.grow(eventTimes, rowCount, 0);
-    ordinalsAndDeleted = LongArrays.grow(ordinalsAndDeleted, rowCount, 0);
-    for (Run run : runs) {
-      pool.readLongs(run.page, EVENT_TIME, run.fromRow, eventTimes, run.offset, run.rowCount);
-      pool.readLongs(
-          run.page, ORDINAL_AND_DELETED, run.fromRow, ordinalsAndDeleted, run.offset, run.rowCount);
+    long allFlags = 0;
+    for (int row = 0; row < rowCount; row++) {
+      eventTimes[row] = getField(row, EVENT_TIME);
+      allFlags |= getField(row, ORDINAL_AND_FLAGS);
     }
     getTable().reset(range, eventTimes, rowCount);
+    if (readsPastSteps) {
+      setVisibleSteps(range);
+    } else if ((allFlags & (DELETED | SUPERSEDED)) != 0) {
+      hideOldVersions();
+    }
+  }
+
+  @Override
+  protected void readColumn(String name, double[] values) {
+    int field = PagePool.FIRST_VALUE + dataset.getView().getCoverage().columnNames().indexOf(name);
     for (int row = 0; row < rowCount; row++) {
-      if ((ordinalsAndDeleted[row] & 1) != 0) {
+      values[row] = Double.longBitsToDouble(getField(row, field));
+    }
+  }
+
+  private void copyRows(int slot, long afterTime, long throughTime) {
+    DatasetView view = dataset.getView();
+    PagePool pool = view.getPool();
+    fieldCount = pool.getFieldCount();
+    firstOffset = fields.length;
+    rowCount = 0;
+    long lastTime = view.getLastEventTime(slot);
+    int lastPage = lastTime > afterTime ? view.findPage(slot, throughTime) : NO_PAGE;
+    for (int page = lastPage; page != NO_PAGE; page = pool.getPreviousPage(page)) {
+      int toRow =
+          page == lastPage && lastTime > throughTime
+              ? pool.countRowsThrough(page, throughTime)
+              : pool.getRowCount(page);
+      if (pool.getFirstEventTime(page) <= afterTime) {
+        prependRows(pool, page, pool.countRowsThrough(page, afterTime), toRow);
+        return;
+      }
+      prependRows(pool, page, 0, toRow);
+    }
+  }
+
+  private void prependRows(PagePool pool, int page, int fromRow, int toRow) {
+    rowCount = RecordTable.checkRowCount((long) rowCount + toRow - fromRow);
+    int length = (toRow - fromRow) * fieldCount;
+    if (length > firstOffset) {
+      int growth = Math.max(length, fields.length / 2);
+      long[] grown = new long[Math.addExact(fields.length, growth)];
+      System.arraycopy(fields, 0, grown, growth, fields.length);
+      fields = grown;
+      firstOffset += growth;
+    }
+    firstOffset -= length;
+    pool.readRows(page, fromRow, toRow - fromRow, fields, firstOffset);
+  }
+
+  private void hideOldVersions() {
+    for (int row = 0; row < rowCount; row++) {
+      if ((getField(row, ORDINAL_AND_FLAGS) & (DELETED | SUPERSEDED)) != 0) {
         getTable().setVisibility(row, 0, 0);
       }
     }
   }
 
-  private int selectRuns(int slot, long afterTime, long throughTime) {
-    runs.clear();
-    KeyRecords records = view.get().findRecords(slot);
-    if (records == null || records.getLastEventTime() <= afterTime) {
-      return 0;
+  private void setVisibleSteps(BarRange range) {
+    for (int row = 0; row < rowCount; row++) {
+      long flags = getField(row, ORDINAL_AND_FLAGS);
+      int untilStep = BarRange.NEVER;
+      if ((flags & DELETED) != 0) {
+        untilStep = 0;
+      } else if ((flags & SUPERSEDED) != 0) {
+        untilStep = range.findStep(getField(row + 1, KNOWN_TIME));
+      }
+      getTable().setVisibility(row, range.findStep(getField(row, KNOWN_TIME)), untilStep);
     }
-    int firstIndex = records.findPageIndex(afterTime);
-    int lastIndex = records.findPageIndex(throughTime);
-    int rowCount = 0;
-    for (int index = Math.max(0, firstIndex); index <= lastIndex; index++) {
-      int page = records.getPage(index);
-      int fromRow = index == firstIndex ? records.countRowsThrough(index, afterTime) : 0;
-      int toRow =
-          index == lastIndex
-              ? records.countRowsThrough(index, throughTime)
-              : view.get().getPool().getRowCount(page);
-      runs.add(new Run(page, fromRow, rowCount, toRow - fromRow));
-      rowCount = RecordTable.checkRowCount((long) rowCount + toRow - fromRow);
-    }
-    return rowCount;
   }
 
-  @Override
-  protected void readColumn(String name, double[] values) {
-    PagePool pool = view.get().getPool();
-    int field = KeyRecords.FIRST_VALUE + view.get().getCoverage().columnNames().indexOf(name);
-    for (Run run : runs) {
-      pool.readDoubles(run.page, field, run.fromRow, values, run.offset, run.rowCount);
-    }
+  private long getField(int row, int field) {
+    return fields[firstOffset + row * fieldCount + field];
   }
 }

@@ -1,13 +1,12 @@
-package io.fenceline.worker.driver;
+package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
-import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.flow.plan.Plan;
 import java.util.function.LongConsumer;
 
 /** Evaluates windows over steps that a folder computes one by one. Not thread-safe. */
-final class StepEvaluator {
+public final class StepEvaluator {
   private final Plan plan;
   private final LiveBarSource source;
   private final LongConsumer stepProvider;
@@ -15,15 +14,17 @@ final class StepEvaluator {
   private long nextStep;
 
   /** {@code stepProvider} returns once the folder has computed the given step. */
-  StepEvaluator(Plan plan, LiveBarSource source, LongConsumer stepProvider) {
+  public StepEvaluator(Plan plan, LiveBarSource source, LongConsumer stepProvider) {
     this.plan = plan;
     this.source = source;
     this.stepProvider = stepProvider;
     evaluator = new Evaluator(plan, source);
     nextStep = source.getFirstStep();
+    source.acceptSteps();
   }
 
-  WindowResult evaluateWindow(long window) {
+  /** Evaluates {@code window}, which must be later than the previous call's. */
+  public WindowResult evaluateWindow(long window) {
     long lastStep = plan.getSchedule().getLastBarOfWindow(window);
     for (; nextStep <= lastStep; nextStep++) {
       stepProvider.accept(nextStep);

@@ -1,0 +1,134 @@
+package io.fenceline.engine.bars.live;
+
+import io.fenceline.core.Times;
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.bars.fold.InputUsage;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.Plan;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The scans of a {@link LiveFolder}, and the subscribers of their aggregates. Not thread-safe. */
+final class ScanRoutes {
+  /** The revisions that are known this long before an as-of time do not delay its step. */
+  private static final long REVISION_LEAD_TIME = 100 * Times.MILLISECOND;
+
+  /** Routes the aggregate {@code scanIndex} of a scan to a subscriber. */
+  private record Route(int scanIndex, LiveBarSource source, int aggregateIndex, int lookbackBars) {}
+
+  private final Function<Input, LiveDataset> datasets;
+  private final FolderKeys keys;
+  private final StringDictionary strings;
+  private final Map<LiveScan, List<Route>> routesByScan = new LinkedHashMap<>();
+  private String[] publishedKeys = {};
+  private String[] publishedStrings = {};
+
+  ScanRoutes(Function<Input, LiveDataset> datasets, FolderKeys keys, StringDictionary strings) {
+    this.datasets = datasets;
+    this.keys = keys;
+    this.strings = strings;
+  }
+
+  /** Publishes the steps before the source's first that the windows from firstWindow on read. */
+  void publishPastSteps(LiveBarSource source, Plan plan, long firstWindow) {
+    Schedule schedule = plan.getSchedule();
+    var pastSteps = new PastSteps(datasets, keys, strings);
+    for (List<Node.Aggregate> group : InputUsage.groupByScan(plan.getAggregates())) {
+      long firstBar =
+          schedule.getLastBarOfWindow(firstWindow) - InputUsage.findLookbackBars(plan, group);
+      List<List<BarUpdate>> updates =
+          pastSteps.computeSteps(
+              group, schedule, Math.max(schedule.getFirstBar(), firstBar), source.getFirstStep());
+      for (int index = 0; index < group.size(); index++) {
+        int aggregateIndex = plan.getAggregates().indexOf(group.get(index));
+        updates.get(index).forEach(update -> publishUpdate(source, aggregateIndex, update));
+      }
+    }
+  }
+
+  /** Routes the plan's aggregates to {@code source}. The views are as of {@code time}. */
+  void addRoutes(LiveBarSource source, Plan plan, long time) {
+    Schedule schedule = plan.getSchedule();
+    List<Node.Aggregate> aggregates = plan.getAggregates();
+    List<Node.Aggregate> missing =
+        aggregates.stream().filter(each -> findScan(each, schedule).isEmpty()).toList();
+    InputUsage.groupByScan(missing)
+        .forEach(group -> startScan(group, schedule, source.getFirstStep()));
+    for (int index = 0; index < aggregates.size(); index++) {
+      Node.Aggregate aggregate = aggregates.get(index);
+      var entry = findScan(aggregate, schedule).orElseThrow();
+      int scanIndex = entry.getKey().findAggregate(aggregate, schedule.getDelay());
+      int lookbackBars = InputUsage.findLookbackBars(plan, List.of(aggregate));
+      entry.getValue().add(new Route(scanIndex, source, index, lookbackBars));
+    }
+    updateScans(time);
+  }
+
+  void removeRoutes(LiveBarSource source, long time) {
+    routesByScan.values().forEach(routes -> routes.removeIf(route -> route.source.equals(source)));
+    updateScans(time);
+  }
+
+  long findNextAsOfTime() {
+    long nextTime = Long.MAX_VALUE;
+    for (LiveScan scan : routesByScan.keySet()) {
+      nextTime = Math.min(nextTime, scan.getNextAsOfTime());
+    }
+    return nextTime;
+  }
+
+  /** Does the work that became due while the views moved from {@code oldTime} to {@code time}. */
+  void runDueScans(long oldTime, long time) {
+    routesByScan.forEach((scan, routes) -> {
+      long asOfTime = scan.getNextAsOfTime();
+      long revisionTime = Schedule.subtractSaturating(asOfTime, REVISION_LEAD_TIME);
+      if (asOfTime <= time) {
+        BarUpdate[] updates = scan.computeStep();
+        routes.forEach(
+            route -> publishUpdate(route.source, route.aggregateIndex, updates[route.scanIndex]));
+      } else if (oldTime < revisionTime && revisionTime <= time) {
+        scan.reviseChangedCells();
+      }
+    });
+  }
+
+  private void publishUpdate(LiveBarSource source, int aggregateIndex, BarUpdate update) {
+    if (publishedKeys.length != keys.getSlotCount() || publishedStrings.length != strings.size()) {
+      publishedKeys = keys.listKeys();
+      publishedStrings = strings.toArray();
+    }
+    source.publish(
+        new LiveBarSource.Publication(aggregateIndex, update, publishedKeys, publishedStrings));
+  }
+
+  private void startScan(List<Node.Aggregate> aggregates, Schedule schedule, long firstStep) {
+    var scan = new LiveScan(aggregates, schedule, firstStep, datasets, keys, strings);
+    routesByScan.put(scan, new ArrayList<>());
+    scan.getInputs().forEach(dataset -> dataset.addReader(scan));
+  }
+
+  /** Gives each scan the longest lookback of its subscribers, and stops a scan that has none. */
+  private void updateScans(long time) {
+    routesByScan.forEach((scan, routes) -> {
+      if (routes.isEmpty()) {
+        scan.getInputs().forEach(dataset -> dataset.removeReader(scan));
+      } else {
+        scan.setLookbackBars(routes.stream().mapToInt(Route::lookbackBars).max().orElse(0), time);
+      }
+    });
+    routesByScan.values().removeIf(List::isEmpty);
+  }
+
+  private Optional<Map.Entry<LiveScan, List<Route>>> findScan(
+      Node.Aggregate aggregate, Schedule schedule) {
+    return routesByScan.entrySet().stream()
+        .filter(entry -> entry.getKey().findAggregate(aggregate, schedule.getDelay()) >= 0)
+        .findFirst();
+  }
+}
