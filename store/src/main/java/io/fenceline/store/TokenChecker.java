@@ -26,7 +26,7 @@ final class TokenChecker {
   private final Object epochLock = new Object();
   private final List<Check> waitingChecks = new ArrayList<>();
   private boolean isSending;
-  private long epoch;
+  private volatile long epoch;
 
   TokenChecker(GroupClient groupClient, GroupId groupId, NodeInfo store) {
     this.groupClient = groupClient;
@@ -35,12 +35,10 @@ final class TokenChecker {
   }
 
   /** Completes with the store's epoch, or fails with {@code STALE_FENCE_TOKEN}. */
-  synchronized CompletableFuture<Long> confirmToken(BlobId blobId) {
+  CompletableFuture<Long> confirmToken(BlobId blobId) {
     var check = new Check(blobId, new CompletableFuture<>());
-    waitingChecks.add(check);
-    if (!isSending) {
-      isSending = true;
-      Thread.startVirtualThread(this::sendChecks);
+    if (addCheck(check)) {
+      sendChecks();
     }
     return check.epoch();
   }
@@ -63,14 +61,30 @@ final class TokenChecker {
     }
   }
 
+  /** Returns whether no request is in flight, so that the caller must send one. */
+  private synchronized boolean addCheck(Check check) {
+    waitingChecks.add(check);
+    boolean wasIdle = !isSending;
+    isSending = true;
+    return wasIdle;
+  }
+
   private void sendChecks() {
-    for (List<Check> checks = takeChecks(); !checks.isEmpty(); checks = takeChecks()) {
-      try {
-        answerChecks(checks);
-      } catch (RuntimeException e) {
-        checks.forEach(check -> check.epoch().completeExceptionally(e));
-      }
+    List<Check> checks = takeChecks();
+    if (checks.isEmpty()) {
+      return;
     }
+    var request = new CheckTokens(groupId, checks.stream().map(Check::blobId).toList());
+    CompletableFuture.runAsync(
+            this::acquireEpoch, epoch == 0 ? Thread::startVirtualThread : Runnable::run)
+        .thenCompose(_ -> groupClient.send(request))
+        .thenAccept(answers -> answerChecks(checks, answers))
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            checks.forEach(check -> check.epoch().completeExceptionally(failure));
+          }
+          sendChecks();
+        });
   }
 
   private synchronized List<Check> takeChecks() {
@@ -80,14 +94,11 @@ final class TokenChecker {
     return checks;
   }
 
-  private void answerChecks(List<Check> checks) {
-    long currentEpoch = acquireEpoch();
-    List<Boolean> answers =
-        groupClient.call(new CheckTokens(groupId, checks.stream().map(Check::blobId).toList()));
+  private void answerChecks(List<Check> checks, List<Boolean> answers) {
     for (int index = 0; index < checks.size(); index++) {
       Check check = checks.get(index);
       if (answers.get(index)) {
-        check.epoch().complete(currentEpoch);
+        check.epoch().complete(epoch);
       } else {
         check
             .epoch()

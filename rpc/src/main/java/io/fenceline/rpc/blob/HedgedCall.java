@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
  * stops answering pings or exceeds the hedge delay. Confined to one thread.
  */
 final class HedgedCall<R> implements AutoCloseable {
-  private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final long POLL_INTERVAL_MILLIS = 30;
 
   /** To an overloaded caller every store looks slow, so the set that it contacts grows slowly. */
   private static final int INITIAL_CANDIDATE_COUNT = 4;
@@ -47,6 +47,7 @@ final class HedgedCall<R> implements AutoCloseable {
   private final List<Attempt<R>> pendingAttempts = new ArrayList<>();
   private final BlockingQueue<Attempt<R>> finishedAttempts = new LinkedBlockingQueue<>();
   private final Map<NodeId, FencelineException> failures = new TreeMap<>();
+  private boolean isDelayed;
 
   HedgedCall(Transport transport, Request<R> request, List<NodeInfo> stores, Duration hedgeDelay) {
     this.transport = transport;
@@ -79,8 +80,11 @@ final class HedgedCall<R> implements AutoCloseable {
     return Math.max(0, storeCount - INITIAL_CANDIDATE_COUNT - intervalCount - failures.size());
   }
 
+  /** Pings only once the call is delayed, so that a call to an idle store costs one message. */
   boolean isResponsive(NodeInfo store) {
-    return transport.isResponsive(store.address());
+    return isDelayed
+        ? transport.isResponsive(store.address())
+        : !transport.isSuspected(store.address());
   }
 
   List<NodeInfo> listPendingStores() {
@@ -105,6 +109,7 @@ final class HedgedCall<R> implements AutoCloseable {
       throw Futures.toCancellation(e);
     }
     if (attempt == null) {
+      isDelayed = true;
       return Optional.empty();
     }
     pendingAttempts.remove(attempt);

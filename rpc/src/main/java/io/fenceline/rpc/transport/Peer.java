@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * connection, so they never wait behind bulk data. Thread-safe.
  */
 final class Peer {
-  private static final long LATE_PING_NANOS = 250 * Times.MILLISECOND;
+  private static final long LATE_PING_NANOS = 120 * Times.MILLISECOND;
   private static final long LATE_FIRST_PING_NANOS = 500 * Times.MILLISECOND;
   private static final long MIN_PING_INTERVAL_NANOS = 50 * Times.MILLISECOND;
 
@@ -43,11 +43,18 @@ final class Peer {
   }
 
   boolean isResponsive() {
-    if (isUnreachable || getSilenceNanos() > MIN_PING_INTERVAL_NANOS) {
+    if (getSilenceNanos() > MIN_PING_INTERVAL_NANOS) {
       sendPing();
     }
-    return !isUnreachable
-        && getPingDelayNanos() < (hasAnswered ? LATE_PING_NANOS : LATE_FIRST_PING_NANOS);
+    return !isSuspected();
+  }
+
+  boolean isSuspected() {
+    if (isUnreachable) {
+      sendPing();
+    }
+    return isUnreachable
+        || getPingDelayNanos() >= (hasAnswered ? LATE_PING_NANOS : LATE_FIRST_PING_NANOS);
   }
 
   long getSilenceNanos() {

@@ -35,6 +35,11 @@ public final class SocketTransport implements Transport, AutoCloseable {
   }
 
   @Override
+  public boolean isSuspected(Address address) {
+    return isClosed || getPeer(address).isSuspected();
+  }
+
+  @Override
   public void close() {
     isClosed = true;
     peers.values().forEach(peer -> peer.closeConnections("the transport is closed"));

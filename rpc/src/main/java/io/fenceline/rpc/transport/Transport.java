@@ -21,6 +21,11 @@ public interface Transport {
    */
   boolean isResponsive(Address address);
 
+  /** Negates {@link #isResponsive}, but need not ping a node merely because it has been idle. */
+  default boolean isSuspected(Address address) {
+    return !isResponsive(address);
+  }
+
   default <R> R call(Address address, Request<R> request) {
     return Futures.await(send(address, request));
   }

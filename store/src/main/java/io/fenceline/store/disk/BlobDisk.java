@@ -53,7 +53,7 @@ public final class BlobDisk implements Closeable {
     REPAIR
   }
 
-  private final Path directory;
+  private final PackDirectory directory;
   private final long capacityByteCount;
   private final Executor bulkExecutor;
   private final FileStore fileStore;
@@ -64,21 +64,21 @@ public final class BlobDisk implements Closeable {
   private final Map<WriteKind, WriteQueue> queues = new EnumMap<>(WriteKind.class);
   private final Map<BlobId, CompletableFuture<Ack>> activeWrites = new ConcurrentHashMap<>();
 
-  private BlobDisk(
-      Path directory, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
+  private BlobDisk(Path path, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
       throws IOException {
-    this.directory = directory;
+
     this.capacityByteCount = capacityByteCount;
     this.bulkExecutor = bulkExecutor;
-    fileStore = Files.getFileStore(directory);
+    fileStore = Files.getFileStore(path);
     index = new BlobIndex(timeSource);
+    directory = new PackDirectory(path, index, new SyncScheduler());
     List<PackAppender> appenders = new ArrayList<>();
     for (WriteKind kind : WriteKind.values()) {
-      var appender = new PackAppender(directory, index, SHARED_PACK_BYTE_COUNT);
+      var appender = new PackAppender(directory, SHARED_PACK_BYTE_COUNT, kind == WriteKind.STAGING);
       appenders.add(appender);
       queues.put(kind, new WriteQueue(queueExecutor, entries -> appendBlobs(appender, entries)));
     }
-    rewriter = new PackRewriter(directory, index, appenders);
+    rewriter = new PackRewriter(directory, appenders);
   }
 
   /**
@@ -226,7 +226,7 @@ public final class BlobDisk implements Closeable {
     return CompletableFuture.supplyAsync(
         () -> {
           appendBlobs(
-              new PackAppender(directory, index, 0),
+              new PackAppender(directory, 0, false),
               List.of(PackAppender.Entry.of(blobId, content)));
           return Ack.INSTANCE;
         },
@@ -241,7 +241,7 @@ public final class BlobDisk implements Closeable {
     } catch (IOException e) {
       checkFreeSpace(byteCount);
       throw new FencelineException(
-          ErrorCode.UNAVAILABLE, "Cannot write to %s: %s".formatted(directory, e), e);
+          ErrorCode.UNAVAILABLE, "Cannot write to %s: %s".formatted(directory.path(), e), e);
     }
   }
 

@@ -5,7 +5,6 @@ import io.fenceline.rpc.transport.Payload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,16 +29,20 @@ final class PackAppender implements Closeable {
     }
   }
 
-  private final Path directory;
-  private final BlobIndex index;
+  private final PackDirectory directory;
   private final long packByteCount;
+  private final boolean isUrgent;
   private volatile @Nullable PackWriter openWriter;
 
-  /** Creates an appender that seals a pack once it has {@code packByteCount} bytes. */
-  PackAppender(Path directory, BlobIndex index, long packByteCount) {
+  /**
+   * Creates an appender that seals a pack once it has {@code packByteCount} bytes.
+   *
+   * @param isUrgent whether its fsyncs take priority over those of bulk writes
+   */
+  PackAppender(PackDirectory directory, long packByteCount, boolean isUrgent) {
     this.directory = directory;
-    this.index = index;
     this.packByteCount = packByteCount;
+    this.isUrgent = isUrgent;
   }
 
   synchronized void appendBlobs(List<Entry> entries) throws IOException {
@@ -52,7 +55,7 @@ final class PackAppender implements Closeable {
       }
       writer.syncRecords();
       for (int position = 0; position < entries.size(); position++) {
-        index.putRecord(records.get(position), entries.get(position).original());
+        directory.index().putRecord(records.get(position), entries.get(position).original());
       }
       canAppend = writer.getByteCount() < packByteCount;
     } finally {
@@ -76,7 +79,7 @@ final class PackAppender implements Closeable {
     PackWriter writer = openWriter;
     if (writer != null) {
       openWriter = null;
-      index.sealPack(writer.getPack());
+      directory.index().sealPack(writer.getPack());
       writer.close();
     }
   }
@@ -84,7 +87,7 @@ final class PackAppender implements Closeable {
   private PackWriter getWriter() throws IOException {
     PackWriter writer = openWriter;
     if (writer == null) {
-      writer = new PackWriter(directory);
+      writer = new PackWriter(directory, isUrgent);
       openWriter = writer;
     }
     return writer;

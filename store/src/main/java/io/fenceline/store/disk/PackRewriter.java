@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -33,11 +32,11 @@ public final class PackRewriter implements Closeable {
   /** Freeing blocks occupies the file system's allocator, and the device if it discards them. */
   private final RateLimiter deletionLimiter = new RateLimiter(512 << 20);
 
-  PackRewriter(Path directory, BlobIndex index, List<PackAppender> writers) throws IOException {
-    this.index = index;
-    fileStore = Files.getFileStore(directory);
-    survivorAppender = new PackAppender(directory, index, BlobDisk.SHARED_PACK_BYTE_COUNT);
-    archiveAppender = new PackAppender(directory, index, PackSelection.ARCHIVE_BYTE_COUNT);
+  PackRewriter(PackDirectory directory, List<PackAppender> writers) throws IOException {
+    index = directory.index();
+    fileStore = Files.getFileStore(directory.path());
+    survivorAppender = new PackAppender(directory, BlobDisk.SHARED_PACK_BYTE_COUNT, false);
+    archiveAppender = new PackAppender(directory, PackSelection.ARCHIVE_BYTE_COUNT, false);
     appenders.addAll(writers);
     appenders.addAll(List.of(survivorAppender, archiveAppender));
   }

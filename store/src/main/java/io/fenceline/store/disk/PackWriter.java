@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
@@ -20,16 +19,19 @@ final class PackWriter implements Closeable {
   private static final int CHUNK_BYTE_COUNT = 256 << 10;
 
   private final PackFile pack;
-  private final Path directory;
+  private final PackDirectory directory;
+  private final boolean isUrgent;
   private final FileChannel channel;
   private final OutputStream output =
       new BufferedOutputStream(new FileOutput(), CHUNK_BYTE_COUNT / 2);
   private long byteCount;
+  private long unsyncedByteCount;
   private boolean isDirectorySynced;
 
-  PackWriter(Path directory) throws IOException {
+  PackWriter(PackDirectory directory, boolean isUrgent) throws IOException {
     this.directory = directory;
-    pack = PackFile.generateName(directory);
+    this.isUrgent = isUrgent;
+    pack = PackFile.generateName(directory.path());
     channel =
         FileChannel.open(pack.path(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
   }
@@ -46,9 +48,9 @@ final class PackWriter implements Closeable {
 
   void syncRecords() throws IOException {
     output.flush();
-    channel.force(false);
+    syncFile();
     if (!isDirectorySynced) {
-      DurableFiles.syncPath(directory);
+      DurableFiles.syncPath(directory.path());
       isDirectorySynced = true;
     }
   }
@@ -69,10 +71,24 @@ final class PackWriter implements Closeable {
   private void writeFully(byte[] bytes, int offset, int length) throws IOException {
     int endIndex = offset + length;
     for (int index = offset; index < endIndex; ) {
-      index +=
+      if (!isUrgent && unsyncedByteCount >= directory.syncScheduler().getMaxUnsyncedByteCount()) {
+        syncFile();
+      }
+      int writtenByteCount =
           channel.write(
               ByteBuffer.wrap(bytes, index, Math.min(CHUNK_BYTE_COUNT, endIndex - index)));
+      index += writtenByteCount;
+      unsyncedByteCount += writtenByteCount;
     }
+  }
+
+  private void syncFile() throws IOException {
+    if (isUrgent) {
+      directory.syncScheduler().syncUrgentWrite(channel);
+    } else {
+      directory.syncScheduler().syncBulkWrite(channel);
+    }
+    unsyncedByteCount = 0;
   }
 
   private final class FileOutput extends OutputStream {
