@@ -3,15 +3,17 @@ package io.fenceline.core.record;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one {@link RecordBatch} row by row. {@link #addRow} starts a row whose values are all
  * null, and the setters apply to the newest row. Not thread-safe.
  */
 public final class RecordBatchBuilder {
+  private static final int MAX_EXPECTED_KEY_COUNT = 4_096;
+
   private final Schema schema;
-  private final StringDictionary keys = new StringDictionary();
+  private final ColumnType[] types;
+  private final StringDictionary keys;
   private final StringDictionary[] dictionaries;
   private final long[][] values;
   private final boolean[][] nulls;
@@ -29,7 +31,10 @@ public final class RecordBatchBuilder {
 
   public RecordBatchBuilder(Schema schema, int expectedRowCount) {
     this.schema = schema;
+    keys = new StringDictionary(Math.min(expectedRowCount, MAX_EXPECTED_KEY_COUNT));
     int columnCount = schema.columns().size();
+    types = new ColumnType[columnCount];
+    Arrays.setAll(types, index -> schema.columns().get(index).type());
     values = new long[columnCount][0];
     nulls = new boolean[columnCount][0];
     dictionaries = new StringDictionary[columnCount];
@@ -91,23 +96,26 @@ public final class RecordBatchBuilder {
    * name, and one that {@code source} lacks is null. An INT64 column may be widened to FLOAT64.
    */
   public RecordBatchBuilder addRows(RecordBatch source, int fromRow, int toRow) {
-    @Nullable ValueColumn[] sourceColumns = new ValueColumn[values.length];
-    for (int index = 0; index < values.length; index++) {
-      int sourceIndex = source.schema().indexOf(schema.columns().get(index).name());
-      sourceColumns[index] = sourceIndex < 0 ? null : source.columns().get(sourceIndex);
+    int count = toRow - fromRow;
+    if (count > keyCodes.length - rowCount) {
+      resize(Math.addExact(rowCount, Math.max(rowCount, count)));
     }
-    for (int row = fromRow; row < toRow; row++) {
-      addRow(
-          source.getKey(row),
-          source.eventTimes()[row],
-          source.recordIds()[row],
-          source.knownTimes()[row],
-          source.deleted()[row]);
-      setOrdinal(source.ordinals()[row]);
-      for (int index = 0; index < values.length; index++) {
-        copyValue(index, sourceColumns[index], row);
+    for (int index = 0; index < count; index++) {
+      keyCodes[rowCount + index] = keys.intern(source.getKey(fromRow + index));
+    }
+    System.arraycopy(source.eventTimes(), fromRow, eventTimes, rowCount, count);
+    System.arraycopy(source.recordIds(), fromRow, recordIds, rowCount, count);
+    System.arraycopy(source.knownTimes(), fromRow, knownTimes, rowCount, count);
+    System.arraycopy(source.ordinals(), fromRow, ordinals, rowCount, count);
+    System.arraycopy(source.deleted(), fromRow, deleted, rowCount, count);
+    for (int index = 0; index < values.length; index++) {
+      Arrays.fill(nulls[index], rowCount, rowCount + count, true);
+      int sourceIndex = source.schema().indexOf(schema.columns().get(index).name());
+      if (sourceIndex >= 0) {
+        copyValues(index, source.columns().get(sourceIndex), fromRow, count);
       }
     }
+    rowCount += count;
     return this;
   }
 
@@ -132,26 +140,34 @@ public final class RecordBatchBuilder {
         columns);
   }
 
-  private void copyValue(int columnIndex, @Nullable ValueColumn source, int row) {
-    if (source == null || source.isNull(row)) {
-      return;
+  private void copyValues(int columnIndex, ValueColumn source, int fromRow, int count) {
+    boolean isWidened =
+        source.type() == ColumnType.INT64 && types[columnIndex] == ColumnType.FLOAT64;
+    for (int index = 0; index < count; index++) {
+      if (!source.isNull(fromRow + index)) {
+        long bits = source.values()[fromRow + index];
+        checkType(columnIndex, isWidened ? ColumnType.FLOAT64 : source.type());
+        if (isWidened) {
+          bits = Double.doubleToRawLongBits((double) bits);
+        } else if (source.type() == ColumnType.STRING) {
+          bits = dictionaries[columnIndex].intern(source.dictionary()[(int) bits]);
+        }
+        values[columnIndex][rowCount + index] = bits;
+        nulls[columnIndex][rowCount + index] = false;
+      }
     }
-    if (source.type() == ColumnType.STRING) {
-      setString(columnIndex, source.dictionary()[(int) source.values()[row]]);
-    } else if (source.type() == ColumnType.INT64
-        && schema.columns().get(columnIndex).type() == ColumnType.FLOAT64) {
-      setDouble(columnIndex, (double) source.values()[row]);
-    } else {
-      setBits(columnIndex, source.type(), source.values()[row]);
+  }
+
+  private void checkType(int columnIndex, ColumnType type) {
+    if (types[columnIndex] != type) {
+      throw new IllegalArgumentException(
+          "column '%s' has type %s, not %s"
+              .formatted(schema.columns().get(columnIndex).name(), types[columnIndex], type));
     }
   }
 
   private RecordBatchBuilder setBits(int columnIndex, ColumnType type, long bits) {
-    Schema.Column column = schema.columns().get(columnIndex);
-    if (column.type() != type) {
-      throw new IllegalArgumentException(
-          "column '%s' has type %s, not %s".formatted(column.name(), column.type(), type));
-    }
+    checkType(columnIndex, type);
     values[columnIndex][rowCount - 1] = bits;
     nulls[columnIndex][rowCount - 1] = false;
     return this;

@@ -10,8 +10,12 @@ public final class StringDictionary {
   private final List<String> strings;
 
   public StringDictionary() {
-    codes = new Object2IntOpenHashMap<>();
-    strings = new ArrayList<>();
+    this(Object2IntOpenHashMap.DEFAULT_INITIAL_SIZE);
+  }
+
+  public StringDictionary(int expectedSize) {
+    codes = new Object2IntOpenHashMap<>(expectedSize);
+    strings = new ArrayList<>(expectedSize);
   }
 
   /** Starts with the codes of {@code source}. */

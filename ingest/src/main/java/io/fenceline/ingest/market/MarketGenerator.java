@@ -36,7 +36,7 @@ public final class MarketGenerator {
   private final MarketOptions options;
   private final SplittableRandom random;
   private final Instrument[] instruments;
-  private final double[] cumulativeWeights;
+  private final ZipfSampler activityRanks;
   private final Queue<PendingVersion> pendingVersions =
       new PriorityQueue<>(
           Comparator.comparingLong(PendingVersion::knownTime)
@@ -57,12 +57,7 @@ public final class MarketGenerator {
       scheduleLifeCycle(instruments[index]);
     }
     Collections.shuffle(Arrays.asList(instruments), random);
-    cumulativeWeights = new double[instruments.length];
-    double totalWeight = 0;
-    for (int rank = 0; rank < instruments.length; rank++) {
-      totalWeight += StrictMath.pow(rank + 1, -ZIPF_EXPONENT);
-      cumulativeWeights[rank] = totalWeight;
-    }
+    activityRanks = new ZipfSampler(instruments.length, ZIPF_EXPONENT);
     nextTickTime = options.startTime() + MAX_FEED_LATENCY;
     setEventRate(options.eventRate());
   }
@@ -158,9 +153,7 @@ public final class MarketGenerator {
 
   private Instrument drawInstrument(long time) {
     while (true) {
-      double weight = random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
-      int position = Arrays.binarySearch(cumulativeWeights, weight);
-      Instrument instrument = instruments[position < 0 ? -position - 1 : position];
+      Instrument instrument = instruments[activityRanks.drawRank(random)];
       if (instrument.isListed(time) && instrument.isListed(time - MAX_FEED_LATENCY)) {
         return instrument;
       }
