@@ -51,6 +51,18 @@ The copy can overwrite a conflicting suffix. That is safe for two reasons:
   never starts below an index that the replica knows to be committed, and it ends at the first message
   from a leader. Raising the term voids acknowledgements that were still waiting for the disk.
 
+## A forgotten vote with five members
+
+Found by reading, not reproduced. X votes for C in term 5, and C pauses before it asks anyone else. X loses
+its disk and recovers from the other three, which are all in term 4. The gate kept X from voting twice,
+but not from acknowledging the leader of term 4. C then wakes and wins with X's old vote and one new one,
+while the old leader still commits through X: two leaders with a quorum each.
+
+X now adopts term 5 whenever a member has not reported, which costs one election. That bounds the forgotten
+vote only if no candidate is two terms ahead of every witness, so a replica asks for votes only after a
+quorum has reached the previous term. After an ordinary failure that is already true. With three members,
+a replica always hears both others, and neither rule changes anything.
+
 ## Damaged snapshots
 
 Reading JRaft for the copy showed three gaps that the random bit flips had not hit. It allocates as many

@@ -84,11 +84,16 @@ final class GroupSupervisor {
     GroupId groupId = member.getGroupId();
     ReplicaState self = member.getState();
     List<ReplicaState> replicas = listReplicas(groupId, self, Long.MAX_VALUE);
-    member.getGate().updatePhase(self, replicas, member::adoptTerm);
+    // Recovering without a member's report costs an election, so slow first replies are awaited.
+    if (roundCount > ROUNDS_PER_SECOND
+        || replicas.size() >= ReplicaState.findNewest(replicas).members().size()) {
+      member.getGate().updatePhase(self, replicas, member::adoptTerm);
+    }
     copyLogIfLeaderless(member, self, replicas);
-    if (ElectionPolicy.shouldStartElection(
-        groupId, self, listReplicas(groupId, self, MAX_ELECTION_REPORT_AGE_NANOS))) {
-      self.filterMembers(replicas).forEach(replica -> member.adoptTerm(replica.term()));
+    if (alignTerm(member, self, replicas)
+        && ElectionPolicy.shouldStartElection(
+            groupId, self, listReplicas(groupId, self, MAX_ELECTION_REPORT_AGE_NANOS))) {
+
       member.startElection();
     } else if (roundCount % ROUNDS_PER_WARNING == 0 && self.phase() == VoteGate.Phase.CLOSED) {
       LOGGER.warn(
@@ -116,6 +121,17 @@ final class GroupSupervisor {
         >= ROUNDS_BEFORE_LOG_COPY) {
       member.getLogCopier().startCopy(newest);
     }
+  }
+
+  /** Raises an open replica's term to its members' highest, and returns whether a quorum has it. */
+  private static boolean alignTerm(
+      RaftMember member, ReplicaState self, List<ReplicaState> replicas) {
+    if (self.phase() == VoteGate.Phase.OPEN) {
+      self.filterMembers(replicas).forEach(replica -> member.adoptTerm(replica.term()));
+    }
+    long quorumTerm = self.findQuorumTerm(replicas);
+    member.getGate().recordQuorumTerm(quorumTerm);
+    return quorumTerm >= member.getMetaStorage().getTerm();
   }
 
   private void balanceLeader(RaftMember member) {

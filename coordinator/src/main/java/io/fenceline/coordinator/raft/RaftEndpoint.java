@@ -50,7 +50,7 @@ final class RaftEndpoint {
   }
 
   CompletableFuture<Message> sendRequest(Address address, Message request, long timeoutMillis) {
-    if (request instanceof RequestVoteRequest && !isAllowed(request)) {
+    if (request instanceof RequestVoteRequest vote && !maySend(vote)) {
       return refuseMessage();
     }
     return transport
@@ -114,6 +114,11 @@ final class RaftEndpoint {
             .setPeerId(peerId)
             .setTerm(term)
             .build());
+  }
+
+  private boolean maySend(RequestVoteRequest vote) {
+    return isAllowed(vote)
+        && (vote.getPreVote() || gate.allowsCandidacy(vote.getTerm(), vote.getLastLogTerm()));
   }
 
   private boolean isAllowed(Message request) {

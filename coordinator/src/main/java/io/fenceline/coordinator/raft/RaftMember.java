@@ -173,7 +173,7 @@ public final class RaftMember {
   }
 
   void startElection() {
-    adoptTerm(gate.getMinVoteTerm() - 1);
+
     endpoint.injectTimeoutNow(metaStorage.getTerm());
   }
 

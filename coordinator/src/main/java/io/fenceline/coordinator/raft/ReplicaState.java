@@ -32,6 +32,19 @@ public record ReplicaState(
     return members.size() / 2 + 1;
   }
 
+  /**
+   * Returns the greatest term that a quorum of this replica's members has reached in {@code
+   * replicas}, or 0.
+   */
+  public long findQuorumTerm(List<ReplicaState> replicas) {
+    return filterMembers(replicas).stream()
+        .map(ReplicaState::term)
+        .sorted(Comparator.reverseOrder())
+        .skip(getQuorumSize() - 1)
+        .findFirst()
+        .orElse(0L);
+  }
+
   /** Returns those of {@code replicas} that are members in this replica's configuration. */
   public List<ReplicaState> filterMembers(List<ReplicaState> replicas) {
     return replicas.stream().filter(replica -> members.contains(replica.address())).toList();

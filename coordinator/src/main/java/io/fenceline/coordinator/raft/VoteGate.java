@@ -30,6 +30,7 @@ public final class VoteGate {
   private volatile Phase phase = Phase.CLOSED;
   private LogPosition minPosition = LogPosition.EMPTY;
   private long minVoteTerm;
+  private long quorumTerm;
 
   /** With {@code hadState}, the replica knows that the group is not new, and never founds it. */
   public VoteGate(boolean hadState) {
@@ -40,17 +41,26 @@ public final class VoteGate {
     return phase;
   }
 
-  /** Returns the first term in which the replica cannot have voted before this start. */
-  public synchronized long getMinVoteTerm() {
-    return minVoteTerm;
-  }
-
   /** Returns whether the replica may vote for a candidate, itself included. */
   public synchronized boolean allowsVote(
       long term, LogPosition candidatePosition, boolean isPreVote) {
     return phase == Phase.OPEN
         && (isPreVote || term >= minVoteTerm)
         && candidatePosition.isAtLeast(minPosition);
+  }
+
+  /**
+   * Returns whether the replica may ask for votes. A quorum must have reached the previous term, so
+   * that a voter that loses its disk can bound the term of its vote. A quorum has elected the
+   * leader of each entry's term.
+   */
+  public synchronized boolean allowsCandidacy(long term, long lastEntryTerm) {
+    return term <= Math.max(quorumTerm, lastEntryTerm) + 1;
+  }
+
+  /** Records that a quorum has reported at least {@code term}. */
+  public synchronized void recordQuorumTerm(long term) {
+    quorumTerm = Math.max(quorumTerm, term);
   }
 
   /**
@@ -72,9 +82,10 @@ public final class VoteGate {
         ? !isQuorumErased(newest, members)
         : hasEnoughWitnesses(newest, members, maxTerm)) {
       if (phase == Phase.CLOSED) {
-        termAdopter.accept(maxTerm);
         // A member that did not report can be a candidate of the next term, with a forgotten vote.
-        minVoteTerm = maxTerm + (isComplete ? 1 : 2);
+        long term = isComplete ? maxTerm : maxTerm + 1;
+        termAdopter.accept(term);
+        minVoteTerm = term + 1;
         minPosition = newest.lastPosition();
         phase = Phase.CATCHING_UP;
       } else if (minPosition.isAtLeast(newest.lastPosition())) {

@@ -56,6 +56,31 @@ class VoteGateTest {
   }
 
   @Test
+  void rejectsCurrentLeaderIfSilentMemberCanHoldForgottenVote() {
+    List<Address> members =
+        IntStream.range(0, 5).mapToObj(port -> new Address("host", port)).toList();
+    updateGate(
+        gate,
+        new ReplicaState(members.get(0), Phase.CLOSED, 1, OLD_LOG, members, false, false),
+        new ReplicaState(members.get(1), Phase.OPEN, 4, NEW_LOG, members, true, true),
+        new ReplicaState(members.get(2), Phase.OPEN, 4, NEW_LOG, members, false, true),
+        new ReplicaState(members.get(3), Phase.OPEN, 4, NEW_LOG, members, false, true));
+
+    assertThat(adoptedTerms).containsExactly(5L);
+  }
+
+  @Test
+  void asksForVotesOnlyAfterQuorumHasReachedPreviousTerm() {
+    ReplicaState self = createReplica(0, NEW_LOG);
+    gate.recordQuorumTerm(self.findQuorumTerm(List.of(self, createReplica(1, OLD_LOG))));
+    assertThat(gate.allowsCandidacy(5, 1)).isFalse();
+    assertThat(gate.allowsCandidacy(5, 4)).as("term 4 had a leader").isTrue();
+
+    gate.recordQuorumTerm(self.findQuorumTerm(List.of(self, createReplica(1, NEW_LOG))));
+    assertThat(gate.allowsCandidacy(5, 1)).isTrue();
+  }
+
+  @Test
   void staysClosedWhenQuorumOfDisksIsEmpty() {
     updateGate(
         gate,

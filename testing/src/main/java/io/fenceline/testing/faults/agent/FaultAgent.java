@@ -30,7 +30,7 @@ public final class FaultAgent {
   private static final String DATABASE_WRITE = "org.rocksdb.RocksDB.write";
   private static final String FREE_SPACE_CHECK = "io.fenceline.store.disk.BlobDisk.checkFreeSpace";
   private static final String CACHE_WRITE = "io.fenceline.core.segment.ScratchMemory.fillFile";
-  private static final String UPLOAD_WRITE = "io.fenceline.ingest.history.Upload.receiveFile";
+  private static final String IMPORT_WRITE = "io.fenceline.ingest.sort.Workspace.writeBytes";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_WRITE_DELAY_MILLIS = 1_500;
 
@@ -81,7 +81,7 @@ public final class FaultAgent {
 
   static Set<String> listMethodIds() {
     Set<String> methodIds =
-        new HashSet<>(List.of(DATABASE_WRITE, FREE_SPACE_CHECK, CACHE_WRITE, UPLOAD_WRITE));
+        new HashSet<>(List.of(DATABASE_WRITE, FREE_SPACE_CHECK, CACHE_WRITE, IMPORT_WRITE));
     Stream.of(Step.values()).map(Step::getMethodId).forEach(methodIds::add);
     return methodIds;
   }
@@ -91,7 +91,7 @@ public final class FaultAgent {
   }
 
   private static boolean affectsMethod(Disk disk, String methodId) {
-    boolean isTemporaryFile = methodId.equals(CACHE_WRITE) || methodId.equals(UPLOAD_WRITE);
+    boolean isTemporaryFile = methodId.equals(CACHE_WRITE) || methodId.equals(IMPORT_WRITE);
     return switch (disk) {
       case HEALTHY -> false;
       case SLOW ->
@@ -113,7 +113,7 @@ public final class FaultAgent {
       Futures.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_WRITE_DELAY_MILLIS)));
     } else if (methodId.equals(DATABASE_WRITE)) {
       throw new RocksDBException(message);
-    } else if (methodId.equals(FREE_SPACE_CHECK) || methodId.equals(UPLOAD_WRITE)) {
+    } else if (methodId.equals(FREE_SPACE_CHECK) || methodId.equals(IMPORT_WRITE)) {
       throw new FencelineException(ErrorCode.DISK_FULL, message);
     } else {
       throw new IOException(message);
