@@ -1,5 +1,6 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
@@ -27,6 +28,9 @@ public final class BarLoader {
   /** The size of a bar of 8,192 keys, which is assumed until a block has arrived. */
   private static final long ASSUMED_BAR_BYTE_COUNT = 64 << 10;
 
+  /** When scans are slow, a task commits a prefix well before its recovery deadline. */
+  private static final long MAX_LOAD_NANOS = 5 * Times.SECOND;
+
   /** The bars of the windows up to {@code lastWindow}, with their lookback. */
   public record LoadedBars(BarSource source, long lastWindow) {}
 
@@ -39,12 +43,11 @@ public final class BarLoader {
     this.maxByteCount = maxByteCount;
   }
 
-  /** Loads from {@code firstWindow} to a window in [minLastWindow, maxLastWindow]. */
+  /** Loads from {@code firstWindow} to a window at or before {@code maxLastWindow}. */
   public LoadedBars loadBars(
       TaskContext task,
       Map<String, List<SegmentRef>> segments,
       long firstWindow,
-      long minLastWindow,
       long maxLastWindow) {
     Plan plan = task.getPlan();
     List<BarBlockGroup> groups =
@@ -53,7 +56,7 @@ public final class BarLoader {
         task.getRun().mode() == RunMode.LIVE
             && maxLastWindow - firstWindow < MAX_URGENT_WINDOW_COUNT;
     List<List<BarBlock>> blocks =
-        loadPrefix(task, groups, plan.getSchedule().getLastBarOfWindow(minLastWindow), isUrgent);
+        loadPrefix(task, groups, plan.getSchedule().getLastBarOfWindow(firstWindow), isUrgent);
     long lastWindow = maxLastWindow;
     if (blocks.size() < groups.size()) {
       long firstMissingBar = groups.get(blocks.size()).extent().firstBar();
@@ -69,6 +72,7 @@ public final class BarLoader {
     List<List<BarBlock>> blocks = new ArrayList<>();
     Queue<List<CompletableFuture<BarBlock>>> pendingGroups = new ArrayDeque<>();
     long byteCount = 0;
+    long startNanos = System.nanoTime();
     while (true) {
       int nextIndex = blocks.size() + pendingGroups.size();
       if (nextIndex < groups.size()
@@ -77,10 +81,13 @@ public final class BarLoader {
         BarBlockGroup group = groups.get(nextIndex);
         pendingGroups.add(
             isUrgent
-                ? service.getLiveBlocks(group)
+                ? service.getLiveBlocks(task.getRun().flow(), group)
                 : service.getBlocks(task.getRun().flow(), group));
         byteCount += group.extent().firstBar() > lastRequiredBar ? estimateByteCount(group) : 0;
-      } else if (pendingGroups.isEmpty()) {
+      } else if (pendingGroups.isEmpty()
+          || (System.nanoTime() - startNanos > MAX_LOAD_NANOS
+              && groups.get(blocks.size()).extent().firstBar() > lastRequiredBar
+              && !pendingGroups.element().stream().allMatch(CompletableFuture::isDone))) {
         return blocks;
       } else {
         BarBlockGroup group = groups.get(blocks.size());

@@ -46,7 +46,7 @@ public final class BarService implements AutoCloseable {
   private final BlockOwners owners;
   private final ScanPool batchScans;
   private final ScanPool liveScans;
-  private final LongAdder computedBlockCount;
+
   private final LongAdder fetchedBlockCount;
 
   public BarService(
@@ -64,7 +64,7 @@ public final class BarService implements AutoCloseable {
         Math.clamp(
             runtime.maxMemory() / HEAP_BYTES_PER_SCAN_THREAD, 1, runtime.availableProcessors());
 
-    computedBlockCount = context.getMetrics().getCounter("computed_bar_block_count");
+    LongAdder computedBlockCount = context.getMetrics().getCounter("computed_bar_block_count");
     batchScans =
         new ScanPool(
             segments, threadCount, BatchThreads.createFactory("scan-"), computedBlockCount);
@@ -87,13 +87,14 @@ public final class BarService implements AutoCloseable {
             .mapToLong(segment -> segment.statistics().rowCount())
             .sum();
     return rowCount < MIN_SHARED_ROW_COUNT
-        ? getLocalBlocks(group)
+        ? getLocalBlocks(flow, group)
         : cache.getBlocks(group, Origin.FETCH, missing -> fetchOrComputeBlocks(flow, missing));
   }
 
   /** Like {@link #getBlocks}, but computes here, and waits behind no batch work. */
-  List<CompletableFuture<BarBlock>> getLiveBlocks(BarBlockGroup group) {
-    return cache.getBlocks(group, Origin.LIVE_COMPUTATION, liveScans::computeBlocks);
+  List<CompletableFuture<BarBlock>> getLiveBlocks(FlowDescriptor flow, BarBlockGroup group) {
+    return cache.getBlocks(
+        group, Origin.LIVE_COMPUTATION, missing -> liveScans.computeBlocks(flow.flowId(), missing));
   }
 
   /** Returns a count that grows while this worker's stage 1 advances for any task. */
@@ -108,11 +109,13 @@ public final class BarService implements AutoCloseable {
   }
 
   private long getLocalProgressCount() {
-    return computedBlockCount.sum() + segments.getDownloadCount();
+    return batchScans.getCpuMillis() + liveScans.getCpuMillis() + segments.getDownloadCount();
   }
 
-  private List<CompletableFuture<BarBlock>> getLocalBlocks(BarBlockGroup group) {
-    return cache.getBlocks(group, Origin.COMPUTATION, batchScans::computeBlocks);
+  private List<CompletableFuture<BarBlock>> getLocalBlocks(
+      FlowDescriptor flow, BarBlockGroup group) {
+    return cache.getBlocks(
+        group, Origin.COMPUTATION, missing -> batchScans.computeBlocks(flow.flowId(), missing));
   }
 
   private List<BarBlock> fetchOrComputeBlocks(FlowDescriptor flow, BarBlockGroup group) {
@@ -124,7 +127,7 @@ public final class BarService implements AutoCloseable {
             listBlockIds(group),
             new GroupDefinition(flow, indexes, group.extent()));
     if (payloads.isEmpty()) {
-      return getLocalBlocks(group).stream().map(Futures::await).toList();
+      return getLocalBlocks(flow, group).stream().map(Futures::await).toList();
     }
     fetchedBlockCount.add(payloads.get().size());
     return payloads.get().stream().map(payload -> BarBlock.fromBytes(payload.getBytes())).toList();
@@ -135,7 +138,7 @@ public final class BarService implements AutoCloseable {
         cache.findBlocks(request.blockIds()).orElseGet(() -> pollLocalBlocks(request));
     return new Reply(
         blocks.stream().map(block -> Payload.of(block.toBytes())).toList(),
-        getLocalProgressCount());
+        blocks.isEmpty() && request.definition() != null ? getLocalProgressCount() : 0);
   }
 
   /** Returns no blocks if they are not ready in time. Their computation continues. */
@@ -145,7 +148,7 @@ public final class BarService implements AutoCloseable {
       return List.of();
     }
     List<CompletableFuture<BarBlock>> blocks =
-        getLocalBlocks(rebuildGroup(definition, request.blockIds()));
+        getLocalBlocks(definition.flow(), rebuildGroup(definition, request.blockIds()));
     return Futures.await(
         CompletableFuture.allOf(blocks.toArray(CompletableFuture<?>[]::new))
             .thenApply(_ -> blocks.stream().map(CompletableFuture::resultNow).toList())

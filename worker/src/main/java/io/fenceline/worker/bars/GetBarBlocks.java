@@ -21,7 +21,9 @@ record GetBarBlocks(
     implements Request<GetBarBlocks.Reply> {
   static final Duration POLL_WAIT = Duration.ofSeconds(1);
 
-  /** The blocks, or none if they are not ready, and the owner's count of downloads and scans. */
+  /**
+   * The blocks, or if their computation is unfinished, a count that grows while the owner works.
+   */
   record Reply(List<Payload> blocks, long progressCount) {}
 
   /** All that a worker needs to compute a group. */

@@ -25,10 +25,14 @@ public record BatchDriver(ManifestCache manifests, BarLoader barLoader) implemen
         manifests.getSegments(plan, plan.getSchedule().getAsOfTime(lastWindow));
     while (output.getNextWindow() <= lastWindow) {
       long firstWindow = output.getNextWindow();
-      LoadedBars bars = barLoader.loadBars(task, segments, firstWindow, firstWindow, lastWindow);
-      var evaluator = new Evaluator(plan, bars.source());
-      for (long window = firstWindow; window <= bars.lastWindow(); window++) {
-        output.appendWindow(evaluator.evaluateWindow(window));
+      LoadedBars bars = barLoader.loadBars(task, segments, firstWindow, lastWindow);
+      try (var evaluator = new Evaluator(plan, bars.source())) {
+        for (long window = firstWindow; window <= bars.lastWindow(); window++) {
+          output.appendWindow(evaluator.evaluateWindow(window));
+        }
+      }
+      if (bars.lastWindow() < lastWindow) {
+        output.commitWindows();
       }
     }
   }

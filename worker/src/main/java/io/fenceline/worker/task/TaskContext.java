@@ -58,6 +58,7 @@ public final class TaskContext {
   public <T> T awaitWork(CompletableFuture<T> future, LongSupplier sharedProgress) {
     if (!future.isDone()) {
       future.whenComplete((_, _) -> LockSupport.unpark(thread));
+      parkThread(PROGRESS_INTERVAL_NANOS);
     }
     while (!future.isDone()) {
       long startProgress = sharedProgress.getAsLong();
