@@ -69,9 +69,13 @@ No run showed a wrong value, a lost or repeated input, a changed result or an ac
 4. **The 60 s deadline ignored the time in which all coordinators were down**, so a 15 s restart extended
    it to 70 s. This was found by reading, after recoveries of 52 and 54 s. The deadline now also counts
    wall time.
-5. **Open: a replay of 12,708 windows missed the client's 4-minute timeout** (seed 5). It had finished
-   41% of them and was still advancing, under continuous faults at a load average of up to 300. Whether
-   overload explains all of that is not known.
+5. **A replay of 12,708 windows missed the client's 4-minute timeout** (seed 5). It had finished 41% of
+   them and was still advancing, at a load average of up to 300. The same shape without faults (100 ms
+   bars over one imported segment of 54,000 rows, the campaign's JVM options) cost release 0.1.0 7.8 to
+   13.8 CPU seconds in four replays, and 0.35 in a warm batch run. At each step the live folder scanned
+   all of a segment's rows that were not known yet, which is 600 million visits here. A task runs at nice
+   5, so among 25 runnable threads a core it gets about 3 CPU seconds in 4 minutes. That accounts for the
+   41%, and `PendingSegment` was at fault, not the recovery.
 
 ## Mistakes of the harness
 
@@ -92,10 +96,9 @@ No run showed a wrong value, a lost or repeated input, a changed result or an ac
 ## Not covered
 
 - SIGKILL keeps the page cache, so only those 4 power losses could have shown a missing fsync.
-- Full and slow disks are injected at the write calls of stores and coordinators. Workers' and gateways'
-  disks get no faults.
-- A worker verifies a cached segment when it downloads it, and then maps it. Later corruption of that
-  file would not be noticed.
+- Full, slow and failing disks are injected at the write calls, not in the file system.
+- Workers' cache files are unlinked, so the campaign cannot damage them. [Mapped files](mapped-files.md)
+  has their checks and tests.
 - A majority's clocks jump by at most 3 s; a minority's by up to a year. A large forward jump of the
   majority stalls live frontiers until real time catches up.
 - The load is small (6 keys, about 150 records a second) and has one flow shape over one input. Kafka,
