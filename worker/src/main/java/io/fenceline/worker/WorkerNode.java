@@ -93,15 +93,13 @@ public final class WorkerNode implements AutoCloseable {
   private static InputServices createInputServices(
       NodeContext context, ScratchMemory scratchMemory, long diskByteLimit) {
     var catalog = new CatalogClient(context);
-
+    var blobs = new BlobClient(context);
     return new InputServices(
         catalog,
+        blobs,
         new ManifestCache(catalog::getManifest),
         new SegmentCache(
-            new BlobClient(context)::read,
-            scratchMemory::mapCopy,
-            diskByteLimit,
-            SMALL_SEGMENT_BYTE_COUNT));
+            blobs::read, scratchMemory::mapCopy, diskByteLimit, SMALL_SEGMENT_BYTE_COUNT));
   }
 
   private static TaskRunner createRunner(

@@ -67,7 +67,8 @@ class VersionedBarsTest {
 
       for (long step = first; step <= last; step++) {
         long asOfTime = plan.getSchedule().getAsOfTime(step);
-        folder.advanceTo(asOfTime - scenario.random.nextLong(200 * Times.MILLISECOND));
+        folder.advanceTo(
+            asOfTime - scenario.random.nextLong(plan.getSchedule().getBarDuration() / 8));
         folder.advanceTo(asOfTime);
         source.acceptSteps();
         assertThat(actual.readStep(step))

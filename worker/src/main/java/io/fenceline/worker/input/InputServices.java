@@ -1,7 +1,8 @@
 package io.fenceline.worker.input;
 
+import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
 
 /** A worker's access to datasets, which all its tasks share. */
 public record InputServices(
-    CatalogClient catalog, ManifestCache manifests, SegmentCache segments) {}
+    CatalogClient catalog, BlobClient blobs, ManifestCache manifests, SegmentCache segments) {}

@@ -1,19 +1,37 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.Manifest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Follows one dataset's chain by long poll, and passes each advance to a folder. A poll names the
  * folder's next as-of time, so that the catalog seals that time as soon as its clock passes it.
+ *
+ * <p>Nothing is due before an as-of time, so polls are spaced at shrinking intervals toward it. A
+ * few large advances cost far less than one for each batch, which starts with cold CPU caches.
  */
-record ChainTail(CatalogClient catalog, DatasetInfo start, SharedFolder folder)
+record ChainTail(CatalogClient catalog, BlobClient blobs, DatasetInfo start, SharedFolder folder)
     implements Runnable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
+  private static final double PAUSE_FRACTION = 0.6;
+  private static final long MIN_PAUSE_NANOS = 20 * Times.MILLISECOND;
+  private static final long MAX_PAUSE_NANOS = 600 * Times.MILLISECOND;
+
+  /** The folder loads the rest of a longer advance, as after a stall, when it gets there. */
+  private static final int MAX_DOWNLOAD_BYTE_COUNT = 16 << 20;
 
   /**
    * Refuses a generation that a backfill has superseded, because its frontier never moves again.
@@ -39,11 +57,38 @@ record ChainTail(CatalogClient catalog, DatasetInfo start, SharedFolder folder)
                 folder.findNextAsOfTime(dataset.frontier()),
                 true,
                 POLL_TIMEOUT);
-        folder.submitAdvance(manifest);
+        folder.submitAdvance(manifest, downloadPrefix(manifest.segments()));
         dataset = manifest.dataset();
+        pauseAfter(dataset.frontier());
       }
     } catch (RuntimeException e) {
       folder.submitFailure(FencelineException.from(e));
+    }
+  }
+
+  /** Bypasses the segment cache: the folder keeps what it needs of each batch. */
+  private List<Segment> downloadPrefix(List<SegmentRef> segments) {
+    List<BlobRef> blobRefs = new ArrayList<>();
+    long byteCount = 0;
+    for (SegmentRef segment : segments) {
+      byteCount += segment.blob().byteCount();
+      if (byteCount <= MAX_DOWNLOAD_BYTE_COUNT) {
+        blobRefs.add(segment.blob());
+      }
+    }
+    List<Segment> prefix = new ArrayList<>();
+    for (byte[] content : blobs.readAll(blobRefs)) {
+      prefix.add(Segment.open(content, segments.get(prefix.size()).statistics()));
+    }
+    return prefix;
+  }
+
+  /** An idle catalog's frontier lags its clock, so the local clock can shorten the pause. */
+  private void pauseAfter(long frontier) {
+    long time = Math.max(frontier, TimeSource.SYSTEM.getWallNanos());
+    double pauseNanos = PAUSE_FRACTION * ((double) folder.findNextAsOfTime(frontier) - time);
+    if (pauseNanos >= MIN_PAUSE_NANOS) {
+      Futures.sleep(Duration.ofNanos(Math.min((long) pauseNanos, MAX_PAUSE_NANOS)));
     }
   }
 }

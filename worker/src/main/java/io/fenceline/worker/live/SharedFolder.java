@@ -2,7 +2,6 @@ package io.fenceline.worker.live;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
@@ -32,11 +31,8 @@ import org.jspecify.annotations.Nullable;
  * for good, and its streams subscribe to a new one. Thread-safe.
  */
 final class SharedFolder {
-  private static final int MAX_QUEUED_ADVANCE_COUNT = 32;
+  private static final int MAX_QUEUED_ADVANCE_COUNT = 4;
   private static final int MAX_UNREAD_STEP_COUNT = 128;
-
-  /** A longer advance, as after a pause, would queue too many segments and steps. */
-  private static final int MAX_PREFETCHED_SEGMENT_COUNT = 256;
 
   private final InputServices inputs;
   private final LiveFolder folder;
@@ -67,9 +63,10 @@ final class SharedFolder {
   static SharedFolder start(InputServices inputs, ViewMemory memory, List<Manifest> manifests) {
     var folder = new SharedFolder(inputs, memory, manifests);
     for (Manifest manifest : manifests) {
-      Thread.ofVirtual()
+      Thread.ofPlatform()
+          .daemon()
           .name("chain-tail")
-          .start(new ChainTail(inputs.catalog(), manifest.dataset(), folder));
+          .start(new ChainTail(inputs.catalog(), inputs.blobs(), manifest.dataset(), folder));
     }
     return folder;
   }
@@ -103,14 +100,9 @@ final class SharedFolder {
     return nextTime;
   }
 
-  /** Starts downloading the new segments and queues them. Blocks while the folder is far behind. */
-  void submitAdvance(Manifest advance) {
+  /** Queues an advance whose first segments are downloaded. Blocks while the folder is behind. */
+  void submitAdvance(Manifest advance, List<Segment> downloads) {
     advancePermits.acquireUninterruptibly();
-    List<CompletableFuture<Segment>> downloads =
-        advance.segments().stream()
-            .limit(MAX_PREFETCHED_SEGMENT_COUNT)
-            .map(inputs.segments()::loadAsync)
-            .toList();
     thread.execute(() -> {
       try {
         if (!isClosed()) {
@@ -150,9 +142,9 @@ final class SharedFolder {
     }
   }
 
-  private void applyAdvance(Manifest advance, List<CompletableFuture<Segment>> downloads) {
+  private void applyAdvance(Manifest advance, List<Segment> downloads) {
     String name = advance.dataset().name();
-    downloads.forEach(segment -> folder.append(name, Futures.await(segment)));
+    downloads.forEach(segment -> folder.append(name, segment));
     advance.segments().stream()
         .skip(downloads.size())
         .forEach(segment -> folder.append(name, segment));

@@ -28,6 +28,27 @@ final class BarUpdate {
     values.add(value);
   }
 
+  /** Returns the cells and revisions of {@code selection}. */
+  BarUpdate selectKeys(KeySelection selection) {
+    if (selection.isAll()) {
+      return this;
+    }
+    var selected = new BarUpdate(step, 0);
+    for (int index = 0; index < slots.size(); index++) {
+      if (selection.contains(slots.getInt(index))) {
+        selected.addCell(slots.getInt(index), values.getDouble(index));
+      }
+    }
+    for (int index = 0; index < revisedSlots.size(); index++) {
+      int slot = revisedSlots.getInt(index);
+      if (selection.contains(slot)) {
+        selected.addRevision(
+            step - revisionAges.getInt(index), slot, revisedValues.getDouble(index));
+      }
+    }
+    return selected;
+  }
+
   void addRevision(long bar, int slot, double value) {
     revisedSlots.add(slot);
     revisedValues.add(value);

@@ -10,7 +10,6 @@ import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +57,7 @@ final class DatasetView {
 
   private static final int PREFETCH_ROW_COUNT = 6;
 
-  private final IntPredicate keyFilter;
+  private final KeySelection selection;
   private final PagePool pool;
   private Coverage coverage;
   private KeyPages[] pagesBySlot = {};
@@ -70,12 +69,12 @@ final class DatasetView {
 
   DatasetView(Coverage coverage, FolderKeys keys, SegmentAllocator allocator) {
     this.coverage = coverage;
-    keyFilter = keys.createFilter(coverage.keys);
+    selection = keys.selectKeys(coverage.keys);
     pool = new PagePool(allocator, PagePool.FIRST_VALUE + coverage.columnNames.size());
   }
 
   boolean includesSlot(int slot) {
-    return keyFilter.test(slot);
+    return selection.contains(slot);
   }
 
   Coverage getCoverage() {
@@ -107,15 +106,22 @@ final class DatasetView {
   /** Adds versions that are inside the coverage. */
   void addVersions(int[] slots, long[] fields, int versionCount) {
     prefetchNextRows(slots, versionCount);
-    for (int index = 0; index < versionCount; index++) {
-      addVersion(slots[index], fields, index * pool.getFieldCount());
+    for (int index = 0; index < versionCount; ) {
+      if (slots[index] >= lastPages.length) {
+        addSlots(2 * slots[index] + 1);
+      }
+      int count = appendToLastPage(slots, fields, index, versionCount);
+      if (count == 0) {
+        addToPages(slots[index], fields, index * pool.getFieldCount());
+      }
+      index += Math.max(1, count);
     }
   }
 
-  /** Loads the newest rows of the keys {@code slots[from, to)} into the CPU cache. */
-  void prefetchLastRows(int[] slots, int from, int to, long afterTime) {
+  /** Loads the newest rows of some keys into the CPU cache, if they are after {@code afterTime}. */
+  void prefetchLastRows(int[] slots, int count, long afterTime) {
     long result = 0;
-    for (int index = from; index < to; index++) {
+    for (int index = 0; index < count; index++) {
       if (getLastEventTime(slots[index]) > afterTime) {
         int page = lastPages[slots[index]];
         int rowCount = pool.getRowCount(page);
@@ -131,10 +137,12 @@ final class DatasetView {
   /** Reads where the keys' next rows go. These reads are independent, so their misses overlap. */
   private void prefetchNextRows(int[] slots, int count) {
     long result = 0;
+    int previousSlot = -1;
     int lastField = pool.getFieldCount() - 1;
     for (int index = 0; index < count; index++) {
       int slot = slots[index];
-      if (slot < lastPages.length && lastPages[slot] != NO_PAGE) {
+      if (slot != previousSlot && slot < lastPages.length && lastPages[slot] != NO_PAGE) {
+        previousSlot = slot;
         int page = lastPages[slot];
         int row = Math.min(pool.getRowCount(page), ROWS_PER_PAGE - 1);
         result += pool.getField(page, row, EVENT_TIME) + pool.getField(page, row, lastField);
@@ -143,20 +151,22 @@ final class DatasetView {
     prefetchResult = result;
   }
 
-  private void addVersion(int slot, long[] fields, int offset) {
-    if (slot >= lastPages.length) {
-      addSlots(2 * slot + 1);
-    }
-    long eventTime = fields[offset + EVENT_TIME];
+  /** Appends versions while they have one key, ascend and fit its page, and returns their count. */
+  private int appendToLastPage(int[] slots, long[] fields, int from, int to) {
+    int slot = slots[from];
     int page = lastPages[slot];
-    if (eventTime > lastEventTimes[slot]
-        && page != NO_PAGE
-        && pool.getRowCount(page) < ROWS_PER_PAGE) {
-      pool.insertRow(page, pool.getRowCount(page), fields, offset);
-      lastEventTimes[slot] = eventTime;
-    } else {
-      addToPages(slot, fields, offset);
+    int freeRowCount = page == NO_PAGE ? 0 : ROWS_PER_PAGE - pool.getRowCount(page);
+    int fieldCount = pool.getFieldCount();
+    int end = from;
+    while (end < Math.min(to, from + freeRowCount)
+        && slots[end] == slot
+        && fields[end * fieldCount + EVENT_TIME] > lastEventTimes[slot]) {
+      lastEventTimes[slot] = fields[end++ * fieldCount + EVENT_TIME];
     }
+    if (end > from) {
+      pool.appendRows(page, fields, from * fieldCount, end - from);
+    }
+    return end - from;
   }
 
   /** Reports the event time of each of a key's versions that became known after {@code time}. */

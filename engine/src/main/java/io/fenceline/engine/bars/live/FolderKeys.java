@@ -5,16 +5,12 @@ import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.KeyInterner;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns a folder's slots to keys in order of first use. Not thread-safe. */
 final class FolderKeys {
   private final StringDictionary keys = new StringDictionary();
   private final KeyInterner interner = new KeyInterner(keys);
-  private int[] allSlots = {};
 
   int getSlotCount() {
     return keys.size();
@@ -33,29 +29,13 @@ final class FolderKeys {
     return slots;
   }
 
-  /** Returns a test for the slots of {@code includedKeys}, which is null for all keys. */
-  IntPredicate createFilter(@Nullable Collection<String> includedKeys) {
+  /** Assigns slots to {@code includedKeys}, which is null for all keys, and selects them. */
+  KeySelection selectKeys(@Nullable Collection<String> includedKeys) {
     if (includedKeys == null) {
-      return _ -> true;
+      return KeySelection.ALL;
     }
     var slots = new BitSet();
     includedKeys.forEach(key -> slots.set(keys.intern(key)));
-    return slots::get;
-  }
-
-  /** Returns a supplier of the current slots of {@code includedKeys}, which is null for all. */
-  Supplier<int[]> createSlotList(@Nullable Collection<String> includedKeys) {
-    if (includedKeys == null) {
-      return this::listAllSlots;
-    }
-    int[] slots = includedKeys.stream().mapToInt(keys::intern).toArray();
-    return () -> slots;
-  }
-
-  private int[] listAllSlots() {
-    if (allSlots.length != keys.size()) {
-      allSlots = IntStream.range(0, keys.size()).toArray();
-    }
-    return allSlots;
+    return new KeySelection(slots);
   }
 }

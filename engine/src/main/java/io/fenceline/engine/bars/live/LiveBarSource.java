@@ -29,6 +29,7 @@ public final class LiveBarSource implements BarSource {
 
   private final Plan plan;
   private final List<Node.Aggregate> aggregates;
+  private final List<KeySelection> selections;
   private final long firstStep;
   private final Queue<Publication> publications = new ConcurrentLinkedQueue<>();
   private final List<NavigableMap<Long, BarUpdate>> updatesByAggregate = new ArrayList<>();
@@ -40,10 +41,12 @@ public final class LiveBarSource implements BarSource {
 
   private String[] folderStrings = {};
 
-  LiveBarSource(Plan plan, long firstStep) {
+  LiveBarSource(Plan plan, long firstStep, FolderKeys folderKeys) {
     this.plan = plan;
     this.aggregates = plan.getAggregates();
     this.firstStep = firstStep;
+    selections =
+        aggregates.stream().map(each -> folderKeys.selectKeys(each.input().keys())).toList();
     aggregates.forEach(_ -> updatesByAggregate.add(new TreeMap<>()));
   }
 
@@ -52,6 +55,11 @@ public final class LiveBarSource implements BarSource {
     return firstStep;
   }
 
+  KeySelection getSelection(int aggregateIndex) {
+    return selections.get(aggregateIndex);
+  }
+
+  /** Queues an update, which may also have the keys of other subscribers. */
   void publish(Publication publication) {
     publications.add(publication);
   }
@@ -61,10 +69,11 @@ public final class LiveBarSource implements BarSource {
     while (!publications.isEmpty()) {
       Publication next = publications.remove();
       slotsByFolderSlot = IntArrays.grow(slotsByFolderSlot, next.keys.length);
-      assignSlots(next.update.slots, next.keys);
-      assignSlots(next.update.revisedSlots, next.keys);
+      BarUpdate update = next.update.selectKeys(getSelection(next.aggregateIndex));
+      assignSlots(update.slots, next.keys);
+      assignSlots(update.revisedSlots, next.keys);
       folderStrings = next.strings;
-      updatesByAggregate.get(next.aggregateIndex).put(next.update.step, next.update);
+      updatesByAggregate.get(next.aggregateIndex).put(update.step, update);
     }
   }
 

@@ -31,7 +31,7 @@ final class LiveDataset {
   private long expiryStartTime = Long.MIN_VALUE;
 
   /** The greatest event time at which a changed record concerns a reader. */
-  private long releasedTime = Long.MIN_VALUE;
+  private long foldedTime = Long.MIN_VALUE;
 
   LiveDataset(String name, FolderKeys keys, StringDictionary strings, SegmentAllocator allocator) {
     this.name = name;
@@ -77,10 +77,10 @@ final class LiveDataset {
   /** Follows the readers' steps and lookbacks, before rows known after {@code time} are applied. */
   void updateBounds(long time) {
     long expiryTime = Long.MAX_VALUE;
-    releasedTime = Long.MIN_VALUE;
+    foldedTime = Long.MIN_VALUE;
     for (LiveScan scan : readers) {
       expiryTime = Math.min(expiryTime, subtractMargin(scan.findExpiryTime(name)));
-      releasedTime = Math.max(releasedTime, scan.getReleasedTime());
+      foldedTime = Math.max(foldedTime, scan.getFoldedTime());
     }
     if (time >= expiryStartTime) {
       view.expireThrough(expiryTime);
@@ -107,7 +107,7 @@ final class LiveDataset {
     int fieldCount = view.getPool().getFieldCount();
     for (int index = 0; index < versionCount; index++) {
       long eventTime = fields[index * fieldCount + PagePool.EVENT_TIME];
-      if (eventTime <= releasedTime) {
+      if (eventTime <= foldedTime) {
         for (LiveScan scan : readers) {
           scan.markChanged(slots[index], eventTime);
         }

@@ -35,7 +35,8 @@ public final class LiveFolder {
   private final FolderKeys keys = new FolderKeys();
   private final StringDictionary strings = new StringDictionary();
   private final Map<String, LiveDataset> datasets = new HashMap<>();
-  private final ScanRoutes scans = new ScanRoutes(input -> getDataset(input.name()), keys, strings);
+  private final ScanRoutes scans =
+      new ScanRoutes(new FolderViews(input -> getDataset(input.name()), keys, strings));
   private final PriorityQueue<QueuedSegment> queue =
       new PriorityQueue<>(Comparator.comparingLong(QueuedSegment::minKnownTime));
   private long time;
@@ -83,7 +84,7 @@ public final class LiveFolder {
    */
   public LiveBarSource subscribe(
       Plan plan, long firstWindow, Map<String, List<SegmentRef>> manifests) {
-    var source = new LiveBarSource(plan, findNextStep(plan.getSchedule(), time));
+    var source = new LiveBarSource(plan, findNextStep(plan.getSchedule(), time), keys);
     findMissingCoverages(plan, firstWindow)
         .forEach((name, coverage) ->
             getDataset(name)

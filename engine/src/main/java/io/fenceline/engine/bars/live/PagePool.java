@@ -112,11 +112,13 @@ final class PagePool {
     if (row == 0) {
       firstEventTimes[page] = fields[offset + EVENT_TIME];
     }
-    MemorySegment slab = getSlab(page);
-    long rowOffset = getOffset(page, row, 0);
-    for (int field = 0; field < fieldCount; field++) {
-      slab.set(JAVA_LONG_UNALIGNED, rowOffset + 8L * field, fields[offset + field]);
-    }
+    writeRows(page, row, fields, offset, 1);
+  }
+
+  /** Appends the fields from {@code offset} on to a page that is not empty, and has room. */
+  void appendRows(int page, long[] fields, int offset, int rowCount) {
+    writeRows(page, rowCounts[page], fields, offset, rowCount);
+    rowCounts[page] += (byte) rowCount;
   }
 
   /** Moves the rows from {@code row} on, at least one, to a new page, and returns that page. */
@@ -138,6 +140,12 @@ final class PagePool {
         target,
         offset,
         rowCount * fieldCount);
+  }
+
+  private void writeRows(int page, int row, long[] fields, int offset, int rowCount) {
+    long rowOffset = getOffset(page, row, 0);
+    MemorySegment.copy(
+        fields, offset, getSlab(page), JAVA_LONG_UNALIGNED, rowOffset, rowCount * fieldCount);
   }
 
   private void addSlab() {

@@ -1,22 +1,20 @@
 package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.Times;
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.KeyFolder;
-import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
  * Computes the steps before a subscription from the versions in the views, as a bar block does from
  * segments. So a stream joins a folder without reading any segment that the folder has applied.
  */
-record PastSteps(Function<Input, LiveDataset> datasets, FolderKeys keys, StringDictionary strings) {
+record PastSteps(FolderViews views) {
   /** Bounds the rows of one key that are loaded together. */
   private static final long MAX_RANGE_DURATION = Times.MINUTE;
 
@@ -27,14 +25,9 @@ record PastSteps(Function<Input, LiveDataset> datasets, FolderKeys keys, StringD
       List<Node.Aggregate> aggregates, Schedule schedule, long firstStep, long endStep) {
     List<UpdateSink> sinks =
         aggregates.stream().map(_ -> new UpdateSink(firstStep, endStep)).toList();
-    var folder =
-        new KeyFolder(
-            aggregates,
-            sinks,
-            schedule,
-            strings,
-            input -> new ViewReader(datasets.apply(input), keys.createFilter(input.keys()), true));
-    int[] slots = keys.createSlotList(aggregates.getFirst().input().keys()).get();
+    BitSet slots =
+        views.keys().selectKeys(aggregates.getFirst().input().keys()).listSlots(views.keys());
+    KeyFolder folder = views.createFolder(aggregates, sinks, schedule, slots, true);
     int maxBarCount =
         Math.clamp(MAX_RANGE_DURATION / schedule.getBarDuration(), 1, MAX_RANGE_BAR_COUNT);
     for (long firstBar = firstStep; firstBar < endStep; firstBar += maxBarCount) {
@@ -43,9 +36,7 @@ record PastSteps(Function<Input, LiveDataset> datasets, FolderKeys keys, StringD
       for (UpdateSink sink : sinks) {
         sink.rangeOffset = (int) (firstBar - firstStep);
       }
-      for (int slot : slots) {
-        folder.foldKey(slot, range);
-      }
+      folder.foldKeys(slots, range);
     }
     return sinks.stream().map(sink -> sink.updates).toList();
   }

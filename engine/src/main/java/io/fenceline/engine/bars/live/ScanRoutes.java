@@ -1,10 +1,7 @@
 package io.fenceline.engine.bars.live;
 
-import io.fenceline.core.Times;
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.InputUsage;
-import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
@@ -12,33 +9,29 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 
 /** The scans of a {@link LiveFolder}, and the subscribers of their aggregates. Not thread-safe. */
 final class ScanRoutes {
-  /** The revisions that are known this long before an as-of time do not delay its step. */
-  private static final long REVISION_LEAD_TIME = 100 * Times.MILLISECOND;
-
   /** Routes the aggregate {@code scanIndex} of a scan to a subscriber. */
-  private record Route(int scanIndex, LiveBarSource source, int aggregateIndex, int lookbackBars) {}
+  private record Route(int scanIndex, LiveBarSource source, int aggregateIndex, int lookbackBars) {
+    KeySelection getSelection() {
+      return source.getSelection(aggregateIndex);
+    }
+  }
 
-  private final Function<Input, LiveDataset> datasets;
-  private final FolderKeys keys;
-  private final StringDictionary strings;
+  private final FolderViews views;
   private final Map<LiveScan, List<Route>> routesByScan = new LinkedHashMap<>();
   private String[] publishedKeys = {};
   private String[] publishedStrings = {};
 
-  ScanRoutes(Function<Input, LiveDataset> datasets, FolderKeys keys, StringDictionary strings) {
-    this.datasets = datasets;
-    this.keys = keys;
-    this.strings = strings;
+  ScanRoutes(FolderViews views) {
+    this.views = views;
   }
 
   /** Publishes the steps before the source's first that the windows from firstWindow on read. */
   void publishPastSteps(LiveBarSource source, Plan plan, long firstWindow) {
     Schedule schedule = plan.getSchedule();
-    var pastSteps = new PastSteps(datasets, keys, strings);
+    var pastSteps = new PastSteps(views);
     for (List<Node.Aggregate> group : InputUsage.groupByScan(plan.getAggregates())) {
       long firstBar =
           schedule.getLastBarOfWindow(firstWindow) - InputUsage.findLookbackBars(plan, group);
@@ -56,15 +49,17 @@ final class ScanRoutes {
   void addRoutes(LiveBarSource source, Plan plan, long time) {
     Schedule schedule = plan.getSchedule();
     List<Node.Aggregate> aggregates = plan.getAggregates();
+    List<Node.Aggregate> shared =
+        aggregates.stream().map(SharedAggregates::widenToAllKeys).toList();
     List<Node.Aggregate> missing =
-        aggregates.stream().filter(each -> findScan(each, schedule).isEmpty()).toList();
+        shared.stream().filter(each -> findScan(each, schedule).isEmpty()).toList();
     InputUsage.groupByScan(missing)
         .forEach(group -> startScan(group, schedule, source.getFirstStep()));
     for (int index = 0; index < aggregates.size(); index++) {
-      Node.Aggregate aggregate = aggregates.get(index);
+      Node.Aggregate aggregate = shared.get(index);
       var entry = findScan(aggregate, schedule).orElseThrow();
-      int scanIndex = entry.getKey().findAggregate(aggregate, schedule.getDelay());
-      int lookbackBars = InputUsage.findLookbackBars(plan, List.of(aggregate));
+      int scanIndex = entry.getKey().findAggregate(aggregate, schedule);
+      int lookbackBars = InputUsage.findLookbackBars(plan, List.of(aggregates.get(index)));
       entry.getValue().add(new Route(scanIndex, source, index, lookbackBars));
     }
     updateScans(time);
@@ -86,40 +81,43 @@ final class ScanRoutes {
   /** Does the work that became due while the views moved from {@code oldTime} to {@code time}. */
   void runDueScans(long oldTime, long time) {
     routesByScan.forEach((scan, routes) -> {
-      long asOfTime = scan.getNextAsOfTime();
-      long revisionTime = Schedule.subtractSaturating(asOfTime, REVISION_LEAD_TIME);
-      if (asOfTime <= time) {
-        BarUpdate[] updates = scan.computeStep();
-        routes.forEach(
-            route -> publishUpdate(route.source, route.aggregateIndex, updates[route.scanIndex]));
-      } else if (oldTime < revisionTime && revisionTime <= time) {
-        scan.reviseChangedCells();
+      if (scan.getNextAsOfTime() <= time) {
+        List<BarUpdate> updates = scan.computeStep();
+        routes.forEach(route ->
+            publishUpdate(route.source, route.aggregateIndex, updates.get(route.scanIndex)));
+      } else {
+        scan.prepareStep(oldTime, time);
       }
     });
   }
 
   private void publishUpdate(LiveBarSource source, int aggregateIndex, BarUpdate update) {
-    if (publishedKeys.length != keys.getSlotCount() || publishedStrings.length != strings.size()) {
-      publishedKeys = keys.listKeys();
-      publishedStrings = strings.toArray();
+    if (publishedKeys.length != views.keys().getSlotCount()) {
+      publishedKeys = views.keys().listKeys();
+    }
+    if (publishedStrings.length != views.strings().size()) {
+      publishedStrings = views.strings().toArray();
     }
     source.publish(
         new LiveBarSource.Publication(aggregateIndex, update, publishedKeys, publishedStrings));
   }
 
   private void startScan(List<Node.Aggregate> aggregates, Schedule schedule, long firstStep) {
-    var scan = new LiveScan(aggregates, schedule, firstStep, datasets, keys, strings);
+    var scan = new LiveScan(aggregates, schedule, firstStep, views);
     routesByScan.put(scan, new ArrayList<>());
     scan.getInputs().forEach(dataset -> dataset.addReader(scan));
   }
 
-  /** Gives each scan the longest lookback of its subscribers, and stops a scan that has none. */
+  /** Gives each scan the keys and lookbacks of its subscribers, and stops a scan that has none. */
   private void updateScans(long time) {
     routesByScan.forEach((scan, routes) -> {
       if (routes.isEmpty()) {
         scan.getInputs().forEach(dataset -> dataset.removeReader(scan));
       } else {
-        scan.setLookbackBars(routes.stream().mapToInt(Route::lookbackBars).max().orElse(0), time);
+        scan.setDemand(
+            routes.stream().map(Route::getSelection).reduce(KeySelection.NONE, KeySelection::union),
+            routes.stream().mapToInt(Route::lookbackBars).max().orElse(0),
+            time);
       }
     });
     routesByScan.values().removeIf(List::isEmpty);
@@ -128,7 +126,7 @@ final class ScanRoutes {
   private Optional<Map.Entry<LiveScan, List<Route>>> findScan(
       Node.Aggregate aggregate, Schedule schedule) {
     return routesByScan.entrySet().stream()
-        .filter(entry -> entry.getKey().findAggregate(aggregate, schedule.getDelay()) >= 0)
+        .filter(entry -> entry.getKey().findAggregate(aggregate, schedule) >= 0)
         .findFirst();
   }
 }

@@ -10,33 +10,39 @@ import static io.fenceline.engine.bars.live.PagePool.SUPERSEDED;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordReader;
 import io.fenceline.engine.bars.fold.RecordTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.function.IntPredicate;
+import java.util.BitSet;
 
 /** Loads keys from a dataset's {@link DatasetView}. Not thread-safe. */
 final class ViewReader extends RecordReader {
+  /** A batch amortizes the calls of the kernels, and overlaps its keys' cache misses. */
+  private static final int BATCH_KEY_COUNT = 32;
+
+  private static final int BATCH_ROW_COUNT = 1024;
+
   private final LiveDataset dataset;
+  private final BitSet batchSlots;
   private final boolean readsPastSteps;
-
-  /**
-   * The loaded rows, which end with the array because pages are read from the last to the first.
-   */
+  private final int[] slots = new int[BATCH_KEY_COUNT];
+  private final IntArrayList pageStack = new IntArrayList();
   private long[] fields = {};
-
-  private int firstOffset;
   private int fieldCount;
   private int rowCount;
   private long[] eventTimes = {};
 
   /**
-   * Creates a reader.
+   * Creates a reader to which only the keys of {@code selection} have records.
    *
+   * @param batchSlots the set that the caller passes to {@code KeyFolder.foldKeys}
    * @param readsPastSteps whether each version is visible at the steps that knew it. Otherwise the
    *     newest version of each record is visible at all steps
    */
-  ViewReader(LiveDataset dataset, IntPredicate isIncludedSlot, boolean readsPastSteps) {
-    super(isIncludedSlot);
+  ViewReader(
+      LiveDataset dataset, KeySelection selection, BitSet batchSlots, boolean readsPastSteps) {
+    super(selection::contains);
     this.dataset = dataset;
+    this.batchSlots = batchSlots;
     this.readsPastSteps = readsPastSteps;
   }
 
@@ -56,19 +62,27 @@ final class ViewReader extends RecordReader {
 
   @Override
   protected void loadRows(int slot, BarRange range, long afterTime) {
-    copyRows(slot, afterTime, range.getEndTime());
-    eventTimes = LongArrays.grow(eventTimes, rowCount, 0);
-    long allFlags = 0;
-    for (int row = 0; row < rowCount; row++) {
-      eventTimes[row] = getField(row, EVENT_TIME);
-      allFlags |= getField(row, ORDINAL_AND_FLAGS);
+    clearRows();
+    addKey(slot, 0, range, afterTime);
+  }
+
+  @Override
+  protected int loadBatchRows(int firstSlot, BarRange range) {
+    clearRows();
+    int keyCount = 0;
+    for (int slot = firstSlot;
+        slot >= 0 && keyCount < BATCH_KEY_COUNT;
+        slot = batchSlots.nextSetBit(slot + 1)) {
+      slots[keyCount++] = slot;
     }
-    getTable().reset(range, eventTimes, rowCount);
-    if (readsPastSteps) {
-      setVisibleSteps(range);
-    } else if ((allFlags & (DELETED | SUPERSEDED)) != 0) {
-      hideOldVersions();
+    if (!readsPastSteps) {
+      dataset.getView().prefetchLastRows(slots, keyCount, range.getStartTime(0));
     }
+    int index = 0;
+    for (; index < keyCount && rowCount < BATCH_ROW_COUNT; index++) {
+      addKey(slots[index], slots[index] - firstSlot, range, range.getStartTime(0));
+    }
+    return slots[index - 1];
   }
 
   @Override
@@ -79,63 +93,75 @@ final class ViewReader extends RecordReader {
     }
   }
 
-  private void copyRows(int slot, long afterTime, long throughTime) {
-    DatasetView view = dataset.getView();
-    PagePool pool = view.getPool();
-    fieldCount = pool.getFieldCount();
-    firstOffset = fields.length;
+  private void clearRows() {
+    fieldCount = dataset.getView().getPool().getFieldCount();
     rowCount = 0;
-    long lastTime = view.getLastEventTime(slot);
-    int lastPage = lastTime > afterTime ? view.findPage(slot, throughTime) : NO_PAGE;
-    for (int page = lastPage; page != NO_PAGE; page = pool.getPreviousPage(page)) {
+    getTable().clear();
+  }
+
+  private void addKey(int slot, int slotOffset, BarRange range, long afterTime) {
+    int firstRow = rowCount;
+    if (dataset.getView().getLastEventTime(slot) > afterTime) {
+      copyRows(slot, afterTime, range.getEndTime());
+    }
+    RecordTable table = getTable();
+    table.addKey(slotOffset, rowCount - firstRow, range);
+    eventTimes = LongArrays.grow(eventTimes, rowCount);
+    table.setEventTimes(eventTimes);
+    int bar = -1;
+    for (int row = firstRow; row < rowCount; row++) {
+      eventTimes[row] = getField(row, EVENT_TIME);
+      if (eventTimes[row] > range.getBarEnd(bar)) {
+        do {
+          bar++;
+        } while (eventTimes[row] > range.getBarEnd(bar));
+        table.extendCell(bar, row);
+      }
+      setVisibility(row, range, Math.max(0, bar));
+    }
+  }
+
+  /** Appends a key's rows with an event time in (afterTime, throughTime] to {@link #fields}. */
+  private void copyRows(int slot, long afterTime, long throughTime) {
+    PagePool pool = dataset.getView().getPool();
+    pageStack.clear();
+    int page = dataset.getView().findPage(slot, throughTime);
+    while (page != NO_PAGE) {
+      pageStack.push(page);
+      page = pool.getFirstEventTime(page) <= afterTime ? NO_PAGE : pool.getPreviousPage(page);
+    }
+    int firstRow = rowCount;
+    while (!pageStack.isEmpty()) {
+      page = pageStack.popInt();
+      int fromRow =
+          pool.getFirstEventTime(page) <= afterTime ? pool.countRowsThrough(page, afterTime) : 0;
       int toRow =
-          page == lastPage && lastTime > throughTime
-              ? pool.countRowsThrough(page, throughTime)
-              : pool.getRowCount(page);
-      if (pool.getFirstEventTime(page) <= afterTime) {
-        prependRows(pool, page, pool.countRowsThrough(page, afterTime), toRow);
-        return;
-      }
-      prependRows(pool, page, 0, toRow);
+          pageStack.isEmpty() ? pool.countRowsThrough(page, throughTime) : pool.getRowCount(page);
+      int offset = rowCount * fieldCount;
+      rowCount = firstRow + RecordTable.checkRowCount((long) rowCount - firstRow + toRow - fromRow);
+      fields = LongArrays.grow(fields, Math.multiplyExact(rowCount, fieldCount));
+      pool.readRows(page, fromRow, toRow - fromRow, fields, offset);
     }
   }
 
-  private void prependRows(PagePool pool, int page, int fromRow, int toRow) {
-    rowCount = RecordTable.checkRowCount((long) rowCount + toRow - fromRow);
-    int length = (toRow - fromRow) * fieldCount;
-    if (length > firstOffset) {
-      int growth = Math.max(length, fields.length / 2);
-      long[] grown = new long[Math.addExact(fields.length, growth)];
-      System.arraycopy(fields, 0, grown, growth, fields.length);
-      fields = grown;
-      firstOffset += growth;
-    }
-    firstOffset -= length;
-    pool.readRows(page, fromRow, toRow - fromRow, fields, firstOffset);
-  }
-
-  private void hideOldVersions() {
-    for (int row = 0; row < rowCount; row++) {
-      if ((getField(row, ORDINAL_AND_FLAGS) & (DELETED | SUPERSEDED)) != 0) {
-        getTable().setVisibility(row, 0, 0);
+  private void setVisibility(int row, BarRange range, int bar) {
+    long flags = getField(row, ORDINAL_AND_FLAGS) & (DELETED | SUPERSEDED);
+    if (flags == 0) {
+      if (readsPastSteps && getField(row, KNOWN_TIME) > range.getAsOfTime(bar)) {
+        getTable().setVisibility(row, findKnownStep(row, range), BarRange.NEVER);
       }
+    } else if (readsPastSteps && flags == SUPERSEDED) {
+      getTable().setVisibility(row, findKnownStep(row, range), findKnownStep(row + 1, range));
+    } else {
+      getTable().setVisibility(row, 0, 0);
     }
   }
 
-  private void setVisibleSteps(BarRange range) {
-    for (int row = 0; row < rowCount; row++) {
-      long flags = getField(row, ORDINAL_AND_FLAGS);
-      int untilStep = BarRange.NEVER;
-      if ((flags & DELETED) != 0) {
-        untilStep = 0;
-      } else if ((flags & SUPERSEDED) != 0) {
-        untilStep = range.findStep(getField(row + 1, KNOWN_TIME));
-      }
-      getTable().setVisibility(row, range.findStep(getField(row, KNOWN_TIME)), untilStep);
-    }
+  private int findKnownStep(int row, BarRange range) {
+    return range.findStep(getField(row, KNOWN_TIME));
   }
 
   private long getField(int row, int field) {
-    return fields[firstOffset + row * fieldCount + field];
+    return fields[row * fieldCount + field];
   }
 }

@@ -1,0 +1,110 @@
+package io.fenceline.engine.bars.live;
+
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.bars.fold.BarRange;
+import io.fenceline.engine.bars.fold.CellSummary;
+import io.fenceline.engine.bars.fold.KeyFolder;
+import io.fenceline.flow.plan.Node;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Folds again the released cells of a scan that changed records can reach. Not thread-safe. */
+final class CellReviser {
+  /** Bounds the heap. With more changes, each changed key's whole lookback is folded. */
+  private static final int MAX_CHANGE_COUNT = 500_000;
+
+  private record Cell(int slot, long bar) {}
+
+  private final Schedule schedule;
+  private final List<CellRow> cells;
+  private final KeyFolder folder;
+  private final SummaryCache summaries;
+  private final Int2ObjectOpenHashMap<LongOpenHashSet> changedTimesBySlot =
+      new Int2ObjectOpenHashMap<>();
+  private int changeCount;
+
+  /** The newest value of each aggregate, for the cells revised since the last step. */
+  private final Map<Cell, double[]> revisions = new LinkedHashMap<>();
+
+  CellReviser(List<Node.Aggregate> aggregates, Schedule schedule, FolderViews views) {
+    this.schedule = schedule;
+    cells = aggregates.stream().map(_ -> new CellRow()).toList();
+    folder = views.createFolder(aggregates, cells, schedule, new BitSet(), false);
+    summaries = new SummaryCache(schedule, folder);
+  }
+
+  /** Notes a change before the view applies it. */
+  void markChanged(int slot, long eventTime) {
+    LongOpenHashSet times = changedTimesBySlot.computeIfAbsent(slot, _ -> new LongOpenHashSet(2));
+    if (changeCount < MAX_CHANGE_COUNT && times.add(eventTime)) {
+      summaries.applyRecords(slot, eventTime, false);
+      if (++changeCount == MAX_CHANGE_COUNT) {
+        discardSummaries();
+      }
+    }
+  }
+
+  /** Must be called before changes are marked that the view has already applied. */
+  void discardSummaries() {
+    summaries.discardBefore(Long.MAX_VALUE);
+  }
+
+  /** Applies the marked changes to the bars [oldestBar, endBar). */
+  void reviseChangedCells(long oldestBar, long endBar) {
+    long firstBar = Math.max(schedule.getFirstBar(), oldestBar);
+    summaries.discardBefore(firstBar);
+    changedTimesBySlot.forEach(
+        (slot, times) -> reviseKey(slot, times.toLongArray(), firstBar, endBar));
+    changedTimesBySlot.clear();
+    changeCount = 0;
+  }
+
+  /** Adds the revisions since the last call to the update of each aggregate. */
+  void moveRevisionsTo(List<BarUpdate> updates) {
+    revisions.forEach((cell, values) -> {
+      for (int index = 0; index < values.length; index++) {
+        updates.get(index).addRevision(cell.bar, cell.slot, values[index]);
+      }
+    });
+    revisions.clear();
+  }
+
+  private void reviseKey(int slot, long[] changedTimes, long firstBar, long endBar) {
+    Arrays.sort(changedTimes);
+    for (long time : changedTimes) {
+      summaries.applyRecords(slot, time, true);
+    }
+    long bar = firstBar;
+    while (changeCount == MAX_CHANGE_COUNT && bar < endBar) {
+      reviseCell(slot, bar++);
+    }
+    // The bars from `bar` on depend on no record at or before this time.
+    long dependencyBound = LiveScan.findExpiryTime(schedule, bar, folder.getMaxReach());
+    for (long time : changedTimes) {
+      while (time > dependencyBound && bar < endBar) {
+        bar = Math.max(bar, schedule.findBar(time));
+        dependencyBound = reviseCell(slot, bar++);
+      }
+    }
+  }
+
+  /** Records a cell's new values. Later bars depend on no record up to the returned time. */
+  private long reviseCell(int slot, long bar) {
+    CellSummary summary = summaries.findValidSummary(slot, bar);
+    if (summary == null) {
+      folder.foldKey(slot, new BarRange(schedule, bar, 1, 0));
+      summaries.recordFold(slot, bar);
+    }
+    double[] values = new double[cells.size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = summary == null ? cells.get(index).takeValue(slot) : summary.getValue(index);
+    }
+    revisions.put(new Cell(slot, bar), values);
+    return summary == null ? folder.findDependencyBound() : schedule.getBarEnd(bar);
+  }
+}

@@ -1,0 +1,32 @@
+package io.fenceline.engine.bars.live;
+
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.bars.fold.CellSink;
+import io.fenceline.engine.bars.fold.KeyFolder;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+
+/** A folder's datasets, and the codes of the keys and strings in their views. */
+record FolderViews(
+    Function<Input, LiveDataset> datasets, FolderKeys keys, StringDictionary strings) {
+  /** Compiles aggregates over the views. {@link ViewReader} describes the last two parameters. */
+  KeyFolder createFolder(
+      List<Node.Aggregate> aggregates,
+      List<? extends CellSink> sinks,
+      Schedule schedule,
+      BitSet batchSlots,
+      boolean readsPastSteps) {
+    return new KeyFolder(
+        aggregates,
+        sinks,
+        schedule,
+        strings,
+        input ->
+            new ViewReader(
+                datasets.apply(input), keys.selectKeys(input.keys()), batchSlots, readsPastSteps));
+  }
+}

@@ -1,0 +1,41 @@
+package io.fenceline.engine.bars.live;
+
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some of a folder's keys. Immutable.
+ *
+ * @param slots null for all keys, including those that the folder sees later
+ */
+record KeySelection(@Nullable BitSet slots) {
+  static final KeySelection ALL = new KeySelection(null);
+  static final KeySelection NONE = new KeySelection(new BitSet());
+
+  boolean isAll() {
+    return slots == null;
+  }
+
+  boolean contains(int slot) {
+    return slots == null || slots.get(slot);
+  }
+
+  KeySelection union(KeySelection other) {
+    if (slots == null || other.slots == null) {
+      return ALL;
+    }
+    var union = (BitSet) slots.clone();
+    union.or(other.slots);
+    return new KeySelection(union);
+  }
+
+  /** Returns a new set of the selected slots that {@code keys} has assigned. */
+  BitSet listSlots(FolderKeys keys) {
+    if (slots != null) {
+      return (BitSet) slots.clone();
+    }
+    var allSlots = new BitSet();
+    allSlots.set(0, keys.getSlotCount());
+    return allSlots;
+  }
+}
