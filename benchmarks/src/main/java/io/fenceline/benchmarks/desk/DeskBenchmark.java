@@ -18,10 +18,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ObjDoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -97,6 +99,7 @@ public final class DeskBenchmark implements Callable<Integer> {
   private long seed = 1;
 
   private final LatencyLog lags = new LatencyLog();
+  private final Map<Double, String> faultsBySecond = new ConcurrentSkipListMap<>();
   private final List<CompletableFuture<?>> tasks = new ArrayList<>();
 
   /** Differs between benchmark runs, so that they can share a cluster but no published window. */
@@ -204,7 +207,7 @@ public final class DeskBenchmark implements Callable<Integer> {
       scheduler.accept(() -> analysts.executeSweep(analyst, sweep, dueSecond, clock), second);
     }
     if (faultTarget != null) {
-      new DeskFaults(faultTarget, clock).scheduleFaults(durationSeconds, scheduler);
+      new DeskFaults(faultTarget, clock, faultsBySecond).scheduleFaults(durationSeconds, scheduler);
     }
     tasks.forEach(Futures::await);
   }
@@ -225,16 +228,14 @@ public final class DeskBenchmark implements Callable<Integer> {
 
   private void printReport(DeskReport report, long originTime) {
     for (int second = 0; second < durationSeconds; second += REPORT_INTERVAL_SECONDS) {
-      int interval = second / REPORT_INTERVAL_SECONDS;
-      long startTime = originTime + second * Times.SECOND;
       System.out.printf(
-          "From %d s: interactive %s; lag %s%n",
-          second,
-          report.formatLatencies(
-              Kind.INTERACTIVE,
-              outcome -> (int) outcome.dueSecond() / REPORT_INTERVAL_SECONDS == interval),
-          lags.formatSummary(startTime, startTime + REPORT_INTERVAL_SECONDS * Times.SECOND));
+          "From %d s: %s%n",
+          second, formatInterval(report, originTime, second, second + REPORT_INTERVAL_SECONDS));
     }
+    faultsBySecond.forEach((second, fault) ->
+        System.out.printf(
+            "At %.1f s, %s: %s%n",
+            second, fault, formatInterval(report, originTime, second - 1, second + 2)));
     report.printSlowestRuns(Kind.INTERACTIVE, 15);
     report.printSlowestRuns(Kind.MONTH, 3);
     report.printTable();
@@ -248,6 +249,18 @@ public final class DeskBenchmark implements Callable<Integer> {
         "runs per core-hour",
         "%.0f on %d cores"
             .formatted(finishedCount * 3600.0 / durationSeconds / coreCount, coreCount));
+  }
+
+  private String formatInterval(
+      DeskReport report, long originTime, double fromSecond, double toSecond) {
+    return "interactive %s; lag %s"
+        .formatted(
+            report.formatLatencies(
+                Kind.INTERACTIVE,
+                outcome -> outcome.dueSecond() >= fromSecond && outcome.dueSecond() < toSecond),
+            lags.formatSummary(
+                originTime + (long) (fromSecond * Times.SECOND),
+                originTime + (long) (toSecond * Times.SECOND)));
   }
 
   private static void verifyResults(

@@ -6,13 +6,14 @@ import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
 
 /**
  * Each minute kills the busiest worker and pauses another; once kills a gate leader and a store.
  */
-record DeskFaults(TestCluster cluster, LoadClock clock) {
+record DeskFaults(TestCluster cluster, LoadClock clock, Map<Double, String> faultsBySecond) {
   private static final Duration WORKER_DOWNTIME = Duration.ofSeconds(5);
 
   /** Longer than a lease. */
@@ -49,14 +50,14 @@ record DeskFaults(TestCluster cluster, LoadClock clock) {
   }
 
   private void killNode(NodeProcess node, Duration downtime) {
-    System.out.printf("%.1f s: kill %s%n", clock.getSecond(), node);
+    faultsBySecond.put(clock.getSecond(), "kill " + node);
     node.kill();
     Futures.sleep(downtime);
     cluster.startNode(node);
   }
 
   private void pauseNode(NodeProcess node) {
-    System.out.printf("%.1f s: pause %s%n", clock.getSecond(), node);
+    faultsBySecond.put(clock.getSecond(), "pause " + node);
     node.pause();
     Futures.sleep(PAUSE);
     node.resume();
