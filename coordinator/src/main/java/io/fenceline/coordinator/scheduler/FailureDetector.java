@@ -59,9 +59,10 @@ final class FailureDetector {
         revokeAttempts(worker, FailureDetector::findColdStraggler);
       }
       if (isSuspicionCredible
-          && revocationBudget >= 1
+          && (worker.isPresumedFailed || revocationBudget >= 1)
           && revokeAttempts(worker, attempt -> findSuspectedFailure(attempt, nowNanos))) {
-        revocationBudget--;
+        revocationBudget -= worker.isPresumedFailed ? 0 : 1;
+        worker.isPresumedFailed = worker.isSuspected;
       }
     }
   }

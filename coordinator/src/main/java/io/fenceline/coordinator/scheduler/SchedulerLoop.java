@@ -180,6 +180,13 @@ final class SchedulerLoop implements AutoCloseable {
   }
 
   private void sendDispatch(DispatchWork dispatch) {
+    if (!dispatch.revocations().isEmpty()) {
+      LOGGER.info(
+          "Revoking {} leases of {}: {}",
+          dispatch.revocations().size(),
+          dispatch.groupId(),
+          dispatch.revocations().getFirst().reason());
+    }
     CompletableFuture.supplyAsync(
             () -> groupClient.call(dispatch, DISPATCH_RETRY_TIMEOUT), Thread::startVirtualThread)
         .whenComplete((update, _) ->

@@ -27,8 +27,14 @@ final class WorkerPool {
   /** A lookup for each of 1,000 workers would limit the scheduler to 1,200 tasks a second. */
   private static final int MAX_CACHE_LOOKUP_COUNT = 32;
 
-  /** The window time of other streams that sharing their inputs outweighs. */
-  private static final double SHARED_INPUT_NANOS = 60e6;
+  /**
+   * The window time of other streams that sharing their inputs outweighs, for each worker that
+   * reads them and at most. Few streams thus spread over few workers, and no failure delays them
+   * all.
+   */
+  private static final double SHARED_INPUT_NANOS_PER_WORKER = 8e6;
+
+  private static final double MAX_SHARED_INPUT_NANOS = 60e6;
 
   /** The window time of streams that counts as a fully loaded worker. */
   private static final double FULL_STREAM_NANOS = 100e6;
@@ -63,6 +69,7 @@ final class WorkerPool {
     NodeId previousHolder = recovery == null ? null : recovery.lastAttempt().lease().holder();
     int reservedSlotCount = recovery == null ? 0 : WorkerCapacity.RESERVED_SLOT_COUNT;
 
+    double sharingNanos = task.kind() == TaskKind.STREAM ? computeSharingNanos(flow) : 0;
     int cacheLookupCount = 0;
     WorkerState bestWorker = null;
     double bestCost = Double.POSITIVE_INFINITY;
@@ -71,7 +78,7 @@ final class WorkerPool {
           task.kind() == TaskKind.STREAM || worker.getFreeSlotCount() + reservedSlotCount > 0;
       if (hasSlot && worker.canRun(flow)) {
         double cost =
-            computeCost(worker, flow, task)
+            computeCost(worker, flow, task, sharingNanos)
                 + (flow.cost().memoryBytes() > worker.getFreeMemoryBytes()
                     ? STANDBY_EVICTION_PENALTY
                     : 0)
@@ -94,6 +101,7 @@ final class WorkerPool {
   Optional<WorkerState> chooseStandbyWorker(Placement stream, long nowNanos) {
     FlowDescriptor flow = stream.run.spec.flow();
     RunId runId = stream.run.spec.runId();
+    double sharingNanos = computeSharingNanos(flow);
     return workers.values().stream()
         .filter(worker ->
             worker.getStreamNanos() <= MAX_STANDBY_LOAD_NANOS
@@ -103,17 +111,29 @@ final class WorkerPool {
             worker.acceptsStandbys(nowNanos)
                 && worker.canRun(flow)
                 && !worker.standbys.placedRunIds.containsKey(runId))
-        .min(Comparator.comparingDouble(worker -> computeStreamCost(worker, flow, runId)));
+        .min(
+            Comparator.comparingDouble(
+                worker -> computeStreamCost(worker, flow, runId, sharingNanos)));
   }
 
-  private static double computeStreamCost(WorkerState worker, FlowDescriptor flow, RunId runId) {
+  private double computeSharingNanos(FlowDescriptor flow) {
+    long readerCount =
+        workers.values().stream()
+            .filter(worker -> worker.isAvailable() && worker.hasStreamOn(flow.inputKey()))
+            .count();
+    return Math.min(MAX_SHARED_INPUT_NANOS, SHARED_INPUT_NANOS_PER_WORKER * readerCount);
+  }
+
+  private static double computeStreamCost(
+      WorkerState worker, FlowDescriptor flow, RunId runId, double sharingNanos) {
     double loadNanos =
-        worker.getStreamNanos() + (worker.hasStreamOn(flow.inputKey()) ? 0 : SHARED_INPUT_NANOS);
+        worker.getStreamNanos() + (worker.hasStreamOn(flow.inputKey()) ? 0 : sharingNanos);
     return loadNanos / FULL_STREAM_NANOS
         - (worker.standbys.reportedRunIds.contains(runId) ? STANDBY_BONUS : 0);
   }
 
-  private static double computeCost(WorkerState worker, FlowDescriptor flow, Task task) {
+  private static double computeCost(
+      WorkerState worker, FlowDescriptor flow, Task task, double sharingNanos) {
     double slotLoad =
         (worker.getUsedSlotCount() + 0.5) / Math.max(1, worker.getCapacity().slotCount());
     double streamLoad = worker.getStreamNanos() / FULL_STREAM_NANOS;
@@ -123,7 +143,7 @@ final class WorkerPool {
               + streamLoad
               + worker.getColdFraction()
                   * (task.recovery() == null ? COLD_WEIGHT : COLD_RETRY_WEIGHT);
-      case STREAM -> computeStreamCost(worker, flow, task.runId());
+      case STREAM -> computeStreamCost(worker, flow, task.runId(), sharingNanos);
     };
   }
 }

@@ -49,6 +49,9 @@ final class WorkerState {
   boolean isConnected;
   boolean isSuspected;
 
+  /** Whether it has lost a lease during its current silence. */
+  boolean isPresumedFailed;
+
   private WorkerCapacity capacity = NO_CAPACITY;
   private boolean isRegistered;
   private boolean isDraining;
@@ -243,6 +246,7 @@ final class WorkerState {
   void recordContact(long nowNanos) {
     lastContactNanos = nowNanos;
     isSuspected = false;
+    isPresumedFailed = false;
   }
 
   private void addUsage(Placement placement, int count) {

@@ -244,6 +244,6 @@ class PlacementTest {
     List<Assignment> streams =
         cluster.listAssignments().stream().filter(task -> task.kind() == TaskKind.STREAM).toList();
     assertThat(streams).hasSize(40);
-    assertThat(streams.stream().map(task -> task.lease().holder()).distinct()).hasSize(3);
+    assertThat(streams.stream().map(task -> task.lease().holder()).distinct()).hasSize(6);
   }
 }

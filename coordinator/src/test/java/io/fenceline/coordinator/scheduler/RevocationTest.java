@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.gate.WorkerCapacity;
 import io.fenceline.rpc.lease.Lease;
 import java.util.List;
 import java.util.Set;
@@ -116,6 +117,21 @@ class RevocationTest {
     cluster.advanceMillis(3_500);
 
     assertThat(cluster.countRevocations()).isEqualTo(5);
+  }
+
+  @Test
+  void oneSilentWorkerCountsOnceTowardRateLimit() {
+    SchedulerFixture.Worker worker = cluster.addWorker(new WorkerCapacity(4, 0, Set.of(1)));
+    worker.isPaused = true;
+    assertThat(worker.assignments).hasSize(4);
+    for (Assignment task : List.copyOf(worker.assignments.values())) {
+      cluster.finishTask(task);
+      cluster.advanceMillis(100);
+    }
+
+    cluster.advanceMillis(1_500);
+
+    assertThat(cluster.countRevocations()).isEqualTo(4);
   }
 
   @Test
