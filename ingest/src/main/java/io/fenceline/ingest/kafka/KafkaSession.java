@@ -1,5 +1,6 @@
 package io.fenceline.ingest.kafka;
 
+import io.fenceline.client.ingest.BatchSchedule;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.client.ingest.ReadOptions;
@@ -17,6 +18,7 @@ import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.ProducerInfo;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -67,9 +69,9 @@ final class KafkaSession {
         long startNanos = System.nanoTime();
         while (System.nanoTime() - startNanos < RENEWAL_INTERVAL_NANOS
             && !isStopped.getAsBoolean()) {
-          long pollNanos = System.nanoTime();
+          long nextStartNanos = BatchSchedule.findNextStartNanos();
           appendRecords(reader.pollRecords());
-          Futures.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - pollNanos));
+          Futures.sleep(Duration.ofNanos(nextStartNanos - System.nanoTime()));
         }
         // Renewing only while the brokers answer makes results report an outage as silence.
         reader.assignPartitions();
