@@ -15,6 +15,9 @@ public final class FeedApi {
   /** The limit of a batch's rows times its columns, counting five besides the value columns. */
   public static final int MAX_BATCH_CELL_COUNT = 2 << 20;
 
+  /** The time between a producer's batches that bounds the rate of log entries and small blobs. */
+  public static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(20);
+
   private static final String PATH = "/v1/datasets/{dataset}/producers/{producer_id}/";
 
   /** Short, so that a producer leaves a stalled gateway before its lease expires. */

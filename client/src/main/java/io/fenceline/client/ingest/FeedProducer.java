@@ -112,12 +112,12 @@ public final class FeedProducer implements AutoCloseable {
   private void runSender() {
     try {
       for (List<Slice> slices = awaitSlices(); slices != null; slices = awaitSlices()) {
-        long nextStartNanos = BatchSchedule.findNextStartNanos();
+        long startNanos = System.nanoTime();
         if (slices.isEmpty()) {
           session.renewLease();
         } else {
           sendSlices(slices);
-          Thread.sleep(Duration.ofNanos(nextStartNanos - System.nanoTime()));
+          Thread.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - startNanos));
         }
       }
       session.releaseLease();

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.kafka;
 
-import io.fenceline.client.ingest.BatchSchedule;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.client.ingest.ReadOptions;
@@ -18,7 +17,6 @@ import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.ProducerInfo;
 import java.io.ByteArrayOutputStream;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -69,9 +67,9 @@ final class KafkaSession {
         long startNanos = System.nanoTime();
         while (System.nanoTime() - startNanos < RENEWAL_INTERVAL_NANOS
             && !isStopped.getAsBoolean()) {
-          long nextStartNanos = BatchSchedule.findNextStartNanos();
+          long pollNanos = System.nanoTime();
           appendRecords(reader.pollRecords());
-          Futures.sleep(Duration.ofNanos(nextStartNanos - System.nanoTime()));
+          Futures.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - pollNanos));
         }
         // Renewing only while the brokers answer makes results report an outage as silence.
         reader.assignPartitions();
