@@ -75,7 +75,7 @@ No run showed a wrong value, a lost or repeated input, a changed result or an ac
    13.8 CPU seconds in four replays, and 0.35 in a warm batch run. At each step the live folder scanned
    all of a segment's rows that were not known yet, which is 600 million visits here. A task runs at nice
    5, so among 25 runnable threads a core it gets about 3 CPU seconds in 4 minutes. That accounts for the
-   41%, and `PendingSegment` was at fault, not the recovery.
+   41%, and `PendingSegment` was at fault, not the recovery. It now splits its rows by known time.
 
 ## Mistakes of the harness
 

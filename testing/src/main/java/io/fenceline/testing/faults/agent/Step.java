@@ -41,6 +41,10 @@ public enum Step {
     return Stream.of(values()).filter(step -> step.name().startsWith(role.name())).toList();
   }
 
+  public String formatName(boolean isAfter) {
+    return name() + (isAfter ? " exit" : " entry");
+  }
+
   String getClassName() {
     return className;
   }

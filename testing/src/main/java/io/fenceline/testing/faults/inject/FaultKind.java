@@ -10,6 +10,8 @@ enum FaultKind {
   KILL,
   /** Kills every node of the role, and starts one of them seconds before the others. */
   KILL_ROLE,
+  /** The same, with an old disk under the first node, which must catch up without a leader. */
+  KILL_ROLE_WITH_OLD_DISK,
   PAUSE,
   /** Pauses every node of the role, for up to longer than a lease. */
   PAUSE_ROLE,
@@ -46,7 +48,8 @@ enum FaultKind {
       case PAUSE_AT_STEP -> role == NodeRole.WORKER ? 5 : 2;
       case KILL -> 2;
       case ZOMBIE_COMMIT -> role == NodeRole.WORKER ? 4 : 0;
-      case REPEATED_ELECTIONS, MAJORITY_CLOCK_JUMP -> role == COORDINATOR ? 1 : 0;
+      case KILL_ROLE_WITH_OLD_DISK, REPEATED_ELECTIONS, MAJORITY_CLOCK_JUMP ->
+          role == COORDINATOR ? 1 : 0;
       case FAILING_DISK -> role == COORDINATOR ? 0 : 1;
       // The other roles read no file that they wrote before their start.
       case FLIPPED_BITS, TRUNCATED_FILE, DELETED_FILE, OLD_DISK ->

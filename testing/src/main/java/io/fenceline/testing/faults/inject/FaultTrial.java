@@ -4,6 +4,7 @@ import io.fenceline.client.ClientConfig;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.testing.faults.agent.Step;
 import io.fenceline.testing.faults.check.Report;
 import io.fenceline.testing.faults.history.History;
 import io.fenceline.testing.faults.load.LoadRecorder;
@@ -44,6 +45,14 @@ public final class FaultTrial {
     var random = new SplittableRandom(seed);
     for (NodeRole role : NodeRole.values()) {
       faultsByRole.put(role, new RoleFaults(cluster, role, random.split()));
+    }
+    // The report shows a fault that never occurred as 0.
+    for (FaultKind kind : FaultKind.values()) {
+      counts.put("faults by kind: " + kind, 0L);
+    }
+    for (Step step : Step.values()) {
+      counts.put("faults by step: " + step.formatName(false), 0L);
+      counts.put("faults by step: " + step.formatName(true), 0L);
     }
   }
 

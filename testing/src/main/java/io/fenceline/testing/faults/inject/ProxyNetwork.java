@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /**
@@ -47,13 +48,20 @@ final class ProxyNetwork implements Closeable {
     });
   }
 
-  void blockLinks(Predicate<Link> selector, Duration duration) {
-    applyRule(partitions, selector, duration);
+  /** Returns whether the selected links had any traffic. */
+  boolean blockLinks(Predicate<Link> selector, Duration duration) {
+    return applyRule(partitions, selector, duration);
   }
 
-  /** Closes connections instead of forwarding some of the replies on the selected links. */
-  void loseReplies(Predicate<Link> selector, Duration duration) {
-    applyRule(replyLosses, selector, duration);
+  /**
+   * Closes connections instead of forwarding some of the replies on the selected links, and returns
+   * whether any was lost.
+   */
+  boolean loseReplies(Predicate<Link> selector, Duration duration) {
+    return applyRule(
+        replyLosses,
+        selector.and(_ -> ThreadLocalRandom.current().nextDouble() < REPLY_LOSS_PROBABILITY),
+        duration);
   }
 
   @Override
@@ -63,11 +71,18 @@ final class ProxyNetwork implements Closeable {
     }
   }
 
-  private static void applyRule(
-      List<Predicate<Link>> rules, Predicate<Link> rule, Duration duration) {
+  private static boolean applyRule(
+      List<Predicate<Link>> rules, Predicate<Link> selector, Duration duration) {
+    var hasMatched = new AtomicBoolean();
+    Predicate<Link> rule =
+        selector.and(_ -> {
+          hasMatched.set(true);
+          return true;
+        });
     rules.add(rule);
     Futures.sleep(duration);
     rules.remove(rule);
+    return hasMatched.get();
   }
 
   private void serveConnection(Socket client, String serverName, Address listenAddress) {
@@ -96,9 +111,7 @@ final class ProxyNetwork implements Closeable {
         while (matchesRule(partitions, link)) {
           Futures.sleep(Duration.ofMillis(20));
         }
-        if (byteCount < 0
-            || (matchesRule(losses, link)
-                && ThreadLocalRandom.current().nextDouble() < REPLY_LOSS_PROBABILITY)) {
+        if (byteCount < 0 || matchesRule(losses, link)) {
           return;
         }
         receiver.getOutputStream().write(buffer, 0, byteCount);

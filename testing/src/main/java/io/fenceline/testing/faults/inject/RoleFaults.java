@@ -60,9 +60,6 @@ final class RoleFaults {
   }
 
   private Optional<Fault> applyFault(FaultKind kind, NodeProcess node) throws IOException {
-    Predicate<Link> outbound = link -> link.sender().equals(node.toString());
-    Predicate<Link> inbound = link -> link.receiver().equals(node.toString());
-    ProxyNetwork network = cluster.getNetwork();
     switch (kind) {
       case KILL -> {
         node.kill();
@@ -72,12 +69,9 @@ final class RoleFaults {
       case PAUSE -> pauseNodes(List.of(node), drawDuration());
       case PAUSE_ROLE ->
           pauseNodes(nodes, role == NodeRole.WORKER ? drawLongDuration() : drawDuration());
-      case PARTITION -> network.blockLinks(outbound.or(inbound), drawDuration());
-      case ONE_WAY_PARTITION ->
-          network.blockLinks(random.nextBoolean() ? outbound : inbound, drawDuration());
-      case PARTIAL_PARTITION ->
-          network.blockLinks(outbound.or(inbound).and(drawPeers(node)), drawDuration());
-      case LOST_REPLIES -> network.loseReplies(outbound.or(inbound), drawDuration());
+      case PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LOST_REPLIES -> {
+        return disruptNetwork(kind, node);
+      }
       case REPEATED_ELECTIONS -> forceElections();
       case CLOCK_FORWARD -> shiftClocks(List.of(node), Times.SECOND << random.nextInt(26));
       case CLOCK_BACKWARD -> shiftClocks(List.of(node), -Times.SECOND << random.nextInt(26));
@@ -90,6 +84,10 @@ final class RoleFaults {
       case TRUNCATED_FILE -> damageFiles(node, FileDamage.TRUNCATION);
       case DELETED_FILE -> damageFiles(node, FileDamage.DELETION);
       case OLD_DISK -> restoreOldDisk(node);
+      case KILL_ROLE_WITH_OLD_DISK -> {
+        restoreOldDisk(node);
+        restartRole(node);
+      }
       case EMPTY_DISK -> cluster.getCluster().wipeNode(node);
       case CRASH_AT_STEP, PAUSE_AT_STEP, ZOMBIE_COMMIT -> {
         return interruptStep(kind);
@@ -101,6 +99,23 @@ final class RoleFaults {
       requireRunning(node);
     }
     return Optional.of(new Fault(kind, node, ""));
+  }
+
+  private Optional<Fault> disruptNetwork(FaultKind kind, NodeProcess node) {
+    Predicate<Link> outbound = link -> link.sender().equals(node.toString());
+    Predicate<Link> inbound = link -> link.receiver().equals(node.toString());
+    Predicate<Link> links =
+        switch (kind) {
+          case ONE_WAY_PARTITION -> random.nextBoolean() ? outbound : inbound;
+          case PARTIAL_PARTITION -> outbound.or(inbound).and(drawPeers(node));
+          default -> outbound.or(inbound);
+        };
+    boolean hadEffect =
+        kind == FaultKind.LOST_REPLIES
+            ? cluster.getNetwork().loseReplies(links, drawDuration())
+            : cluster.getNetwork().blockLinks(links, drawDuration());
+    requireRunning(node);
+    return hadEffect ? Optional.of(new Fault(kind, node, "")) : Optional.empty();
   }
 
   static void requireRunning(NodeProcess node) {
@@ -128,8 +143,7 @@ final class RoleFaults {
       Futures.sleep(drawDuration().plusMillis(1_500));
       node.resume();
     }
-    return Optional.of(
-        new Fault(kind, node, breakpoint.step() + (breakpoint.isAfter() ? " exit" : " entry")));
+    return Optional.of(new Fault(kind, node, breakpoint.step().formatName(breakpoint.isAfter())));
   }
 
   /** Returns the first node that reaches the breakpoint. */
