@@ -60,6 +60,9 @@ public final class JvmOptions {
 
   private static final int MAX_COMPILER_THREAD_COUNT = 12;
 
+  /** Regions are large, because each array of half a region or more starts a marking cycle. */
+  private static final int MIN_REGION_COUNT = 48;
+
   private JvmOptions() {}
 
   /**
@@ -148,6 +151,7 @@ public final class JvmOptions {
             "-Xms16m",
             maxHeap,
             "-XX:GCTimeRatio=99",
+            "-XX:G1HeapRegionSize=" + Math.clamp(Integer.highestOneBit(heapMegabytes / MIN_REGION_COUNT), 1, 16) + "m",
             "-XX:MaxHeapFreeRatio=100",
             "-XX:MaxTenuringThreshold=2",
             "-XX:CICompilerCount=" + Math.min(processorCount, MAX_COMPILER_THREAD_COUNT),
