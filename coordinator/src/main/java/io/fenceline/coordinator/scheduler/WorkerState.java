@@ -77,7 +77,7 @@ final class WorkerState {
   void recordPoll(PollDirectives poll, long nowNanos) {
     if (incarnation != poll.incarnation()) {
       cachedWindowsByInput.clear();
-      completedTaskCount = 0;
+      completedTaskCount = poll.endedAttemptCount();
       reportTiming.resetTimeout(nowNanos);
     }
     incarnation = poll.incarnation();

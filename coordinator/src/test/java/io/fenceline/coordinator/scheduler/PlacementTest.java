@@ -46,6 +46,23 @@ class PlacementTest {
   }
 
   @Test
+  void newSchedulerLearnsWhichWorkersAreWarm() {
+    cluster.addWorkers(1, 1);
+    for (int index = 0; index < 30; index++) {
+      cluster.submitBatch("alice", 1);
+      cluster.listAssignments().forEach(cluster::finishTask);
+    }
+    cluster.replaceScheduler();
+    cluster.addWorkers(40, 1);
+
+    for (int index = 0; index < 30; index++) {
+      cluster.submitBatch("alice", 1);
+    }
+
+    assertThat(cluster.listAssignments()).hasSize(1 + 16);
+  }
+
+  @Test
   void runSpreadsEvenlyOverIdleSlots() {
     cluster.addWorkers(4, 3);
 

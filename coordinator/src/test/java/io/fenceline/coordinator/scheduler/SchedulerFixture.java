@@ -197,6 +197,7 @@ final class SchedulerFixture {
             new PollDirectives(
                 worker.workerId,
                 worker.incarnation,
+                worker.workUnitCounts.size() - worker.assignments.size(),
                 worker.capacity,
                 false,
                 List.copyOf(worker.assignments.keySet()),

@@ -151,7 +151,9 @@ public final class JvmOptions {
             "-Xms16m",
             maxHeap,
             "-XX:GCTimeRatio=99",
-            "-XX:G1HeapRegionSize=" + Math.clamp(Integer.highestOneBit(heapMegabytes / MIN_REGION_COUNT), 1, 16) + "m",
+            "-XX:G1HeapRegionSize="
+                + Math.clamp(Integer.highestOneBit(heapMegabytes / MIN_REGION_COUNT), 1, 16)
+                + "m",
             "-XX:MaxHeapFreeRatio=100",
             "-XX:MaxTenuringThreshold=2",
             "-XX:CICompilerCount=" + Math.min(processorCount, MAX_COMPILER_THREAD_COUNT),

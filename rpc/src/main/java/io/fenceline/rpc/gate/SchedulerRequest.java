@@ -26,12 +26,14 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    * acknowledges it.
    *
    * @param incarnation identifies the worker's process
+   * @param endedAttemptCount tells a new scheduler whether that process is warm
    * @param receivedLeases acknowledges the assignments in the previous reply
    * @param standbyRunIds the runs for which the worker has started a standby
    */
   record PollDirectives(
       NodeId workerId,
       long incarnation,
+      long endedAttemptCount,
       WorkerCapacity capacity,
       boolean isDraining,
       List<Lease> receivedLeases,

@@ -43,6 +43,7 @@ final class SimulatedWorker {
         new PollDirectives(
             process.nodeId,
             process.getIncarnation(),
+            0,
             CAPACITY,
             false,
             receivedLeases,

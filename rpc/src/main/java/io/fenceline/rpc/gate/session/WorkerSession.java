@@ -49,6 +49,7 @@ public final class WorkerSession implements AutoCloseable {
 
   // Confined to the polling thread.
   private final SequencedSet<Lease> startedLeases = new LinkedHashSet<>();
+  private long startedAttemptCount;
 
   private WorkerSession(
       NodeContext context,
@@ -115,6 +116,7 @@ public final class WorkerSession implements AutoCloseable {
           new PollDirectives(
               node.nodeId(),
               node.incarnation(),
+              startedAttemptCount - attempts.size(),
               capacity,
               context.isDraining(),
               receivedLeases,
@@ -129,6 +131,7 @@ public final class WorkerSession implements AutoCloseable {
       return;
     }
     var attemptLease = new AttemptLease(lease, context.getGroupClient());
+    startedAttemptCount++;
     attempts.put(lease, attemptLease);
     attemptLease.onEnded(leaseKeeper.keepLease(lease, attemptLease::markRevoked)::close);
     attemptLease.onEnded(() -> attempts.remove(lease));
