@@ -3,9 +3,12 @@ package io.fenceline.client.http;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 
 /** The body of a streamed response. A failed read names the gateway, and reports it as broken. */
 final class ResponseStream extends FilterInputStream {
+  private static final int TRANSFER_BYTE_COUNT = 128 << 10;
+
   private final String gateway;
   private final Runnable onFailure;
 
@@ -30,5 +33,17 @@ final class ResponseStream extends FilterInputStream {
       throw new IOException(
           "The response from %s is incomplete: %s".formatted(gateway, e.getMessage()), e);
     }
+  }
+
+  /** The inherited method makes a system call for every 16 KiB. */
+  @Override
+  public long transferTo(OutputStream output) throws IOException {
+    byte[] buffer = new byte[TRANSFER_BYTE_COUNT];
+    long byteCount = 0;
+    for (int length = read(buffer); length >= 0; length = read(buffer)) {
+      output.write(buffer, 0, length);
+      byteCount += length;
+    }
+    return byteCount;
   }
 }

@@ -6,10 +6,8 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.javalin.http.Context;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 
@@ -59,7 +57,7 @@ public final class HttpCall {
    * when the handler returns. If the handler throws after bytes were sent, the connection is
    * aborted without the last chunk, so that no client takes the response for complete.
    */
-  public OutputStream openResponseBody(String mediaType) throws IOException {
+  public ResponseBody openResponseBody(String mediaType) throws IOException {
     if (context.protocol().equals("HTTP/1.0")) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
@@ -68,15 +66,8 @@ public final class HttpCall {
     context.contentType(mediaType);
     // Without this header, "Connection: close" would delimit the body by the end of the connection.
     context.header("Transfer-Encoding", "chunked");
-    return new FilterOutputStream(context.res().getOutputStream()) {
-      @Override
-      public void write(byte[] bytes, int offset, int length) throws IOException {
-        out.write(bytes, offset, length);
-      }
-
-      @Override
-      public void close() {}
-    };
+    return new ResponseBody(
+        ServletContextRequest.getServletContextRequest(context.req()).getHttpOutput());
   }
 
   void sendJson(Record response) throws IOException {

@@ -2,7 +2,9 @@ package io.fenceline.gateway.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.ResultApi;
+import io.fenceline.core.result.WindowResult;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.flows.CalendarRegistry;
@@ -10,11 +12,14 @@ import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
+import io.fenceline.gateway.table.ArrowWindowWriter;
+import io.fenceline.gateway.table.TableColumn;
 import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.Publication;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Serves published windows. Blobs are reached only through the gate's publications. */
@@ -61,18 +66,29 @@ public final class ResultRoutes implements RouteGroup {
     ResultSource source = sources.resolveSource(call, request.source());
     Stream<Publication> publications =
         reader.streamPublications(source, request.from(), request.to());
-    try (TableWriter writer =
-        TableWriter.openResponse(
-            call, request.format(), ResultTable.listColumns(source.columns()))) {
-      var table = new ResultTable(writer);
-      reader.readWindows(
-          source,
-          publications,
-          (blob, window) ->
-              table.addWindow(ResultTable.selectKeys(blob.readWindow(window), request.key())));
-      table.flushWindows();
-      writer.finishTable();
+    List<TableColumn> columns = ResultTable.listColumns(source.columns());
+    if (request.format() == TableFormat.ARROW) {
+      try (var writer =
+          new ArrowWindowWriter(columns, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
+        reader.readWindows(source, publications, selectKeys(request.key(), writer::addWindow));
+        writer.finishTable();
+      }
+    } else {
+      try (TableWriter writer = TableWriter.openResponse(call, request.format(), columns)) {
+        var table = new ResultTable(writer);
+        reader.readWindows(source, publications, selectKeys(request.key(), table::addWindow));
+        table.flushWindows();
+        writer.finishTable();
+      }
     }
+  }
+
+  private interface WindowSink {
+    void addWindow(WindowResult window) throws IOException;
+  }
+
+  private static WindowReader.WindowConsumer selectKeys(List<String> keys, WindowSink sink) {
+    return (blob, window) -> sink.addWindow(ResultTable.selectKeys(blob.readWindow(window), keys));
   }
 
   private void sendHashes(HttpCall call, ResultApi.HashesRequest request) throws IOException {

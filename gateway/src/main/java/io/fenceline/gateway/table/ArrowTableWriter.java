@@ -6,76 +6,48 @@ import io.fenceline.core.record.ValueColumn;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteOrder;
+import java.nio.channels.Channels;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.VarCharVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.ipc.ArrowStreamWriter;
-import org.apache.arrow.vector.types.FloatingPointPrecision;
-import org.apache.arrow.vector.types.TimeUnit;
-import org.apache.arrow.vector.types.pojo.ArrowType;
-import org.apache.arrow.vector.types.pojo.Field;
-import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Writes the Arrow IPC streaming format, uncompressed. */
 final class ArrowTableWriter implements TableWriter {
-  private final BufferAllocator allocator = new RootAllocator();
-  private final VectorSchemaRoot vectors;
-  private final ArrowStreamWriter writer;
+  private final ArrowStream stream;
 
   ArrowTableWriter(List<TableColumn> columns, OutputStream output) throws IOException {
-    var schema =
-        new Schema(
-            columns.stream()
-                .map(column -> Field.nullable(column.name(), toArrowType(column.kind())))
-                .toList());
-    vectors = VectorSchemaRoot.create(schema, allocator);
-    writer = new ArrowStreamWriter(vectors, null, output);
-    writer.start();
+    stream = new ArrowStream(columns, Channels.newChannel(output));
   }
 
   @Override
   public void writeBatch(TableBatch batch) throws IOException {
+    int rowCount = batch.rowCount();
     for (int index = 0; index < batch.columns().size(); index++) {
       ValueColumn cells = batch.columns().get(index);
       switch (cells.type()) {
-        case FLOAT64, INT64 ->
-            copyWords(cells, batch.rowCount(), (BaseFixedWidthVector) vectors.getVector(index));
-        case BOOLEAN -> copyBooleans(cells, batch.rowCount(), (BitVector) vectors.getVector(index));
-        case STRING ->
-            copyStrings(cells, batch.rowCount(), (VarCharVector) vectors.getVector(index));
+        case FLOAT64, INT64 -> copyWords(cells, rowCount, stream.reserveValues(index, rowCount));
+        case BOOLEAN ->
+            copyBooleans(cells, rowCount, (BitVector) stream.reserveValues(index, rowCount));
+        case STRING -> copyStrings(cells, rowCount, index);
       }
     }
-    vectors.setRowCount(batch.rowCount());
-    writer.writeBatch();
+    stream.writeBatch(rowCount);
   }
 
   @Override
   public void finishTable() throws IOException {
-    writer.end();
+    stream.writeEnd();
   }
 
   @Override
   public void close() {
-    vectors.close();
-    allocator.close();
+    stream.close();
   }
 
   private static void copyWords(ValueColumn cells, int rowCount, BaseFixedWidthVector vector) {
-    if (vector.getValueCapacity() < rowCount) {
-      vector.allocateNew(rowCount);
-    }
-    vector
-        .getDataBuffer()
-        .nioBuffer(0, rowCount * Long.BYTES)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asLongBuffer()
-        .put(cells.values(), 0, rowCount);
+    ArrowStream.viewBuffer(vector.getDataBuffer()).asLongBuffer().put(cells.values(), 0, rowCount);
     vector.getValidityBuffer().setBytes(0, encodeValidity(cells, rowCount));
   }
 
@@ -95,7 +67,7 @@ final class ArrowTableWriter implements TableWriter {
     }
   }
 
-  private static void copyStrings(ValueColumn cells, int rowCount, VarCharVector vector) {
+  private void copyStrings(ValueColumn cells, int rowCount, int columnIndex) {
     int[] offsets = new int[rowCount + 1];
     var bytes = new FastByteArrayOutputStream(Long.BYTES * rowCount);
     byte[][] encodedDictionary = new byte[cells.dictionary().length][];
@@ -109,27 +81,9 @@ final class ArrowTableWriter implements TableWriter {
       }
       offsets[row + 1] = bytes.length;
     }
-    if (vector.getValueCapacity() <= rowCount || vector.getByteCapacity() < bytes.length) {
-      vector.allocateNew(bytes.length, rowCount + 1);
-    }
-    vector
-        .getOffsetBuffer()
-        .nioBuffer(0, offsets.length * Integer.BYTES)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asIntBuffer()
-        .put(offsets);
+    VarCharVector vector = stream.reserveStrings(columnIndex, rowCount, bytes.length);
+    ArrowStream.viewBuffer(vector.getOffsetBuffer()).asIntBuffer().put(offsets);
     vector.getDataBuffer().setBytes(0, bytes.array, 0, bytes.length);
     vector.getValidityBuffer().setBytes(0, encodeValidity(cells, rowCount));
-    vector.setLastSet(rowCount - 1);
-  }
-
-  private static ArrowType toArrowType(TableColumn.Kind kind) {
-    return switch (kind) {
-      case TIMESTAMP -> new ArrowType.Timestamp(TimeUnit.NANOSECOND, "UTC");
-      case FLOAT64 -> new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE);
-      case INT64 -> new ArrowType.Int(Long.SIZE, true);
-      case BOOLEAN -> ArrowType.Bool.INSTANCE;
-      case STRING -> ArrowType.Utf8.INSTANCE;
-    };
   }
 }
