@@ -8,6 +8,7 @@ import pytest
 from local_cluster import wait_until
 
 import fenceline
+from fenceline.flow_source import load_flow
 
 
 def test_results_use_only_what_was_known(run):
@@ -51,6 +52,29 @@ def test_flow_file_with_nested_includes_has_the_same_id(client, flow, run, snaps
     assert client.check_flow(flow)["flow_id"] == replay.status.flow_id
     assert replay.status.computed_window_count == 3
     assert replay.get_hashes() == run.get_hashes()
+
+
+@pytest.mark.parametrize(
+    ("line", "file_name"),
+    [
+        ('\t\ufeffinclude\r"./a b.flow" # include "other.flow"\r', "a b.flow"),
+        ('include"x/../\\"é\\".flow"', '"é".flow'),
+        ('include ".flow"', ".flow"),
+    ],
+)
+def test_includes_follow_the_compiler_syntax(client, flow, snapshot, tmp_path, line, file_name):
+    (tmp_path / "main.flow").write_bytes(f"flow total\n{line}\n".encode())
+    (tmp_path / file_name).write_text(flow.replace("flow total", ""))
+
+    checked = client.check_flow(tmp_path / "main.flow")
+
+    assert checked["flow_id"] == client.check_flow(flow)["flow_id"]
+
+
+def test_absolute_include_is_not_uploaded(tmp_path):
+    (tmp_path / "private.flow").write_text("let x = 1")
+
+    assert load_flow(f'flow a\ninclude "{tmp_path}/private.flow"')["includes"] == {}
 
 
 def test_provenance_shows_the_unseen_revision(run):

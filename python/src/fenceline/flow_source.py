@@ -11,7 +11,11 @@ from fenceline.encoding import Json
 Flow: TypeAlias = str | os.PathLike[str]
 """A flow's text, which has several lines, or the path of its file."""
 
-_INCLUDE_PATTERN = re.compile(r'^\s*include\s*"([^"\n]+\.flow)"', re.MULTILINE)
+# The paths that the compiler accepts. It resolves the includes again in the uploaded texts, so a
+# file that this pattern missed would be a compile error, and never a different flow.
+_INCLUDE_PATTERN = re.compile(
+    r'^[\s\ufeff]*include[ \t\r\f\ufeff]*"(?!/)((?:\\"|[^"\\:\x00-\x1f])*\.flow)"', re.MULTILINE
+)
 
 
 def load_flow(flow: Flow) -> Json:
@@ -20,7 +24,7 @@ def load_flow(flow: Flow) -> Json:
         file, text = Path("flow"), flow
     else:
         file = Path(flow)
-        text = file.read_text(encoding="utf-8-sig")
+        text = _read_source(file)
     return {"text": text, "file_name": str(file), "includes": _read_includes(file.parent, text)}
 
 
@@ -30,9 +34,15 @@ def _read_includes(directory: Path, flow_text: str) -> dict[str, str]:
     pending = [("", flow_text)]
     while pending:
         including_path, text = pending.pop()
-        for name in _INCLUDE_PATTERN.findall(text):
+        for literal in _INCLUDE_PATTERN.findall(text):
+            name = literal.replace('\\"', '"')
             path = posixpath.normpath(posixpath.join(posixpath.dirname(including_path), name))
             if path not in includes and (directory / path).is_file():
-                includes[path] = (directory / path).read_text(encoding="utf-8-sig")
+                includes[path] = _read_source(directory / path)
                 pending.append((path, includes[path]))
     return includes
+
+
+def _read_source(file: Path) -> str:
+    """Keep carriage returns, which the compiler reads as spaces and text mode as line breaks."""
+    return file.read_bytes().decode("utf-8-sig")
