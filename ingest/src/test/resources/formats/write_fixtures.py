@@ -29,7 +29,7 @@ def build_table(unit: str, times: list[datetime]) -> pa.Table:
 
 
 def build_long_table() -> pa.Table:
-    """Return rows with scattered nulls, pages of nulls only, and strings that overflow a dictionary."""
+    """Return rows with scattered nulls, all-null pages and strings that overflow a dictionary."""
     rows = range(300)
 
     def list_values(get_value: Callable[[int], object]) -> list[object]:
@@ -67,7 +67,11 @@ def write_page_fixtures() -> None:
         "dictionary": {"dictionary_pagesize_limit": 300, "write_page_checksum": True},
         "plain": {"use_dictionary": False, "use_deprecated_int96_timestamps": True},
         "version-2": {"data_page_version": "2.0", "compression": "none"},
-        "delta": {"data_page_version": "2.0", "use_dictionary": False, "column_encoding": encodings},
+        "delta": {
+            "data_page_version": "2.0",
+            "use_dictionary": False,
+            "column_encoding": encodings,
+        },
     }
     for name, options in options_by_name.items():
         pq.write_table(

@@ -13,7 +13,6 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
@@ -113,16 +112,16 @@ final class TimeConverter {
   }
 
   private long parseTime(String text) {
-    TemporalAccessor fields = formatter == null ? null : tryParse(formatter, text);
+    TemporalAccessor fields = formatter == null ? null : TimeFormats.tryParse(formatter, text);
     if (fields != null) {
       return resolveFields(fields);
     }
     if (text.indexOf('-') <= 0 && EPOCH_NUMBER.matcher(text).matches()) {
       return parseEpochNumber(text);
     }
-    fields = tryParse(TimeFormats.ISO, text);
+    fields = IsoTimeParser.parseText(text);
     if (fields == null) {
-      fields = tryParse(TimeFormats.ISO, TimeFormats.normalizeIsoText(text));
+      fields = TimeFormats.parseIso(text);
     }
     // Beside --time-format, only a complete ISO time cannot be a misspelling of that format.
     if (fields != null && (pattern == null || fields.query(TemporalQueries.zone()) != null)) {
@@ -133,14 +132,6 @@ final class TimeConverter {
             ? "is not a valid time in --time-format '%s'".formatted(pattern)
             : "is not a valid ISO-8601 time, such as 2024-01-02T14:30:00Z. Describe any other"
                 + " format, as in --time-format '%d/%m/%Y %H:%M'");
-  }
-
-  private static @Nullable TemporalAccessor tryParse(DateTimeFormatter formatter, String text) {
-    try {
-      return formatter.parse(text);
-    } catch (DateTimeParseException e) {
-      return null;
-    }
   }
 
   private long parseEpochNumber(String text) {

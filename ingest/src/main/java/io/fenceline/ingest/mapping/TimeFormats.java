@@ -4,15 +4,18 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The formatters of text times. All are strict: 30 February is an error. */
 final class TimeFormats {
   /** ISO-8601 with {@code T} or a space, or a date alone. The offset is optional. */
-  static final DateTimeFormatter ISO =
+  private static final DateTimeFormatter ISO =
       buildFormatter(
           new DateTimeFormatterBuilder()
               .parseCaseInsensitive()
@@ -28,8 +31,21 @@ final class TimeFormats {
 
   private TimeFormats() {}
 
+  static @Nullable TemporalAccessor parseIso(String text) {
+    TemporalAccessor fields = tryParse(ISO, text);
+    return fields != null ? fields : tryParse(ISO, normalizeIsoText(text));
+  }
+
+  static @Nullable TemporalAccessor tryParse(DateTimeFormatter formatter, String text) {
+    try {
+      return formatter.parse(text);
+    } catch (DateTimeParseException e) {
+      return null;
+    }
+  }
+
   /** Rewrites the unambiguous spellings that {@link #ISO} lacks: 2024/01/02, +0100 and UTC. */
-  static String normalizeIsoText(String text) {
+  private static String normalizeIsoText(String text) {
     String withOffset = UTC_SUFFIX.matcher(text.strip().replace('/', '-')).replaceFirst("Z");
     return COMPACT_OFFSET.matcher(withOffset).replaceFirst("$1:$2");
   }

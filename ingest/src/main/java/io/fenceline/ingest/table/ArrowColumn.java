@@ -1,11 +1,15 @@
 package io.fenceline.ingest.table;
 
+import io.fenceline.core.record.ColumnType;
 import java.math.BigDecimal;
+import java.nio.ByteOrder;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.DateDayVector;
@@ -22,8 +26,10 @@ import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
  * A range of an Arrow vector, with its dictionary resolved.
  *
  * @param indexes maps a row of the range to its index in {@code values}
+ * @param firstIndex present if the indexes are consecutive
  */
-record ArrowColumn(FieldVector values, IntUnaryOperator indexes, CellEncoder encoder) {
+record ArrowColumn(
+    FieldVector values, IntUnaryOperator indexes, OptionalInt firstIndex, CellEncoder encoder) {
 
   private static final int MAX_STRING_BYTE_COUNT = 16 << 20;
 
@@ -39,12 +45,22 @@ record ArrowColumn(FieldVector values, IntUnaryOperator indexes, CellEncoder enc
     IntUnaryOperator indexes =
         encoding == null
             ? row -> offset + row
-            : row -> Math.toIntExact(((BaseIntVector) vector).getValueAsLong(offset + row));
+            : row ->
+                (int)
+                    Objects.checkIndex(
+                        ((BaseIntVector) vector).getValueAsLong(offset + row),
+                        values.getValueCount());
     boolean[] nulls =
-        CellEncoder.findNulls(
-            rowCount, row -> vector.isNull(offset + row) || values.isNull(indexes.applyAsInt(row)));
+        values.getNullCount() == 0 && vector.getNullCount() == 0
+            ? null
+            : CellEncoder.findNulls(
+                rowCount,
+                row -> vector.isNull(offset + row) || values.isNull(indexes.applyAsInt(row)));
     return new ArrowColumn(
-        values, indexes, new CellEncoder(vector.getName(), rowCount, nulls, locator));
+        values,
+        indexes,
+        encoding == null ? OptionalInt.of(offset) : OptionalInt.empty(),
+        new CellEncoder(vector.getName(), rowCount, nulls, locator));
   }
 
   SourceColumn decodeColumn(SourceFile file) {
@@ -54,8 +70,12 @@ record ArrowColumn(FieldVector values, IntUnaryOperator indexes, CellEncoder enc
           encoder.encodeIntegers(
               collectValues(((BaseIntVector) values)::getValueAsLong), !integer.getIsSigned());
       case ArrowType.FloatingPoint _ ->
-          encoder.encodeFloats(
-              row -> ((FloatingPointVector) values).getValueAsDouble(indexes.applyAsInt(row)));
+          SourceColumn.Typed.of(
+              ColumnType.FLOAT64,
+              collectValues(index ->
+                  Double.doubleToRawLongBits(
+                      ((FloatingPointVector) values).getValueAsDouble(index))),
+              encoder.nulls());
       case ArrowType.Decimal _ ->
           encoder.encodeFloats(
               row -> ((BigDecimal) values.getObject(indexes.applyAsInt(row))).doubleValue());
@@ -76,7 +96,20 @@ record ArrowColumn(FieldVector values, IntUnaryOperator indexes, CellEncoder enc
     };
   }
 
+  /** {@code getValue} must return the stored bits if the vector's values have 64. */
   private long[] collectValues(IntToLongFunction getValue) {
+    if (firstIndex.isPresent()
+        && values instanceof BaseFixedWidthVector vector
+        && vector.getTypeWidth() == Long.BYTES) {
+      long[] words = new long[encoder.rowCount()];
+      vector
+          .getDataBuffer()
+          .nioBuffer((long) Long.BYTES * firstIndex.getAsInt(), Long.BYTES * words.length)
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .asLongBuffer()
+          .get(words);
+      return words;
+    }
     return encoder.collectValues(row -> getValue.applyAsLong(indexes.applyAsInt(row)));
   }
 

@@ -55,14 +55,12 @@ final class BoundedArrowReaders {
     return new ArrowFileReader(channel, ALLOCATOR, CODECS) {
       @Override
       protected void loadRecordBatch(ArrowRecordBatch batch) {
-        checkBufferCounts(batch);
-        super.loadRecordBatch(batch);
+        super.loadRecordBatch(requireValidBatch(batch));
       }
 
       @Override
       protected void loadDictionary(ArrowDictionaryBatch batch) {
-        checkBufferCounts(batch.getDictionary());
-        super.loadDictionary(batch);
+        super.loadDictionary(requireValidDictionary(batch));
       }
     };
   }
@@ -73,24 +71,28 @@ final class BoundedArrowReaders {
     return new ArrowStreamReader(messages, ALLOCATOR, CODECS) {
       @Override
       protected void loadRecordBatch(ArrowRecordBatch batch) {
-        checkBufferCounts(batch);
-        super.loadRecordBatch(batch);
+        super.loadRecordBatch(requireValidBatch(batch));
       }
 
       @Override
       protected void loadDictionary(ArrowDictionaryBatch batch) {
-        checkBufferCounts(batch.getDictionary());
-        super.loadDictionary(batch);
+        super.loadDictionary(requireValidDictionary(batch));
       }
     };
   }
 
-  private static void checkBufferCounts(ArrowRecordBatch batch) {
+  private static ArrowDictionaryBatch requireValidDictionary(ArrowDictionaryBatch batch) {
+    requireValidBatch(batch.getDictionary());
+    return batch;
+  }
+
+  private static ArrowRecordBatch requireValidBatch(ArrowRecordBatch batch) {
     List<Long> counts = requireNonNullElse(batch.getVariadicBufferCounts(), List.of());
     if (counts.stream().anyMatch(count -> count < 0 || count > batch.getBuffers().size())) {
       batch.close();
       throw new IllegalArgumentException("a batch has the invalid buffer counts " + counts);
     }
+    return batch;
   }
 
   /** Checks the 4-byte length that precedes each message's metadata. */

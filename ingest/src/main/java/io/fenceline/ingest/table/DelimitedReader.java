@@ -3,6 +3,7 @@ package io.fenceline.ingest.table;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.FencelineException;
 import java.io.IOException;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -55,23 +56,25 @@ final class DelimitedReader implements FormatReader {
   }
 
   private void addRow(TextChunkBuilder chunk) {
-    List<String> fields = rows.getFields();
+    int fieldCount = rows.getFieldCount();
     int columnCount = header.names().size();
-    if (fields.size() < columnCount || rows.getNonEmptyWidth() > columnCount) {
+    if (fieldCount < columnCount || rows.getNonEmptyWidth() > columnCount) {
       String detail =
-          fields.size() < columnCount
-              ? "column '%s' is missing".formatted(header.names().get(fields.size()))
+          fieldCount < columnCount
+              ? "column '%s' is missing".formatted(header.names().get(fieldCount))
               : "quote values that contain '%s'".formatted(header.delimiter());
       throw file.createLineError(
           rows.getLineNumber(),
           "the row has %d fields, but the header has %d; %s"
-              .formatted(fields.size(), columnCount, detail));
+              .formatted(fieldCount, columnCount, detail));
     }
     chunk.addRow(rows.getLineNumber());
     for (int index = 0; index < columnCount; index++) {
-      String text = fields.get(index);
+      CharBuffer text = rows.getField(index);
       boolean isLiteral =
-          rows.isQuoted(index) && !header.isQuoted() && text.indexOf(header.delimiter()) < 0;
+          rows.isQuoted(index)
+              && !header.isQuoted()
+              && text.toString().indexOf(header.delimiter()) < 0;
       if (isLiteral || !text.isEmpty()) {
         chunk.setCell(index, text, isLiteral);
       }
@@ -107,7 +110,9 @@ final class DelimitedReader implements FormatReader {
 
   private static Header createHeader(DelimitedRows rows, char delimiter, ReadOptions options) {
     List<String> names =
-        rows.getFields().stream().limit(rows.getNonEmptyWidth()).map(String::strip).toList();
+        IntStream.range(0, rows.getNonEmptyWidth())
+            .mapToObj(index -> rows.getField(index).toString().strip())
+            .toList();
     return new Header(
         delimiter,
         rows.getLineNumber(),

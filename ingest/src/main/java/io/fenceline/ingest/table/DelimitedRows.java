@@ -6,13 +6,14 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CloseableIterator;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import it.unimi.dsi.fastutil.chars.CharArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.CharBuffer;
 import java.nio.charset.Charset;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import org.apache.commons.io.input.SequenceReader;
 
 /** A cursor over the non-blank rows of delimited text. Unquoted fields are trimmed. */
@@ -21,11 +22,12 @@ final class DelimitedRows implements Closeable {
    * A last row that this class appends. The parser reads an unclosed quote as one field up to the
    * end of the file, which shows in the marker's absence.
    */
-  private static final String END_MARKER = "\uFFFF";
+  private static final char END_MARKER = '\uFFFF';
 
   private final SourceFile file;
   private final CloseableIterator<Boolean> parser;
-  private final List<String> fields = new ArrayList<>();
+  private final CharArrayList characters = new CharArrayList();
+  private final IntArrayList fieldEnds = new IntArrayList();
   private final BitSet quotedFields = new BitSet();
   private long lineNumber;
   private int nonEmptyWidth;
@@ -50,8 +52,8 @@ final class DelimitedRows implements Closeable {
     try {
       while (!isAtEnd) {
         boolean hasContent = parser.next();
-        isAtEnd = fields.getLast().endsWith(END_MARKER);
-        if (isAtEnd && (!fields.equals(List.of(END_MARKER)) || parser.hasNext())) {
+        isAtEnd = endsWithMarker(getField(getFieldCount() - 1));
+        if (isAtEnd && (getFieldCount() > 1 || characters.size() > 1 || parser.hasNext())) {
           throw file.createLineError(lineNumber, "malformed row: a quote is never closed");
         }
         if (hasContent && !isAtEnd) {
@@ -65,9 +67,14 @@ final class DelimitedRows implements Closeable {
     }
   }
 
-  /** Returns the current row's fields, in a list that the next row reuses. */
-  List<String> getFields() {
-    return fields;
+  int getFieldCount() {
+    return fieldEnds.size();
+  }
+
+  /** Returns a view of a field, which the next row overwrites. */
+  CharBuffer getField(int fieldIndex) {
+    int start = fieldIndex == 0 ? 0 : fieldEnds.getInt(fieldIndex - 1);
+    return CharBuffer.wrap(characters.elements(), start, fieldEnds.getInt(fieldIndex) - start);
   }
 
   boolean isQuoted(int fieldIndex) {
@@ -88,26 +95,37 @@ final class DelimitedRows implements Closeable {
     parser.close();
   }
 
+  private static boolean endsWithMarker(CharBuffer field) {
+    return field.hasRemaining() && field.get(field.limit() - 1) == END_MARKER;
+  }
+
   /** Fills the cursor's fields. The parsed record is whether the row has content. */
   private final class FieldHandler extends AbstractBaseCsvCallbackHandler<Boolean> {
     @Override
     protected void handleBegin(long startingLineNumber) {
       lineNumber = startingLineNumber;
       nonEmptyWidth = 0;
-      fields.clear();
+      characters.clear();
+      fieldEnds.clear();
       quotedFields.clear();
     }
 
     @Override
     protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
-      String text = new String(buffer, offset, length);
+      int start = offset;
+      int end = offset + length;
       if (isQuoted) {
         quotedFields.set(index);
-      } else {
-        text = text.strip();
       }
-      fields.add(text);
-      if (!text.isEmpty()) {
+      while (!isQuoted && start < end && Character.isWhitespace(buffer[start])) {
+        start++;
+      }
+      while (!isQuoted && start < end && Character.isWhitespace(buffer[end - 1])) {
+        end--;
+      }
+      characters.addElements(characters.size(), buffer, start, end - start);
+      fieldEnds.add(characters.size());
+      if (start < end) {
         nonEmptyWidth = index + 1;
       }
     }
