@@ -28,7 +28,15 @@ public final class ImportApi {
               CompactResult.class)
           .withReadTimeout(Duration.ofHours(1));
 
+  /** The unit in which the gateway stores and hashes a file. File ids depend on it. */
+  public static final int BLOCK_BYTE_COUNT = 4 << 20;
+
   private ImportApi() {}
+
+  /** Returns where a file that is sent tail first starts: at its last full block, or else at 0. */
+  public static long findTailOffset(long byteCount) {
+    return Math.max(0, byteCount / BLOCK_BYTE_COUNT - 1) * BLOCK_BYTE_COUNT;
+  }
 
   public record CompactRequest(String dataset) {}
 
@@ -46,6 +54,8 @@ public final class ImportApi {
    *
    * @param fileName names a single file, for errors and {@code key_from_filename}
    * @param knownDelay a duration such as {@code 15m}, for files without known times
+   * @param tailFirstByteCount the size of a single file whose bytes from {@link #findTailOffset} on
+   *     precede the others. With its footer, the gateway can decode the file while it arrives
    */
   public record ImportRequest(
       String dataset,
@@ -54,7 +64,25 @@ public final class ImportApi {
       @Nullable ReadOptions options,
       @Nullable String knownDelay,
       @Nullable Repeats repeats,
-      boolean backfill) {
+      boolean backfill,
+      @Nullable Long tailFirstByteCount) {
+
+    /** Creates the request for files that are sent in order. */
+    public ImportRequest(
+        String dataset,
+        @Nullable String fileName,
+        boolean bundle,
+        @Nullable ReadOptions options,
+        @Nullable String knownDelay,
+        @Nullable Repeats repeats,
+        boolean backfill) {
+      this(dataset, fileName, bundle, options, knownDelay, repeats, backfill, null);
+    }
+
+    ImportRequest withTailFirstFile(String name, long byteCount) {
+      return new ImportRequest(
+          dataset, name, false, options, knownDelay, repeats, backfill, byteCount);
+    }
 
     /** Creates the request for a bundle of files with the default column names. */
     public static ImportRequest of(String dataset) {

@@ -10,15 +10,17 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
 /** Uploads local files for import. Thread-safe. */
 public final class ImportClient {
-  private static final int BUFFER_BYTE_COUNT = 1 << 20;
+  private static final int BUFFER_BYTE_COUNT = 128 << 10;
+  private static final long MIN_TAIL_FIRST_BYTE_COUNT = 16 << 20;
 
   private final GatewayConnection connection;
 
@@ -32,6 +34,14 @@ public final class ImportClient {
       throw new IllegalArgumentException("request.bundle must be true");
     }
     files.forEach(ImportClient::requireReadableFile);
+    long byteCount = files.size() == 1 ? files.getFirst().toFile().length() : 0;
+    if (byteCount >= MIN_TAIL_FIRST_BYTE_COUNT) {
+      Path file = files.getFirst();
+      return connection.upload(
+          ImportApi.IMPORT,
+          request.withTailFirstFile(file.toString(), byteCount),
+          output -> writeFile(file, byteCount, ImportApi.findTailOffset(byteCount), output));
+    }
     return connection.upload(
         ImportApi.IMPORT,
         request,
@@ -51,20 +61,30 @@ public final class ImportClient {
   }
 
   private static void writeEntry(Path file, OutputStream output) throws IOException {
-    long remainingCount = Files.size(file);
-    String header = Codec.toJson(new BundleEntry(file.toString(), remainingCount));
+    long byteCount = Files.size(file);
+    String header = Codec.toJson(new BundleEntry(file.toString(), byteCount));
     output.write((header + "\n").getBytes(UTF_8));
-    byte[] buffer = new byte[(int) Math.min(BUFFER_BYTE_COUNT, remainingCount)];
-    try (InputStream input = Files.newInputStream(file)) {
-      while (remainingCount > 0) {
-        int count = input.read(buffer, 0, (int) Math.min(buffer.length, remainingCount));
-        if (count < 0) {
+    writeFile(file, byteCount, 0, output);
+  }
+
+  /** Writes the bytes from {@code startOffset} on, and then those before it. */
+  private static void writeFile(Path file, long byteCount, long startOffset, OutputStream output)
+      throws IOException {
+    byte[] buffer = new byte[(int) Math.min(BUFFER_BYTE_COUNT, byteCount)];
+    try (FileChannel input = FileChannel.open(file)) {
+      long sentCount = 0;
+      while (sentCount < byteCount) {
+        int maxLength = (int) Math.min(buffer.length, byteCount - sentCount);
+        int length =
+            input.read(
+                ByteBuffer.wrap(buffer, 0, maxLength), (startOffset + sentCount) % byteCount);
+        if (length < 0) {
           break;
         }
-        output.write(buffer, 0, count);
-        remainingCount -= count;
+        output.write(buffer, 0, length);
+        sentCount += length;
       }
-      if (remainingCount > 0 || input.read() >= 0) {
+      if (sentCount < byteCount || input.size() != byteCount) {
         throw new FencelineException(ErrorCode.INVALID_INPUT, file + " changed during its upload");
       }
     }

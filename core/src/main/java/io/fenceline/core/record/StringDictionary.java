@@ -1,5 +1,6 @@
 package io.fenceline.core.record;
 
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ public final class StringDictionary {
   }
 
   public StringDictionary(int expectedSize) {
-    codes = new Object2IntOpenHashMap<>(expectedSize);
+    codes = new Object2IntOpenHashMap<>(expectedSize, Hash.FAST_LOAD_FACTOR);
     strings = new ArrayList<>(expectedSize);
   }
 

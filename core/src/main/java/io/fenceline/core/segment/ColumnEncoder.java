@@ -17,25 +17,31 @@ final class ColumnEncoder {
   /**
    * Encodes {@code column} with its rows in {@code order}.
    *
-   * @param values the column's values in that order; overwritten
+   * @param buffer working memory of one element a row
    */
-  static List<MemorySegment> encode(ValueColumn column, int[] order, long[] values) {
+  static List<MemorySegment> encode(ValueColumn column, int[] order, long[] buffer) {
     boolean[] nullFlags = column.nulls();
     BitSet nulls = nullFlags == null ? new BitSet() : gatherFlags(nullFlags, order);
-    // Null rows repeat a value of the column, so that they do not widen its codes.
-    int firstValueRow = nulls.nextClearBit(0);
-    boolean hasValues = firstValueRow < values.length;
-    long filler = hasValues ? values[firstValueRow] : 0;
-    nulls.stream().forEach(row -> values[row] = filler);
-
-    double scale = column.type() == ColumnType.FLOAT64 ? convertToDecimals(values) : 1;
-    String[] dictionary =
-        column.type() == ColumnType.STRING && hasValues
-            ? compactDictionary(column.dictionary(), values)
-            : new String[0];
+    int firstValuePosition = nulls.nextClearBit(0);
+    boolean hasValues = firstValuePosition < order.length;
+    long[] values = column.values();
+    if (nullFlags != null && !nulls.isEmpty()) {
+      // Null rows repeat a value of the column, so that they do not widen its codes.
+      replaceNulls(values, nullFlags, hasValues ? values[order[firstValuePosition]] : 0, buffer);
+      values = buffer;
+    }
+    double scale = column.type() == ColumnType.FLOAT64 ? findScale(values, order.length) : 1;
+    String[] dictionary = {};
+    if (column.type() == ColumnType.FLOAT64 && scale != SegmentColumn.RAW_BITS_SCALE) {
+      scaleValues(values, scale, buffer);
+      values = buffer;
+    } else if (column.type() == ColumnType.STRING && hasValues) {
+      dictionary = compactDictionary(column.dictionary(), values, order, buffer);
+      values = buffer;
+    }
     return List.of(
         MemorySegment.ofArray(new double[] {scale}),
-        PackedLongsEncoder.encodeForScans(values),
+        PackedLongsEncoder.encodeForScans(values, order),
         Bitmap.encode(nulls).memory(),
         StringTable.encode(dictionary).memory());
   }
@@ -50,14 +56,17 @@ final class ColumnEncoder {
     return rows;
   }
 
-  /**
-   * If every value is exactly an integer divided by one power of ten, replaces {@code bits} by the
-   * integers and returns that power. Otherwise leaves them unchanged.
-   */
-  private static double convertToDecimals(long[] bits) {
+  private static void replaceNulls(long[] values, boolean[] nulls, long filler, long[] target) {
+    for (int row = 0; row < target.length; row++) {
+      target[row] = nulls[row] ? filler : values[row];
+    }
+  }
+
+  /** Returns the least power of ten, if any, such that each value is an integer divided by it. */
+  private static double findScale(long[] bits, int rowCount) {
     double scale = 1;
     int row = 0;
-    while (row < bits.length) {
+    while (row < rowCount) {
       if (Double.doubleToRawLongBits(scaleValue(bits[row], scale) / scale) == bits[row]) {
         row++;
       } else if (scale < MAX_SCALE) {
@@ -67,27 +76,31 @@ final class ColumnEncoder {
         return SegmentColumn.RAW_BITS_SCALE;
       }
     }
-    for (int index = 0; index < bits.length; index++) {
-      bits[index] = scaleValue(bits[index], scale);
-    }
     return scale;
+  }
+
+  private static void scaleValues(long[] bits, double scale, long[] target) {
+    for (int row = 0; row < target.length; row++) {
+      target[row] = scaleValue(bits[row], scale);
+    }
   }
 
   private static long scaleValue(long bits, double scale) {
     return (long) Math.rint(Double.longBitsToDouble(bits) * scale);
   }
 
-  /** Drops unused and repeated entries, and renumbers {@code codes}. */
-  private static String[] compactDictionary(String[] dictionary, long[] codes) {
+  /** Drops unused and repeated entries, and writes the new codes to {@code target}. */
+  private static String[] compactDictionary(
+      String[] dictionary, long[] codes, int[] order, long[] target) {
     var compacted = new StringDictionary();
     int[] newCodes = new int[dictionary.length];
     Arrays.fill(newCodes, -1);
-    for (int row = 0; row < codes.length; row++) {
+    for (int row : order) {
       int code = (int) codes[row];
       if (newCodes[code] < 0) {
         newCodes[code] = compacted.intern(dictionary[code]);
       }
-      codes[row] = newCodes[code];
+      target[row] = newCodes[code];
     }
     return compacted.toArray();
   }

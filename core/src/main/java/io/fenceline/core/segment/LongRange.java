@@ -1,10 +1,10 @@
 package io.fenceline.core.segment;
 
 /** The least and the greatest of some values. */
-record LongRange(long min, long max) {
+public record LongRange(long min, long max) {
 
   /** Returns the range of the non-empty slice [fromIndex, toIndex) of {@code values}. */
-  static LongRange of(long[] values, int fromIndex, int toIndex) {
+  public static LongRange of(long[] values, int fromIndex, int toIndex) {
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
     for (int index = fromIndex; index < toIndex; index++) {

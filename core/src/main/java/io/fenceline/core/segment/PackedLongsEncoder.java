@@ -13,32 +13,36 @@ public final class PackedLongsEncoder {
 
   private static final int MAX_UNWIDENED_BIT_WIDTH = 5;
   private static final int SAMPLE_STRIDE = 31;
+  private static final int BLOCK_ROW_COUNT = 16 * Long.SIZE;
 
   private final long[] values;
+  private final int[] order;
   private final long base;
   private final ExactDivisor multiplier;
 
   /** The least valid bit width that needs no exceptions. */
   private final int fullWidth;
 
-  private PackedLongsEncoder(long[] values) {
+  private PackedLongsEncoder(long[] values, int[] order) {
     this.values = values;
-    LongRange range = LongRange.of(values, 0, values.length);
+    this.order = order;
+    LongRange range = LongRange.of(values, 0, order.length);
     base = range.min();
-    multiplier = range.getSpan() == 0 ? ExactDivisor.of(1) : findCommonDivisor(values, range);
+    multiplier =
+        range.getSpan() == 0 ? ExactDivisor.of(1) : findCommonDivisor(values, order.length, range);
     int bitLength = getBitLength(multiplier.divideExactly(range.getSpan()));
     fullWidth = bitLength > MAX_UNALIGNED_BIT_WIDTH ? Long.SIZE : bitLength;
   }
 
-  /** Encodes at least one value. */
-  public static MemorySegment encode(long[] values) {
-    var encoder = new PackedLongsEncoder(values);
+  /** Encodes the first values in {@code order}, a non-empty permutation of their indexes. */
+  public static MemorySegment encode(long[] values, int[] order) {
+    var encoder = new PackedLongsEncoder(values, order);
     return encoder.writeSection(encoder.chooseBitWidth());
   }
 
   /** As {@link #encode}, but widens codes to 16 or 32 bits, which decode several times faster. */
-  static MemorySegment encodeForScans(long[] values) {
-    var encoder = new PackedLongsEncoder(values);
+  static MemorySegment encodeForScans(long[] values, int[] order) {
+    var encoder = new PackedLongsEncoder(values, order);
     return encoder.writeSection(encoder.chooseScanBitWidth());
   }
 
@@ -46,18 +50,14 @@ public final class PackedLongsEncoder {
     return Long.SIZE - Long.numberOfLeadingZeros(unsignedValue);
   }
 
-  private static ExactDivisor findCommonDivisor(long[] values, LongRange range) {
+  private static ExactDivisor findCommonDivisor(long[] values, int count, LongRange range) {
     ExactDivisor divisor = ExactDivisor.of(range.getSpan());
-    for (int row = 0; row < values.length && divisor.value() != 1; row++) {
+    for (int row = 0; row < count && divisor.value() != 1; row++) {
       if (!divisor.isFactorOf(values[row] - range.min())) {
         divisor = divisor.findCommonDivisor(values[row] - range.min());
       }
     }
     return divisor;
-  }
-
-  private long computeCode(int row) {
-    return multiplier.divideExactly(values[row] - base);
   }
 
   private int chooseScanBitWidth() {
@@ -70,10 +70,10 @@ public final class PackedLongsEncoder {
   /** Returns the full width, unless exceptions save a quarter of it on a sample of the codes. */
   private int chooseBitWidth() {
     int[] countByLength = new int[65];
-    for (int row = 0; row < values.length; row += SAMPLE_STRIDE) {
-      countByLength[getBitLength(computeCode(row))]++;
+    for (int row = 0; row < order.length; row += SAMPLE_STRIDE) {
+      countByLength[getBitLength(multiplier.divideExactly(values[order[row]] - base))]++;
     }
-    long sampleCount = Math.ceilDiv(values.length, SAMPLE_STRIDE);
+    long sampleCount = Math.ceilDiv(order.length, SAMPLE_STRIDE);
     int bestWidth = fullWidth;
     long bestCost = sampleCount * fullWidth * 3 / 4;
     long exceptionCount = 1; // The sample may have missed the exceptions.
@@ -89,39 +89,70 @@ public final class PackedLongsEncoder {
   }
 
   private MemorySegment writeSection(int bitWidth) {
-    var prefix = LongArrayList.of(base, multiplier.value(), bitWidth, 0);
-    if (bitWidth < fullWidth) {
-      addExceptions(bitWidth, prefix);
-      prefix.set(3, (prefix.size() - PackedLongs.HEADER_WORDS) / 2);
-    }
     // Two more words than the full ones, so that an 8-byte load at the last code is in bounds.
-    long[] words = new long[prefix.size() + (int) ((long) values.length * bitWidth / 64) + 2];
-    prefix.toArray(words);
+    int codeWordCount = (int) ((long) order.length * bitWidth / Long.SIZE) + 2;
+    long[] words = new long[PackedLongs.HEADER_WORDS + codeWordCount];
+    var prefix = LongArrayList.of(base, multiplier.value(), bitWidth, 0);
     if (bitWidth > 0) {
-      packCodes(bitWidth, words, prefix.size());
+      packCodes(bitWidth, words, prefix);
     }
-    return MemorySegment.ofArray(words);
+    if (prefix.size() > PackedLongs.HEADER_WORDS) {
+      prefix.set(3, (prefix.size() - PackedLongs.HEADER_WORDS) / 2);
+      long[] codeWords = words;
+      words = new long[prefix.size() + codeWordCount];
+      System.arraycopy(codeWords, PackedLongs.HEADER_WORDS, words, prefix.size(), codeWordCount);
+    }
+    return MemorySegment.ofArray(prefix.toArray(words));
   }
 
-  private void addExceptions(int bitWidth, LongArrayList words) {
-    for (int row = 0; row < values.length; row++) {
-      if (computeCode(row) >>> bitWidth != 0) {
-        words.add(row);
-        words.add(values[row]);
+  /** Works in blocks that stay in the CPU's cache. Each block starts at a word's first bit. */
+  private void packCodes(int bitWidth, long[] words, LongArrayList exceptions) {
+    long[] codes = new long[Math.min(order.length, BLOCK_ROW_COUNT)];
+    for (int fromRow = 0; fromRow < order.length; fromRow += BLOCK_ROW_COUNT) {
+      int rowCount = Math.min(order.length - fromRow, BLOCK_ROW_COUNT);
+      gatherOffsets(fromRow, rowCount, codes);
+      if (multiplier.value() != 1) {
+        divideOffsets(rowCount, codes);
+      }
+      if (bitWidth < fullWidth) {
+        extractExceptions(fromRow, rowCount, codes, bitWidth, exceptions);
+      }
+      int firstWord = PackedLongs.HEADER_WORDS + fromRow / Long.SIZE * bitWidth;
+      packBlock(codes, rowCount, bitWidth, words, firstWord);
+    }
+  }
+
+  /** Does nothing else in its loop, so that many cache misses overlap. */
+  private void gatherOffsets(int fromRow, int rowCount, long[] offsets) {
+    for (int index = 0; index < rowCount; index++) {
+      offsets[index] = values[order[fromRow + index]] - base;
+    }
+  }
+
+  private void divideOffsets(int rowCount, long[] offsets) {
+    for (int index = 0; index < rowCount; index++) {
+      offsets[index] = multiplier.divideExactly(offsets[index]);
+    }
+  }
+
+  private void extractExceptions(
+      int fromRow, int rowCount, long[] codes, int bitWidth, LongArrayList exceptions) {
+    for (int index = 0; index < rowCount; index++) {
+      if (codes[index] >>> bitWidth != 0) {
+        exceptions.add(fromRow + (long) index);
+        exceptions.add(base + multiplier.value() * codes[index]);
+        codes[index] = PackedLongs.getMask(bitWidth);
       }
     }
   }
 
-  private void packCodes(int bitWidth, long[] words, int firstWord) {
-    long mask = PackedLongs.getMask(bitWidth);
+  private static void packBlock(
+      long[] codes, int count, int bitWidth, long[] words, int firstWord) {
     int wordIndex = firstWord;
     long word = 0;
     int usedBits = 0;
-    for (int row = 0; row < values.length; row++) {
-      long code = computeCode(row);
-      if ((code & ~mask) != 0) {
-        code = mask;
-      }
+    for (int index = 0; index < count; index++) {
+      long code = codes[index];
       word |= code << usedBits;
       usedBits += bitWidth;
       if (usedBits >= Long.SIZE) {

@@ -3,9 +3,10 @@ package io.fenceline.core.segment;
 import io.fenceline.core.record.KeyOrder;
 import io.fenceline.core.record.RecordBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,13 +19,14 @@ import java.util.stream.IntStream;
  * @param keys the keys that have rows, ascending
  * @param keyStarts each key's first position in {@code rows}, and then the row count
  * @param rows the batch's row indexes in sorted order
- * @param eventTimes the event times of {@code rows}
+ * @param superseded the positions whose next row is a later version of the same record
  */
-record RowOrder(String[] keys, int[] keyStarts, int[] rows, long[] eventTimes) {
+record RowOrder(String[] keys, int[] keyStarts, int[] rows, BitSet superseded) {
 
   static RowOrder of(RecordBatch batch) {
     String[] dictionary = batch.keys();
-    int[] rowCounts = countRowsByCode(batch.keyCodes(), batch.rowCount(), dictionary.length);
+    int[] rowCounts =
+        CountingSort.countCodes(batch.keyCodes(), batch.rowCount(), dictionary.length);
     List<String> keys = new ArrayList<>();
     var keyStarts = new IntArrayList();
     int[] ranks = new int[dictionary.length];
@@ -40,50 +42,49 @@ record RowOrder(String[] keys, int[] keyStarts, int[] rows, long[] eventTimes) {
     keyStarts.add(position);
     var order =
         new RowOrder(
-            keys.toArray(String[]::new),
-            keyStarts.toIntArray(),
-            new int[position],
-            new long[position]);
-    order.groupByKey(batch.keyCodes(), ranks, batch.eventTimes());
+            keys.toArray(String[]::new), keyStarts.toIntArray(), new int[position], new BitSet());
+    order.groupByKey(batch.keyCodes(), ranks);
     order.sortWithinKeys(batch);
     return order;
-  }
-
-  private static int[] countRowsByCode(int[] keyCodes, int rowCount, int codeCount) {
-    int[] rowCounts = new int[codeCount];
-    for (int row = 0; row < rowCount; row++) {
-      rowCounts[keyCodes[row]]++;
-    }
-    return rowCounts;
   }
 
   private static int[] sortUsedCodes(String[] dictionary, int[] rowCounts) {
     int[] codes =
         IntStream.range(0, rowCounts.length).filter(code -> rowCounts[code] > 0).toArray();
-    long[] prefixes = new long[codes.length];
-    Arrays.setAll(prefixes, index -> KeyOrder.computePrefix(dictionary[codes[index]]));
+    long[] prefixes = new long[dictionary.length];
+    for (int code : codes) {
+      prefixes[code] = KeyOrder.computePrefix(dictionary[code]);
+    }
+    IntComparator comparator =
+        (left, right) -> KeyOrder.compare(dictionary[left], dictionary[right]);
     new RowSorter(prefixes, codes)
-        .sortSlice(
-            0,
-            codes.length,
-            (left, right) -> KeyOrder.compare(dictionary[left], dictionary[right]));
+        .sortSlice(0, codes.length, (from, to) -> IntArrays.quickSort(codes, from, to, comparator));
     return codes;
   }
 
-  private void groupByKey(int[] keyCodes, int[] ranks, long[] unsortedTimes) {
+  private void groupByKey(int[] keyCodes, int[] ranks) {
     int[] nextPositions = keyStarts.clone();
     for (int row = 0; row < rows.length; row++) {
-      int position = nextPositions[ranks[keyCodes[row]]]++;
-      rows[position] = row;
-      eventTimes[position] = unsortedTimes[row];
+      rows[nextPositions[ranks[keyCodes[row]]]++] = row;
     }
   }
 
   private void sortWithinKeys(RecordBatch batch) {
-    var sorter = new RowSorter(eventTimes, rows);
-    IntComparator comparator = (left, right) -> compareVersions(batch, left, right);
+    var sorter = new RowSorter(batch.eventTimes(), rows);
+    RowSorter.TieHandler tieHandler = (from, to) -> sortVersions(batch, from, to);
     for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-      sorter.sortSlice(keyStarts[keyIndex], keyStarts[keyIndex + 1], comparator);
+      sorter.sortSlice(keyStarts[keyIndex], keyStarts[keyIndex + 1], tieHandler);
+    }
+  }
+
+  /** Sorts rows of one key and event time, and marks the superseded ones. */
+  private void sortVersions(RecordBatch batch, int fromPosition, int toPosition) {
+    IntArrays.quickSort(
+        rows, fromPosition, toPosition, (left, right) -> compareVersions(batch, left, right));
+    for (int position = fromPosition; position < toPosition - 1; position++) {
+      if (batch.recordIds()[rows[position]] == batch.recordIds()[rows[position + 1]]) {
+        superseded.set(position);
+      }
     }
   }
 

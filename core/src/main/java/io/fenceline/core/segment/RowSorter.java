@@ -2,11 +2,8 @@ package io.fenceline.core.segment;
 
 import static io.fenceline.core.segment.PackedLongsEncoder.getBitLength;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
-
 /**
- * Sorts values stably and in place, together with their row indexes. Not thread-safe.
+ * Sorts row indexes stably by their rows' values. Not thread-safe.
  *
  * <p>A slice is distributed over about one bucket per row, spread evenly over its own range of
  * values. Crowded buckets are distributed again, and one insertion sort finishes. Uniform values
@@ -16,54 +13,84 @@ public final class RowSorter {
   private static final int MAX_INSERTION_ROW_COUNT = 16;
   private static final int MAX_BUCKET_BITS = 16;
 
-  private final long[] values;
+  /** Receives a slice of two or more rows with one value. */
+  interface TieHandler {
+    void handleTie(int fromIndex, int toIndex);
+  }
+
+  private final long[] valuesByRow;
   private final int[] rows;
+
+  /** The values of the slice that is being sorted, which starts at {@code rows[sliceStart]}. */
+  private long[] values = {};
+
+  private int sliceStart;
   private long[] spareValues = {};
   private int[] spareRows = {};
 
-  public RowSorter(long[] values, int[] rows) {
-    this.values = values;
+  public RowSorter(long[] valuesByRow, int[] rows) {
+    this.valuesByRow = valuesByRow;
     this.rows = rows;
   }
 
-  /** Sorts the slice [fromIndex, toIndex) of both arrays. */
+  /** Sorts the slice [fromIndex, toIndex) of the rows. */
   public void sortSlice(int fromIndex, int toIndex) {
-    if (!isSorted(fromIndex, toIndex)) {
-      if (toIndex - fromIndex > MAX_INSERTION_ROW_COUNT) {
-        distributeRows(fromIndex, toIndex);
+    int rowCount = toIndex - fromIndex;
+    sliceStart = fromIndex;
+    if (values.length < rowCount) {
+      values = new long[rowCount];
+    }
+    boolean isSorted = gatherValues(rowCount);
+    if (!isSorted) {
+      if (rowCount > MAX_INSERTION_ROW_COUNT) {
+        distributeRows(0, rowCount);
       }
-      sortByInsertion(fromIndex, toIndex);
+      sortByInsertion(rowCount);
     }
   }
 
-  /** Sorts a slice, and then the rows of each value by {@code tieBreaker}, a total order. */
-  void sortSlice(int fromIndex, int toIndex, IntComparator tieBreaker) {
+  void sortSlice(int fromIndex, int toIndex, TieHandler tieHandler) {
     sortSlice(fromIndex, toIndex);
-    int start = fromIndex;
-    for (int end = fromIndex + 1; end <= toIndex; end++) {
-      if (end == toIndex || values[end] != values[start]) {
-        if (end - start > 1) {
-          IntArrays.quickSort(rows, start, end, tieBreaker);
-        }
-        start = end;
+    int rowCount = toIndex - fromIndex;
+    for (int start = findTie(0, rowCount); start < rowCount; ) {
+      int end = start + 2;
+      while (end < rowCount && values[end] == values[start]) {
+        end++;
       }
+      tieHandler.handleTie(fromIndex + start, fromIndex + end);
+      start = findTie(end, rowCount);
     }
   }
 
-  private boolean isSorted(int fromIndex, int toIndex) {
-    for (int index = fromIndex + 1; index < toIndex; index++) {
-      if (values[index] < values[index - 1]) {
-        return false;
+  /** Returns whether the values are in order. */
+  private boolean gatherValues(int rowCount) {
+    boolean isSorted = true;
+    long previous = Long.MIN_VALUE;
+    for (int index = 0; index < rowCount; index++) {
+      long value = valuesByRow[rows[sliceStart + index]];
+      values[index] = value;
+      isSorted &= value >= previous;
+      previous = value;
+    }
+    return isSorted;
+  }
+
+  /** Returns the first index whose value equals the next, or {@code toIndex}. */
+  private int findTie(int fromIndex, int toIndex) {
+    for (int index = fromIndex; index < toIndex - 1; index++) {
+      if (values[index] == values[index + 1]) {
+        return index;
       }
     }
-    return true;
+    return toIndex;
   }
 
   private void distributeRows(int fromIndex, int toIndex) {
     LongRange range = LongRange.of(values, fromIndex, toIndex);
     int bucketBits = Math.min(getBitLength(toIndex - fromIndex), MAX_BUCKET_BITS);
     int shift = Math.max(0, getBitLength(range.getSpan()) - bucketBits);
-    int[] offsets = computeBucketStarts(fromIndex, toIndex, range, shift);
+    int[] offsets = countRowsByBucket(fromIndex, toIndex, range, shift);
+    CountingSort.convertToStarts(offsets);
     moveToBuckets(fromIndex, toIndex, range.min(), shift, offsets);
     if (shift > 0) {
       int start = 0;
@@ -76,19 +103,13 @@ public final class RowSorter {
     }
   }
 
-  private int[] computeBucketStarts(int fromIndex, int toIndex, LongRange range, int shift) {
-    int[] offsets = new int[(int) (range.getSpan() >>> shift) + 1];
+  private int[] countRowsByBucket(int fromIndex, int toIndex, LongRange range, int shift) {
+    int[] counts = new int[(int) (range.getSpan() >>> shift) + 1];
     long minValue = range.min();
     for (int index = fromIndex; index < toIndex; index++) {
-      offsets[(int) ((values[index] - minValue) >>> shift)]++;
+      counts[(int) ((values[index] - minValue) >>> shift)]++;
     }
-    int start = 0;
-    for (int bucket = 0; bucket < offsets.length; bucket++) {
-      int rowCount = offsets[bucket];
-      offsets[bucket] = start;
-      start += rowCount;
-    }
-    return offsets;
+    return counts;
   }
 
   /** Advances each of {@code offsets} from its bucket's start to its end. */
@@ -101,25 +122,25 @@ public final class RowSorter {
     for (int index = fromIndex; index < toIndex; index++) {
       int offset = offsets[(int) ((values[index] - minValue) >>> shift)]++;
       spareValues[offset] = values[index];
-      spareRows[offset] = rows[index];
+      spareRows[offset] = rows[sliceStart + index];
     }
     System.arraycopy(spareValues, 0, values, fromIndex, rowCount);
-    System.arraycopy(spareRows, 0, rows, fromIndex, rowCount);
+    System.arraycopy(spareRows, 0, rows, sliceStart + fromIndex, rowCount);
   }
 
-  private void sortByInsertion(int fromIndex, int toIndex) {
-    for (int index = fromIndex + 1; index < toIndex; index++) {
+  private void sortByInsertion(int rowCount) {
+    for (int index = 1; index < rowCount; index++) {
       long value = values[index];
       if (value < values[index - 1]) {
-        int row = rows[index];
+        int row = rows[sliceStart + index];
         int target = index;
         do {
           values[target] = values[target - 1];
-          rows[target] = rows[target - 1];
+          rows[sliceStart + target] = rows[sliceStart + target - 1];
           target--;
-        } while (target > fromIndex && value < values[target - 1]);
+        } while (target > 0 && value < values[target - 1]);
         values[target] = value;
-        rows[target] = row;
+        rows[sliceStart + target] = row;
       }
     }
   }

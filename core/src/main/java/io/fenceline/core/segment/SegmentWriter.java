@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Sorts and encodes a batch as a {@link Segment}. It needs about 25 bytes of working memory a row.
+ * Sorts and encodes a batch as a {@link Segment}. It needs about 12 bytes of working memory a row.
  * The caller sizes its batches so that a segment fits in a blob.
  */
 public final class SegmentWriter {
@@ -68,10 +68,12 @@ public final class SegmentWriter {
     sections.add(StringTable.encode(schema).memory());
     sections.add(StringTable.encode(order.keys()).memory());
     sections.add(MemorySegment.ofArray(order.keyStarts()));
-    addVersions(addIdentities(), hasKnownTimes);
-    sections.add(PackedLongsEncoder.encode(gather(batch.ordinals())));
+    sections.add(PackedLongsEncoder.encode(batch.eventTimes(), order.rows()));
+    sections.add(PackedLongsEncoder.encode(batch.recordIds(), order.rows()));
+    addVersions(hasKnownTimes);
+    sections.add(PackedLongsEncoder.encode(batch.ordinals(), order.rows()));
     for (ValueColumn column : batch.columns()) {
-      sections.addAll(ColumnEncoder.encode(column, order.rows(), gather(column.values())));
+      sections.addAll(ColumnEncoder.encode(column, order.rows(), buffer));
     }
     return new EncodedSegment(Segment.FORMAT.joinSections(sections), statistics);
   }
@@ -91,56 +93,24 @@ public final class SegmentWriter {
         ordinals.max());
   }
 
-  /** Adds the event times and record ids, and returns the rows that the next row supersedes. */
-  private BitSet addIdentities() {
-    long[] recordIds = gather(batch.recordIds());
-    sections.add(PackedLongsEncoder.encode(order.eventTimes()));
-    sections.add(PackedLongsEncoder.encode(recordIds));
-    BitSet superseded = findEqualSuccessors(order.eventTimes(), recordIds);
-    for (int keyIndex = 1; keyIndex < order.keys().length; keyIndex++) {
-      superseded.clear(order.keyStarts()[keyIndex] - 1);
-    }
-    return superseded;
-  }
-
-  private static BitSet findEqualSuccessors(long[] eventTimes, long[] recordIds) {
-    var rows = new BitSet();
-    for (int row = 0; row < eventTimes.length - 1; row++) {
-      if (eventTimes[row] == eventTimes[row + 1] && recordIds[row] == recordIds[row + 1]) {
-        rows.set(row);
-      }
-    }
-    return rows;
-  }
-
-  private void addVersions(BitSet superseded, boolean hasKnownTimes) {
+  private void addVersions(boolean hasKnownTimes) {
     BitSet deleted = ColumnEncoder.gatherFlags(batch.deleted(), order.rows());
     MemorySegment delays = hasKnownTimes ? encodeKnownDelays() : MemorySegment.ofArray(new byte[0]);
     BitSet late = hasKnownTimes ? new PackedLongs(delays).listExceptionRows() : new BitSet();
     IntToLongFunction knownTimes = row -> batch.knownTimes()[order.rows()[row]];
     sections.add(Bitmap.encode(deleted).memory());
     sections.add(delays);
-    sections.add(RevisionIndex.encode(late, deleted, superseded, knownTimes));
+    sections.add(RevisionIndex.encode(late, deleted, order.superseded(), knownTimes));
   }
 
   private MemorySegment encodeKnownDelays() {
-    long[] delays = gather(batch.knownTimes());
-    subtractValues(delays, order.eventTimes());
-    return PackedLongsEncoder.encode(delays);
+    computeDelays(batch.knownTimes(), batch.eventTimes());
+    return PackedLongsEncoder.encode(buffer, order.rows());
   }
 
-  private static void subtractValues(long[] values, long[] subtrahends) {
-    for (int row = 0; row < values.length; row++) {
-      values[row] -= subtrahends[row];
-    }
-  }
-
-  /** Returns the shared buffer, filled with {@code values} in sorted row order. */
-  private long[] gather(long[] values) {
-    int[] rows = order.rows();
+  private void computeDelays(long[] knownTimes, long[] eventTimes) {
     for (int row = 0; row < buffer.length; row++) {
-      buffer[row] = values[rows[row]];
+      buffer[row] = knownTimes[row] - eventTimes[row];
     }
-    return buffer;
   }
 }

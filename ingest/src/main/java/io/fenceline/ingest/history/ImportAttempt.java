@@ -8,21 +8,20 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.history.RepeatResolver.Policy;
 import io.fenceline.ingest.sort.EventTimePartitioner;
+import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
-import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -44,8 +43,9 @@ final class ImportAttempt {
   private final ImportRequest request;
   private final ImportRules rules;
   private final Optional<DatasetInfo> dataset;
-  private final Map<ContentHash, SourceFile> newFilesById = new LinkedHashMap<>();
+  private final List<Upload> newUploads = new ArrayList<>();
   private final List<String> skippedFileNames = new ArrayList<>();
+  private boolean hasUnconfirmedFiles;
 
   ImportAttempt(IngestContext context, ImportRequest request) {
     this.context = context;
@@ -54,14 +54,24 @@ final class ImportAttempt {
     dataset = context.findDataset(request.dataset());
   }
 
-  ImportResult importFiles(List<Upload> uploads) {
+  ImportResult importFiles(List<Upload> uploads, ScratchSpace uploadSpace) {
     // Listed before the files are looked up: a concurrent import of the same file is then either
     // skipped or a conflict, and never mistaken for repeated rows.
     List<SegmentRef> storedSegments = listSegments(dataset);
     selectNewFiles(uploads);
-    if (newFilesById.isEmpty()) {
+    if (newUploads.isEmpty()) {
       return createResult(0, Schema.of(), List.of());
     }
+    try {
+      return importNewFiles(storedSegments, uploadSpace);
+    } catch (RuntimeException e) {
+      // A broken upload is the real cause, and a known file is skipped whatever its rows are.
+      confirmNewFiles();
+      throw e;
+    }
+  }
+
+  private ImportResult importNewFiles(List<SegmentRef> storedSegments, ScratchSpace uploadSpace) {
     long frontier =
         dataset
             .filter(_ -> !request.backfill())
@@ -69,7 +79,7 @@ final class ImportAttempt {
             .orElse(DatasetInfo.NO_FRONTIER);
     var sources =
         new ImportSources(
-            List.copyOf(newFilesById.values()),
+            newUploads.stream().map(Upload::file).toList(),
             rules,
             dataset.map(DatasetInfo::schema).orElse(Schema.of()),
             frontier);
@@ -78,6 +88,7 @@ final class ImportAttempt {
       var repeats =
           new RepeatResolver(policy, storedSegments, context::loadSegment, sources::locateRow);
       long rowCount = stageRows(sources, repeats, session);
+      uploadSpace.verifyBlocks();
       if (rowCount > 0 && policy == Policy.ACCEPT_AS_REVISION) {
         commitImport(session, sources.getSchema(), null);
       } else if (rowCount > 0) {
@@ -88,27 +99,47 @@ final class ImportAttempt {
     }
   }
 
+  /** Assumes that a file is new while it is still arriving. */
   private void selectNewFiles(List<Upload> uploads) {
-    List<ContentHash> fileIds = uploads.stream().map(rules::computeFileId).toList();
-    Set<ContentHash> knownIds =
-        new HashSet<>(
-            context.catalog().call(new CatalogQuery.FindImportedFiles(request.dataset(), fileIds)));
-    for (int index = 0; index < uploads.size(); index++) {
-      SourceFile file = uploads.get(index).file();
-      if (knownIds.add(fileIds.get(index))) {
-        newFilesById.put(fileIds.get(index), file);
+    if (!uploads.stream().allMatch(upload -> upload.contentHash().isDone())) {
+      newUploads.addAll(uploads);
+      hasUnconfirmedFiles = true;
+      return;
+    }
+    Set<ContentHash> knownIds = new HashSet<>(findImportedFiles(uploads));
+    for (Upload upload : uploads) {
+      if (knownIds.add(rules.computeFileId(upload))) {
+        newUploads.add(upload);
       } else {
-        skippedFileNames.add(file.name());
+        skippedFileNames.add(upload.file().name());
       }
     }
   }
 
+  private void confirmNewFiles() {
+    if (hasUnconfirmedFiles && !findImportedFiles(newUploads).isEmpty()) {
+      throw new FencelineException(ErrorCode.SEQUENCE_CONFLICT, "The file is already imported");
+    }
+    hasUnconfirmedFiles = false;
+  }
+
+  private List<ContentHash> findImportedFiles(List<Upload> uploads) {
+    return context
+        .catalog()
+        .call(new CatalogQuery.FindImportedFiles(request.dataset(), listFileIds(uploads)));
+  }
+
+  private List<ContentHash> listFileIds(List<Upload> uploads) {
+    return uploads.stream().map(rules::computeFileId).toList();
+  }
+
   private long stageRows(ImportSources sources, RepeatResolver repeats, StagingSession session) {
-    try (var directory = context.workspace().createDirectory();
-        var partitioner = new EventTimePartitioner(sources.getSchema(), directory.path());
+    try (ScratchSpace runSpace = context.workspace().createScratchSpace();
         TaskGroup tasks = context.workspace().createTaskGroup()) {
+      var partitioner = new EventTimePartitioner(sources.getSchema(), runSpace);
       long startNanos = System.nanoTime();
       long rowCount = sources.readRows(tasks, partitioner::addBatch);
+      confirmNewFiles();
       long readNanos = System.nanoTime();
       for (Supplier<RecordBatch> partition :
           partitioner.listPartitions(
@@ -116,10 +147,14 @@ final class ImportAttempt {
         tasks.submitTask(() -> {
           RecordBatch batch = partition.get();
           repeats.resolveRepeats(batch);
-          StagingSession.encodeSegments(batch, session::stageSegment);
+          List<EncodedSegment> segments = new ArrayList<>();
+          StagingSession.encodeSegments(batch, segments::add);
+          partitioner.releaseBatch(batch);
+          segments.forEach(session::stageSegment);
         });
       }
       tasks.awaitTasks();
+      runSpace.verifyBlocks();
       LOGGER.info(
           "Import into {} read {} rows in {} ms and staged them in {} ms",
           request.dataset(),
@@ -162,7 +197,7 @@ final class ImportAttempt {
             request.dataset(),
             schema,
             segments,
-            List.copyOf(newFilesById.keySet()),
+            listFileIds(newUploads),
             request.backfill(),
             rules.knownDelayNanos(),
             expectedRowCount));
@@ -179,11 +214,6 @@ final class ImportAttempt {
 
   private ImportResult createResult(long rowCount, Schema schema, List<String> notes) {
     return new ImportResult(
-        request.dataset(),
-        rowCount,
-        newFilesById.size(),
-        skippedFileNames,
-        schema.columns(),
-        notes);
+        request.dataset(), rowCount, newUploads.size(), skippedFileNames, schema.columns(), notes);
   }
 }

@@ -6,6 +6,7 @@ import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.KnownTimeRule;
@@ -53,9 +54,10 @@ record ImportRules(ReadOptions options, @Nullable Long knownDelayNanos, @Nullabl
 
   /** Identifies a file within a dataset. Its name counts only where it supplies the key. */
   ContentHash computeFileId(Upload upload) {
+    ContentHash contentHash = Futures.await(upload.contentHash());
     return options.keyFromFilename()
-        ? ContentHash.of(upload.contentHash() + ColumnMapping.getFileKey(upload.file().name()))
-        : upload.contentHash();
+        ? ContentHash.of(contentHash + ColumnMapping.getFileKey(upload.file().name()))
+        : contentHash;
   }
 
   private static long parseDelay(String text) {

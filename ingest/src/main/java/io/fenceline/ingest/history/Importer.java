@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,24 +38,29 @@ public final class Importer {
   }
 
   public ImportResult importFiles(ImportRequest request, InputStream body) throws IOException {
-    try (var directory = context.workspace().createDirectory();
-        TaskGroup tasks = context.workspace().createTaskGroup()) {
-      // A client reads the response only after sending the body, so every check follows the upload.
-      List<Upload> uploads = Upload.receiveFiles(request, body, directory.path(), tasks);
+    try (ScratchSpace uploadSpace = context.workspace().createScratchSpace();
+        TaskGroup tasks = context.workspace().createTaskGroup();
+        var receiver = new UploadReceiver(body, uploadSpace, tasks)) {
+      List<Upload> uploads = receiver.receiveFiles(request);
+      // Only an idle gateway decodes during an upload, so that slow clients leave permits free.
+      if (importPermits.availablePermits() < MAX_CONCURRENT_IMPORT_COUNT) {
+        uploads.forEach(upload -> Futures.await(upload.contentHash()));
+      }
       acquirePermit();
       try {
-        return runAttempts(request, uploads);
+        return runAttempts(request, uploads, uploadSpace);
       } finally {
         importPermits.release();
       }
     }
   }
 
-  private ImportResult runAttempts(ImportRequest request, List<Upload> uploads) {
+  private ImportResult runAttempts(
+      ImportRequest request, List<Upload> uploads, ScratchSpace uploadSpace) {
     int faultCount = 0;
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return new ImportAttempt(context, request).importFiles(uploads);
+        return new ImportAttempt(context, request).importFiles(uploads, uploadSpace);
       } catch (FencelineException e) {
         boolean isFault =
             RECOVERABLE_FAULTS.contains(e.getErrorCode()) || e.getErrorCode().isMissingBlob();

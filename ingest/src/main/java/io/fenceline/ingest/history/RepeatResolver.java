@@ -5,13 +5,20 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.segment.LongRange;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the rule on repeated identities to one event time partition, which holds all the rows
@@ -36,12 +43,17 @@ final class RepeatResolver {
     }
   }
 
-  private record Identity(String key, long eventTime, long recordId) {
-    static Identity of(RecordBatch batch, int row, boolean hasRecordId) {
-      return new Identity(
-          batch.getKey(row), batch.eventTimes()[row], hasRecordId ? batch.recordIds()[row] : 0);
+  /** Identifies a record among those of one key. */
+  private record Identity(long eventTime, long recordId) {}
+
+  /** The rows [fromRow, toRow) of a partition, which are all of one key, and its stored rows. */
+  private record KeyRows(int fromRow, int toRow, List<Identity> stored) {
+    Object2LongOpenHashMap<Identity> createMap() {
+      return new Object2LongOpenHashMap<>(toRow - fromRow + stored.size(), Hash.FAST_LOAD_FACTOR);
     }
   }
+
+  private record Repeat(int row, long earlierOrdinal) {}
 
   private static final long STORED_ORDINAL = -1;
 
@@ -66,7 +78,10 @@ final class RepeatResolver {
     return policy == Policy.ACCEPT_AS_REVISION;
   }
 
-  /** Refuses a repeat, or assigns record ids in place. Equal event times are in append order. */
+  /**
+   * Refuses the first repeat in append order, or assigns record ids in place. The rows of one key
+   * are consecutive, and those with equal event times are in append order.
+   */
   void resolveRepeats(RecordBatch partition) {
     switch (policy) {
       case ACCEPT_AS_REVISION -> {}
@@ -77,36 +92,61 @@ final class RepeatResolver {
   }
 
   private void numberRecords(RecordBatch partition) {
-    var nextRecordIds = new Object2LongOpenHashMap<Identity>(partition.rowCount());
-    visitStoredRows(
-        partition,
-        (stored, row) ->
-            nextRecordIds.mergeLong(
-                Identity.of(stored, row, false), stored.recordIds()[row] + 1, Math::max));
-    for (int row = 0; row < partition.rowCount(); row++) {
-      if (partition.deleted()[row]) {
-        throw createError(
-            partition,
-            row,
-            "is a deletion, but with --repeats records no record id says which record it cancels");
-      }
-      partition.recordIds()[row] = nextRecordIds.addTo(Identity.of(partition, row, false), 1);
+    IntStream.range(0, partition.rowCount())
+        .filter(row -> partition.deleted()[row])
+        .boxed()
+        .min(Comparator.comparingLong(row -> partition.ordinals()[row]))
+        .ifPresent(row -> {
+          throw createError(
+              partition,
+              row,
+              "is a deletion, but with --repeats records no record id says which record it cancels");
+        });
+    groupByKey(partition).forEach(rows -> numberRecords(partition, rows));
+  }
+
+  private static void numberRecords(RecordBatch partition, KeyRows rows) {
+    var nextRecordIds = rows.createMap();
+    for (Identity stored : rows.stored()) {
+      nextRecordIds.mergeLong(
+          new Identity(stored.eventTime(), 0), stored.recordId() + 1, Math::max);
+    }
+    for (int row = rows.fromRow(); row < rows.toRow(); row++) {
+      partition.recordIds()[row] =
+          nextRecordIds.addTo(new Identity(partition.eventTimes()[row], 0), 1);
     }
   }
 
   private void refuseRepeats(RecordBatch partition, boolean hasRecordIds) {
-    var ordinals = new Object2LongOpenHashMap<Identity>(partition.rowCount());
+    groupByKey(partition).stream()
+        .map(rows -> findFirstRepeat(partition, rows, hasRecordIds))
+        .filter(Objects::nonNull)
+        .min(Comparator.comparingLong(repeat -> partition.ordinals()[repeat.row()]))
+        .ifPresent(repeat -> {
+          throw createError(
+              partition, repeat.row(), describeRepeat(repeat.earlierOrdinal(), hasRecordIds));
+        });
+  }
+
+  private static @Nullable Repeat findFirstRepeat(
+      RecordBatch partition, KeyRows rows, boolean hasRecordIds) {
+    var ordinals = rows.createMap();
     ordinals.defaultReturnValue(Long.MIN_VALUE);
-    visitStoredRows(
-        partition,
-        (stored, row) -> ordinals.put(Identity.of(stored, row, hasRecordIds), STORED_ORDINAL));
-    for (int row = 0; row < partition.rowCount(); row++) {
-      long earlierOrdinal =
-          ordinals.put(Identity.of(partition, row, hasRecordIds), partition.ordinals()[row]);
-      if (earlierOrdinal != Long.MIN_VALUE) {
-        throw createError(partition, row, describeRepeat(earlierOrdinal, hasRecordIds));
+    for (Identity stored : rows.stored()) {
+      ordinals.put(hasRecordIds ? stored : new Identity(stored.eventTime(), 0), STORED_ORDINAL);
+    }
+    Repeat first = null;
+    for (int row = rows.fromRow(); row < rows.toRow(); row++) {
+      long ordinal = partition.ordinals()[row];
+      // Without a record id column, every record id of the partition is 0.
+      var identity = new Identity(partition.eventTimes()[row], partition.recordIds()[row]);
+      long earlierOrdinal = ordinals.put(identity, ordinal);
+      if (earlierOrdinal != Long.MIN_VALUE
+          && (first == null || ordinal < partition.ordinals()[first.row()])) {
+        first = new Repeat(row, earlierOrdinal);
       }
     }
+    return first;
   }
 
   private String describeRepeat(long earlierOrdinal, boolean hasRecordIds) {
@@ -121,19 +161,39 @@ final class RepeatResolver {
             .formatted(earlierRow);
   }
 
-  private void visitStoredRows(RecordBatch partition, BiConsumer<RecordBatch, Integer> visitor) {
-    var range = Arrays.stream(partition.eventTimes(), 0, partition.rowCount()).summaryStatistics();
+  private List<KeyRows> groupByKey(RecordBatch partition) {
+    Map<String, List<Identity>> storedByKey = readStoredIdentities(partition);
+    List<KeyRows> groups = new ArrayList<>();
+    int[] keyCodes = partition.keyCodes();
+    int fromRow = 0;
+    for (int row = 1; row <= partition.rowCount(); row++) {
+      if (row == partition.rowCount() || keyCodes[row] != keyCodes[fromRow]) {
+        groups.add(
+            new KeyRows(
+                fromRow, row, storedByKey.getOrDefault(partition.getKey(fromRow), List.of())));
+        fromRow = row;
+      }
+    }
+    return groups;
+  }
+
+  private Map<String, List<Identity>> readStoredIdentities(RecordBatch partition) {
+    LongRange range = LongRange.of(partition.eventTimes(), 0, partition.rowCount());
+    Map<String, List<Identity>> identitiesByKey = new HashMap<>();
     for (SegmentRef segment : storedSegments) {
-      if (segment.statistics().overlapsEventTimes(range.getMin() - 1, range.getMax())) {
+      if (segment.statistics().overlapsEventTimes(range.min() - 1, range.max())) {
         RecordBatch stored = loader.load(segment).readBatch();
         for (int row = 0; row < stored.rowCount(); row++) {
           long eventTime = stored.eventTimes()[row];
-          if (eventTime >= range.getMin() && eventTime <= range.getMax()) {
-            visitor.accept(stored, row);
+          if (eventTime >= range.min() && eventTime <= range.max()) {
+            identitiesByKey
+                .computeIfAbsent(stored.getKey(row), _ -> new ArrayList<>())
+                .add(new Identity(eventTime, stored.recordIds()[row]));
           }
         }
       }
     }
+    return identitiesByKey;
   }
 
   private FencelineException createError(RecordBatch partition, int row, String reason) {

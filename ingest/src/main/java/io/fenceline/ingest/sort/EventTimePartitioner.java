@@ -5,62 +5,50 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
-import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
  * Partitions any number of rows, added in any order, into disjoint ranges of event time that each
- * fit in memory. Batches become sorted runs, which spill to files; a partition is one slice of each
- * run, so every row is written and read once.
+ * fit in memory. Batches become sorted runs, which spill to scratch space; a partition is one slice
+ * of each run, so every row is written and read once.
  *
  * <p>{@link #addBatch} is thread-safe, and all its calls precede {@link #listPartitions}.
  */
-public final class EventTimePartitioner implements AutoCloseable {
+public final class EventTimePartitioner {
   public static final int DEFAULT_PARTITION_ROW_COUNT = 1 << 20;
 
   private static final int SAMPLES_PER_PARTITION = 2048;
-  private static final long MAX_HEAP_BYTE_COUNT = 32 << 20;
   private static final long PARTITION_BYTE_COUNT = 64 << 20;
   private static final long MAX_PARTITION_BYTE_COUNT = 4 * PARTITION_BYTE_COUNT;
 
   private final Schema schema;
-  private final Path spillDirectory;
+  private final ScratchSpace space;
   private final SharedKeys sharedKeys = new SharedKeys();
-  private final Arena mappings = Arena.ofShared();
+  private final ArrayPool arrays = new ArrayPool();
   private final Map<Long, SortedRun> runsByFirstOrdinal = new ConcurrentSkipListMap<>();
-  private final AtomicLong encodedByteCount = new AtomicLong();
 
-  public EventTimePartitioner(Schema schema, Path spillDirectory) {
+  public EventTimePartitioner(Schema schema, ScratchSpace space) {
     this.schema = schema;
-    this.spillDirectory = spillDirectory;
+    this.space = space;
   }
 
   /** Adds a non-empty batch that has this partitioner's schema. Ordinals are unique. */
   public void addBatch(RecordBatch batch) {
-    long firstOrdinal = batch.ordinals()[0];
-    byte[] bytes = SortedRun.encode(batch, sharedKeys);
-    MemorySegment memory =
-        encodedByteCount.addAndGet(bytes.length) <= MAX_HEAP_BYTE_COUNT
-            ? MemorySegment.ofArray(bytes)
-            : spillRun(spillDirectory.resolve("run-" + firstOrdinal), bytes);
-    runsByFirstOrdinal.put(firstOrdinal, new SortedRun(memory, batch.rowCount()));
+    MemorySegment memory = space.storeBlock(SortedRun.encode(batch, sharedKeys));
+    runsByFirstOrdinal.put(batch.ordinals()[0], new SortedRun(memory, batch.rowCount()));
   }
 
   /**
    * Returns readers of partitions of up to about {@code maxRowCount} rows, in event time order. In
-   * a partition, rows with one event time keep the order of their batches' ordinals and rows.
+   * a partition, each key's rows are consecutive, and those with one event time keep the order of
+   * their batches' ordinals and rows.
    *
    * @param canSplitEventTime whether more rows of one event time than fit in memory become several
    *     overlapping partitions, or are refused
@@ -83,12 +71,12 @@ public final class EventTimePartitioner implements AutoCloseable {
       long afterTime = previousTime;
       long count = countRowsThrough(runs, throughTime);
       if ((count - previousCount) * rowByteCount <= MAX_PARTITION_BYTE_COUNT) {
-        partitions.add(
-            () -> new Partition(runs, afterTime, throughTime).readBatch(schema, sharedKeys));
+        partitions.add(() ->
+            new Partition(runs, afterTime, throughTime, arrays).readBatch(schema, sharedKeys));
       } else if (canSplitEventTime) {
         runs.stream()
             .filter(run -> run.countRowsThrough(throughTime) > run.countRowsThrough(afterTime))
-            .map(run -> new Partition(List.of(run), afterTime, throughTime))
+            .map(run -> new Partition(List.of(run), afterTime, throughTime, arrays))
             .forEachOrdered(
                 partition -> partitions.add(() -> partition.readBatch(schema, sharedKeys)));
       } else {
@@ -100,9 +88,15 @@ public final class EventTimePartitioner implements AutoCloseable {
     return partitions;
   }
 
-  @Override
-  public void close() {
-    mappings.close();
+  /** Lets later partitions overwrite the arrays of {@code partition}. */
+  public void releaseBatch(RecordBatch partition) {
+    List.of(
+            partition.eventTimes(),
+            partition.recordIds(),
+            partition.knownTimes(),
+            partition.ordinals())
+        .forEach(arrays::releaseArray);
+    partition.columns().forEach(column -> arrays.releaseArray(column.values()));
   }
 
   private static FencelineException createSizeError(long rowByteCount, long eventTime) {
@@ -167,14 +161,5 @@ public final class EventTimePartitioner implements AutoCloseable {
       rowCount += run.countRowsThrough(time);
     }
     return rowCount;
-  }
-
-  private MemorySegment spillRun(Path file, byte[] bytes) {
-    Workspace.writeBytes(file, 0, ByteBuffer.wrap(bytes));
-    try (FileChannel channel = FileChannel.open(file)) {
-      return channel.map(FileChannel.MapMode.READ_ONLY, 0, bytes.length, mappings);
-    } catch (IOException e) {
-      throw Workspace.createWriteError(file, e);
-    }
   }
 }

@@ -1,100 +1,153 @@
 package io.fenceline.ingest.sort;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.record.ValueColumn;
+import io.fenceline.core.segment.CountingSort;
 import io.fenceline.core.segment.PackedLongs;
-import io.fenceline.core.segment.StringTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of all runs with an event time in one range. */
+/**
+ * The rows of all runs with an event time in one range. Not thread-safe.
+ *
+ * <p>It unpacks each field straight into groups of one key, so that sorting the rows and checking
+ * them for repeats stay within the CPU's cache.
+ */
 final class Partition {
+  private static final int MAX_SLICE_ROW_COUNT = 4096;
+
+  /** The rows [fromRow, toRow) of a run, which follow {@code offset} rows of earlier slices. */
   private record Slice(SortedRun run, int fromRow, int toRow, int offset) {
-    int getEndOffset() {
-      return offset + toRow - fromRow;
+    int getRowCount() {
+      return toRow - fromRow;
     }
   }
 
+  private final ArrayPool arrays;
   private final List<Slice> slices = new ArrayList<>();
-  private int rowCount;
+  private final long[] buffer = new long[MAX_SLICE_ROW_COUNT];
+
+  /** The batch's row for each row of the slices. */
+  private final int[] positions;
 
   /** Selects the event times in (afterTime, throughTime]. */
-  Partition(List<SortedRun> runs, long afterTime, long throughTime) {
+  Partition(List<SortedRun> runs, long afterTime, long throughTime, ArrayPool arrays) {
+    this.arrays = arrays;
+    int rowCount = 0;
     for (SortedRun run : runs) {
-      int fromRow = run.countRowsThrough(afterTime);
-      int toRow = run.countRowsThrough(throughTime);
-      if (toRow > fromRow) {
-        slices.add(new Slice(run, fromRow, toRow, rowCount));
-        rowCount += toRow - fromRow;
+      int endRow = run.countRowsThrough(throughTime);
+      for (int row = run.countRowsThrough(afterTime); row < endRow; row += MAX_SLICE_ROW_COUNT) {
+        slices.add(new Slice(run, row, Math.min(endRow, row + MAX_SLICE_ROW_COUNT), rowCount));
+        rowCount += slices.getLast().getRowCount();
       }
     }
+    positions = new int[rowCount];
   }
 
   RecordBatch readBatch(Schema schema, SharedKeys sharedKeys) {
-    ValueColumn keys = readField(SortedRun.KEY, ColumnType.STRING, sharedKeys.copyDictionary());
+    StringDictionary keys = sharedKeys.copyDictionary();
+    int[] keyCodes = readKeyCodes(new CodeTranslator(keys));
+    groupByKey(keyCodes, keys.size());
     List<ValueColumn> columns = new ArrayList<>();
     for (Schema.Column column : schema.columns()) {
-      columns.add(
-          readField(SortedRun.FIRST_VALUE + columns.size(), column.type(), new StringDictionary()));
+      columns.add(readField(SortedRun.FIRST_VALUE + columns.size(), column.type()));
     }
     return new RecordBatch(
         schema,
-        rowCount,
-        keys.dictionary(),
-        keys.narrowCodes(),
-        readIntegers(SortedRun.EVENT_TIME),
-        readIntegers(SortedRun.RECORD_ID),
-        readIntegers(SortedRun.KNOWN_TIME),
-        readIntegers(SortedRun.ORDINAL),
-        readField(SortedRun.DELETED, ColumnType.BOOLEAN, new StringDictionary()).findTrueRows(),
+        positions.length,
+        keys.toArray(),
+        keyCodes,
+        readField(SortedRun.EVENT_TIME, ColumnType.INT64).values(),
+        readField(SortedRun.RECORD_ID, ColumnType.INT64).values(),
+        readField(SortedRun.KNOWN_TIME, ColumnType.INT64).values(),
+        readField(SortedRun.ORDINAL, ColumnType.INT64).values(),
+        requireNonNull(readFlags(run -> run.getField(SortedRun.DELETED).values())),
         columns);
   }
 
-  private long[] readIntegers(int fieldIndex) {
-    return readField(fieldIndex, ColumnType.INT64, new StringDictionary()).values();
+  private int[] readKeyCodes(CodeTranslator translator) {
+    int[] keyCodes = new int[positions.length];
+    for (Slice slice : slices) {
+      unpackSlice(slice, SortedRun.KEY, translator);
+      narrowCodes(slice, keyCodes);
+    }
+    return keyCodes;
   }
 
-  private ValueColumn readField(int fieldIndex, ColumnType type, StringDictionary dictionary) {
-    long[] values = new long[rowCount];
-    boolean[] nulls = null;
-    for (Slice slice : slices) {
-      SortedRun.Field field = slice.run().getField(fieldIndex);
-      PackedLongs nullFlags = field.nulls();
-      if (nullFlags != null) {
-        nulls = nulls == null ? new boolean[rowCount] : nulls;
-        nullFlags.read(slice.fromRow(), slice.toRow(), values, slice.offset());
-        for (int row = slice.offset(); row < slice.getEndOffset(); row++) {
-          nulls[row] = values[row] != 0;
-        }
-      }
-      field.values().read(slice.fromRow(), slice.toRow(), values, slice.offset());
-      if (field.dictionary().size() > 0) {
-        translateCodes(slice, values, nulls, field.dictionary(), dictionary);
-      }
+  /** Computes {@code positions} by a counting sort, and sorts {@code keyCodes}. */
+  private void groupByKey(int[] keyCodes, int keyCount) {
+    int[] offsets = CountingSort.countCodes(keyCodes, keyCodes.length, keyCount);
+    CountingSort.convertToStarts(offsets);
+    assignPositions(keyCodes, offsets);
+    for (int code = 0; code < keyCount; code++) {
+      Arrays.fill(keyCodes, code == 0 ? 0 : offsets[code - 1], offsets[code], code);
     }
+  }
+
+  private void assignPositions(int[] keyCodes, int[] offsets) {
+    for (int row = 0; row < positions.length; row++) {
+      positions[row] = offsets[keyCodes[row]]++;
+    }
+  }
+
+  private ValueColumn readField(int fieldIndex, ColumnType type) {
+    long[] values = arrays.takeArray(positions.length);
+    var dictionary = new StringDictionary();
+    var translator = new CodeTranslator(dictionary);
+    for (Slice slice : slices) {
+      unpackSlice(slice, fieldIndex, translator);
+      scatterValues(slice, values);
+    }
+    boolean[] nulls = readFlags(run -> run.getField(fieldIndex).nulls());
     return new ValueColumn(type, values, nulls, dictionary.toArray());
   }
 
-  private static void translateCodes(
-      Slice slice,
-      long[] codes,
-      boolean @Nullable [] nulls,
-      StringTable source,
-      StringDictionary target) {
-    int[] targetCodes = new int[source.size()];
-    Arrays.fill(targetCodes, -1);
-    for (int row = slice.offset(); row < slice.getEndOffset(); row++) {
-      if (nulls == null || !nulls[row]) {
-        int code = (int) codes[row];
-        if (targetCodes[code] < 0) {
-          targetCodes[code] = target.intern(source.getString(code));
-        }
-        codes[row] = targetCodes[code];
+  /** Returns null if no run has the flags. */
+  private boolean @Nullable [] readFlags(Function<SortedRun, @Nullable PackedLongs> getFlags) {
+    boolean[] flags = null;
+    for (Slice slice : slices) {
+      PackedLongs runFlags = getFlags.apply(slice.run());
+      if (runFlags != null) {
+        flags = flags == null ? new boolean[positions.length] : flags;
+        runFlags.read(slice.fromRow(), slice.toRow(), buffer, 0);
+        scatterFlags(slice, flags);
+      }
+    }
+    return flags;
+  }
+
+  private void unpackSlice(Slice slice, int fieldIndex, CodeTranslator translator) {
+    SortedRun.Field field = slice.run().getField(fieldIndex);
+    field.values().read(slice.fromRow(), slice.toRow(), buffer, 0);
+    if (field.dictionary().size() > 0) {
+      translator.translateCodes(field, slice.fromRow(), buffer, slice.getRowCount());
+    }
+  }
+
+  private void narrowCodes(Slice slice, int[] codes) {
+    for (int row = 0, count = slice.getRowCount(), offset = slice.offset(); row < count; row++) {
+      codes[offset + row] = (int) buffer[row];
+    }
+  }
+
+  private void scatterValues(Slice slice, long[] values) {
+    for (int row = 0, count = slice.getRowCount(), offset = slice.offset(); row < count; row++) {
+      values[positions[offset + row]] = buffer[row];
+    }
+  }
+
+  private void scatterFlags(Slice slice, boolean[] flags) {
+    for (int row = 0, count = slice.getRowCount(); row < count; row++) {
+      if (buffer[row] != 0) {
+        flags[positions[slice.offset() + row]] = true;
       }
     }
   }

@@ -9,7 +9,6 @@ import io.fenceline.core.segment.SectionFormat;
 import io.fenceline.core.segment.StringTable;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +18,10 @@ import org.jspecify.annotations.Nullable;
  * only as long as its sort. Immutable and thread-safe.
  */
 final class SortedRun {
-  static final int EVENT_TIME = 0;
-
   /** Its codes are those of the {@link SharedKeys} if its dictionary is empty. */
-  static final int KEY = 1;
+  static final int KEY = 0;
 
+  static final int EVENT_TIME = 1;
   static final int RECORD_ID = 2;
   static final int KNOWN_TIME = 3;
   static final int ORDINAL = 4;
@@ -60,7 +58,8 @@ final class SortedRun {
   static byte[] encode(RecordBatch batch, SharedKeys sharedKeys) {
     var encoder = new Encoder(batch);
     encoder.addKeys(batch.keys(), batch.keyCodes(), sharedKeys);
-    for (long[] values : List.of(batch.recordIds(), batch.knownTimes(), batch.ordinals())) {
+    for (long[] values :
+        List.of(batch.eventTimes(), batch.recordIds(), batch.knownTimes(), batch.ordinals())) {
       encoder.addField(encoder.packValues(values), null, NO_STRINGS);
     }
     encoder.addField(encoder.packFlags(batch.deleted()), null, NO_STRINGS);
@@ -101,12 +100,10 @@ final class SortedRun {
     private final int[] sortedRows;
     private final long[] buffer;
 
-    /** Sorts the rows and adds their event times. */
     Encoder(RecordBatch batch) {
-      buffer = Arrays.copyOf(batch.eventTimes(), batch.rowCount());
-      sortedRows = listIndexes(buffer.length);
-      new RowSorter(buffer, sortedRows).sortSlice(0, buffer.length);
-      addField(PackedLongsEncoder.encode(buffer), null, NO_STRINGS);
+      buffer = new long[batch.rowCount()];
+      sortedRows = listIndexes(batch.rowCount());
+      new RowSorter(batch.eventTimes(), sortedRows).sortSlice(0, batch.rowCount());
     }
 
     void addField(MemorySegment values, boolean @Nullable [] nulls, String[] dictionary) {
@@ -125,24 +122,21 @@ final class SortedRun {
     }
 
     MemorySegment packValues(long[] values) {
-      for (int row = 0; row < buffer.length; row++) {
-        buffer[row] = values[sortedRows[row]];
-      }
-      return PackedLongsEncoder.encode(buffer);
+      return PackedLongsEncoder.encode(values, sortedRows);
     }
 
     MemorySegment packFlags(boolean[] flags) {
       for (int row = 0; row < buffer.length; row++) {
-        buffer[row] = flags[sortedRows[row]] ? 1 : 0;
+        buffer[row] = flags[row] ? 1 : 0;
       }
-      return PackedLongsEncoder.encode(buffer);
+      return packValues(buffer);
     }
 
     private MemorySegment packCodes(int[] codes, int[] newCodes) {
       for (int row = 0; row < buffer.length; row++) {
-        buffer[row] = newCodes[codes[sortedRows[row]]];
+        buffer[row] = newCodes[codes[row]];
       }
-      return PackedLongsEncoder.encode(buffer);
+      return packValues(buffer);
     }
 
     private static int[] listIndexes(int count) {

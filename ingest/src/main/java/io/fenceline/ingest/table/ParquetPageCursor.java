@@ -73,6 +73,8 @@ final class ParquetPageCursor {
     if (offset > endOffset || unreadGroupRowCount < 0) {
       throw new IOException("a page of column '%s' exceeds its row group".formatted(column.name()));
     }
+    // Waits for a page that is still being uploaded, so that the task that decodes it does not.
+    file.readFully(offset - 1, ByteBuffer.allocate(1));
   }
 
   private void openRowGroup(RowGroup group) {

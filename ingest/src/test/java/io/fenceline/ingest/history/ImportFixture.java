@@ -18,6 +18,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.ingest.TestRows;
 import io.fenceline.ingest.sort.EventTimePartitioner;
+import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.rpc.catalog.DatasetInfo;
@@ -87,8 +88,9 @@ final class ImportFixture {
             segments::get,
             sources::locateRow);
     Map<Long, String> rowsByOrdinal = new TreeMap<>();
-    try (var partitioner = new EventTimePartitioner(sources.getSchema(), Path.of("unused"));
+    try (var space = new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
         var tasks = new TaskGroup(new Semaphore(2))) {
+      var partitioner = new EventTimePartitioner(sources.getSchema(), space);
       sources.readRows(tasks, partitioner::addBatch);
       for (Supplier<RecordBatch> partition : partitioner.listPartitions(5_000, false)) {
         RecordBatch batch = partition.get();

@@ -32,7 +32,8 @@ class EventTimePartitionerTest {
 
   @Test
   void partitionsShuffledRowsThroughSpillFiles(@TempDir Path directory) {
-    try (var partitioner = new EventTimePartitioner(SCHEMA, directory)) {
+    try (var space = new ScratchSpace(directory)) {
+      var partitioner = new EventTimePartitioner(SCHEMA, space);
       partitioner.addBatch(createBatch(0));
       IntStream.range(1, BATCH_COUNT)
           .parallel()
@@ -42,18 +43,22 @@ class EventTimePartitionerTest {
 
       for (Supplier<RecordBatch> partition : partitioner.listPartitions(150_000, false)) {
         RecordBatch batch = partition.get();
-        var times = Arrays.stream(batch.eventTimes()).summaryStatistics();
+        var times = Arrays.stream(batch.eventTimes(), 0, batch.rowCount()).summaryStatistics();
         assertThat(times.getMin()).isGreaterThan(previousMaxTime);
         assertThat(batch.rowCount()).isLessThan(165_000);
         assertThat(IntStream.range(0, batch.rowCount()).filter(row -> !isIntact(batch, row)))
             .isEmpty();
-        Map<Long, Long> lastOrdinals = new HashMap<>();
+        Map<String, Long> lastOrdinals = new HashMap<>();
         for (int row = 0; row < batch.rowCount(); row++) {
-          Long previous = lastOrdinals.put(batch.eventTimes()[row], batch.ordinals()[row]);
+          Long previous =
+              lastOrdinals.put(
+                  batch.getKey(row) + "@" + batch.eventTimes()[row], batch.ordinals()[row]);
           seenOrdinals.set(
               (int) batch.ordinals()[row], previous == null || previous < batch.ordinals()[row]);
         }
+        assertThat(batch.keyCodes()).isSorted();
         previousMaxTime = times.getMax();
+        partitioner.releaseBatch(batch);
       }
 
       assertThat(seenOrdinals.cardinality())
@@ -67,7 +72,8 @@ class EventTimePartitionerTest {
   void splitsOrRefusesAnEventTimeWithTooManyRows(@TempDir Path directory) {
     int rowCount = 1_000_000;
     long[] zeros = new long[rowCount];
-    try (var partitioner = new EventTimePartitioner(Schema.of(), directory)) {
+    try (var space = new ScratchSpace(directory)) {
+      var partitioner = new EventTimePartitioner(Schema.of(), space);
       for (long index = 0; index < 6; index++) {
         long[] ordinals = LongStream.range(index * rowCount, (index + 1) * rowCount).toArray();
         partitioner.addBatch(

@@ -110,6 +110,22 @@ class ImportIT {
   }
 
   @Test
+  void skipsOrRefusesALargeFileThatItDecodesDuringTheUpload() {
+    String rows = (formatRow("A", 5, "1") + formatRow("B", 6, "2")).repeat(500_000);
+    importText("large", HEADER + rows, "--repeats=revisions").requireOutput();
+    CliResult refusal =
+        importText("large", HEADER + formatRow("A", 7, "3x") + rows, "--repeats=revisions");
+    cluster.getClient().sealSnapshot(List.of("large"), null);
+
+    CliResult repeat = importText("large", HEADER + rows, "--repeats=revisions");
+
+    assertThat(rows.length()).isGreaterThan(16 << 20);
+    assertThat(refusal.stderr()).contains("line 2, column 'price': '3x'");
+    assertThat(repeat.stderr()).contains("already imported");
+    assertThat(cluster.getClient().getDataset("large").rowCount()).isEqualTo(1_000_000);
+  }
+
+  @Test
   void recordsEachOfManyConcurrentImportsOnce() {
     List<CliResult> results =
         importConcurrently("parallel", index -> formatRow("A", 1 + index / 2, "1"));
@@ -142,7 +158,7 @@ class ImportIT {
 
   @Test
   void recordsAnImportOnceWhenAStoreRestartsAndItsGatewayDies() throws IOException {
-    var market = new MarketOptions(1, 100, 100, 0, 0, Times.HOUR);
+    var market = new MarketOptions(1, 100, 300, 0, 0, Times.HOUR);
     Path file =
         MarketFiles.writeFiles(market, cluster.getDirectory().path().resolve("market"))
             .get(MarketDataset.TRADES);
