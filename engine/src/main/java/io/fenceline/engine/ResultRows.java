@@ -3,7 +3,9 @@ package io.fenceline.engine;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.flow.kernel.NullReplacer;
 import io.fenceline.flow.kernel.Nulls;
+import io.fenceline.flow.kernel.Rows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The slots and keys of the current window's rows. Not thread-safe. */
 final class ResultRows {
   private final BarSource source;
+  private final NullReplacer nullReplacer = new NullReplacer();
 
   /** The encoded keys in slot order, so that the keys of consecutive slots are copied together. */
   private byte[] encodedKeys = {};
@@ -126,9 +129,13 @@ final class ResultRows {
    */
   double[] gatherColumn(double[] row) {
     double[] column = new double[keys.getCount()];
-    for (int index = 0; index < column.length; index++) {
-      column[index] = Nulls.replaceIfNull(getValue(row, slots[index]) + 0.0, Double.NaN);
+    if (row.length == 1) {
+      Arrays.fill(column, row[0]);
+    } else {
+      Rows.gatherValues(row, slots, column, column.length);
     }
+    Rows.replaceNegativeZeros(column, column.length);
+    nullReplacer.replaceNulls(column, Double.NaN, column, column.length);
     return column;
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.core.result;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,27 @@ final class KeyListPatch {
   /** A range of the blob's bytes. */
   record Range(int offset, int length) {}
 
+  /** A list of keys that is stored whole, at {@code offset} in the blob. */
+  static final class Base {
+    private final byte[] keys;
+    private final int offset;
+    private final IntArrayList keyStarts = IntArrayList.of(0);
+
+    Base(byte[] keys, int offset) {
+      this.keys = keys;
+      this.offset = offset;
+    }
+
+    /** Returns the greatest boundary between keys that is at most {@code position}. */
+    private int findKeyStart(int position) {
+      while (keyStarts.topInt() < position) {
+        keyStarts.add(findKeyEnd(keys, keyStarts.topInt()));
+      }
+      int index = Arrays.binarySearch(keyStarts.elements(), 0, keyStarts.size(), position);
+      return keyStarts.getInt(index < 0 ? -index - 2 : index);
+    }
+  }
+
   private final List<Range> ranges = new ArrayList<>();
   private final ByteArrayOutputStream addedKeys = new ByteArrayOutputStream();
 
@@ -25,22 +47,20 @@ final class KeyListPatch {
   /**
    * Returns the patch, or null if it would exceed half the size of {@code keys}.
    *
-   * @param baseOffset the offset of {@code base} in the blob
    * @param addedOffset the offset at which the caller will store {@link #getAddedKeys}
    */
-  static @Nullable KeyListPatch createPatch(
-      byte[] base, int baseOffset, byte[] keys, int addedOffset) {
+  static @Nullable KeyListPatch createPatch(Base base, byte[] keys, int addedOffset) {
     var patch = new KeyListPatch();
     int basePosition = 0;
     for (int position = 0; position < keys.length; ) {
       int commonLength = findCommonLength(base, basePosition, keys, position);
       if (commonLength > 0) {
-        patch.addRange(baseOffset + basePosition, commonLength);
+        patch.addRange(base.offset + basePosition, commonLength);
         basePosition += commonLength;
         position += commonLength;
-      } else if (basePosition < base.length
-          && compareKeys(base, basePosition, keys, position) < 0) {
-        basePosition = findKeyEnd(base, basePosition);
+      } else if (basePosition < base.keys.length
+          && compareKeys(base.keys, basePosition, keys, position) < 0) {
+        basePosition = findKeyEnd(base.keys, basePosition);
       } else {
         int length = findKeyEnd(keys, position) - position;
         patch.addRange(addedOffset + patch.addedKeys.size(), length);
@@ -55,18 +75,16 @@ final class KeyListPatch {
   }
 
   /** Returns the byte count of the whole keys that both lists have from their positions on. */
-  private static int findCommonLength(byte[] base, int basePosition, byte[] keys, int position) {
-    int equalLength = Arrays.mismatch(base, basePosition, base.length, keys, position, keys.length);
+  private static int findCommonLength(Base base, int basePosition, byte[] keys, int position) {
+    int equalLength =
+        Arrays.mismatch(base.keys, basePosition, base.keys.length, keys, position, keys.length);
+    if (equalLength >= 0 && position + equalLength < findKeyEnd(keys, position)) {
+      return 0;
+    }
     if (equalLength < 0 || equalLength == keys.length - position) {
       return keys.length - position;
     }
-    int end = position;
-    for (int next = findKeyEnd(keys, end);
-        next <= position + equalLength;
-        next = findKeyEnd(keys, end)) {
-      end = next;
-    }
-    return end - position;
+    return base.findKeyStart(basePosition + equalLength) - basePosition;
   }
 
   private static int compareKeys(byte[] left, int leftStart, byte[] right, int rightStart) {

@@ -21,7 +21,7 @@ public final class ResultBlobWriter {
   private final List<PlacedWindow> windows = new ArrayList<>();
 
   /** The last list of keys that is stored whole. */
-  private @Nullable Section baseKeys;
+  private KeyListPatch.@Nullable Base baseKeys;
 
   private int byteCount = ResultBlob.HEADER_BYTE_COUNT;
 
@@ -49,12 +49,11 @@ public final class ResultBlobWriter {
       return windows.getLast().keyRanges;
     }
     KeyListPatch patch =
-        baseKeys == null
-            ? null
-            : KeyListPatch.createPatch(baseKeys.bytes, baseKeys.offset, keys, byteCount);
+        baseKeys == null ? null : KeyListPatch.createPatch(baseKeys, keys, byteCount);
     if (patch == null) {
-      baseKeys = addSection(keys);
-      return addRanges(List.of(new KeyListPatch.Range(baseKeys.offset, keys.length)));
+      int offset = addSection(keys).offset;
+      baseKeys = new KeyListPatch.Base(keys, offset);
+      return addRanges(List.of(new KeyListPatch.Range(offset, keys.length)));
     }
     addSection(patch.getAddedKeys());
     return addRanges(patch.getRanges());

@@ -1,19 +1,16 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.flow.kernel.ArithmeticKernels;
+import io.fenceline.flow.kernel.NullReplacer;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.series.ReductionKernel;
-import java.lang.foreign.MemorySegment;
 
 /**
- * Builds the read-only state of a single bar that {@link ReductionKernel} specifies.
- *
- * <p>Nulls are replaced in a {@code long[]} copy of a row. Two copies and a vectorized loop are
- * faster than the scalar loop that the JIT makes of any conversion to bits. Not thread-safe.
+ * Builds the read-only state of a single bar that {@link ReductionKernel} specifies. Not
+ * thread-safe.
  */
 final class BarStates {
-  private static final int MIN_COPIED_COUNT = 128;
-
-  private long[] bits = {};
+  private final NullReplacer replacer = new NullReplacer();
 
   double[][] createState(
       ReductionKernel kernel, double[][] observations, boolean skipsNulls, Selection selection) {
@@ -26,52 +23,35 @@ final class BarStates {
               : selection.getConstantRow(0);
     }
     if (skipsNulls) {
-      double[] counts = selection.allocateRow();
+      state[0] = countObservations(observations, selection);
       for (int component = 1; component <= observations.length; component++) {
-        state[component] =
-            skipNulls(state[component], kernel.getNullReplacement(), state[0], counts, selection);
-        state[0] = counts;
+        double[] x = state[component];
+        state[component] = selection.allocateRow();
+        replacer.replaceNulls(
+            x, kernel.getNullReplacement(), state[component], selection.getCount());
       }
     }
     kernel.completeBarState(state, selection);
     return state;
   }
 
-  /** Returns {@code x} with its nulls replaced, and copies the counts with a 0 for each null. */
-  private double[] skipNulls(
-      double[] x, double replacement, double[] oldCounts, double[] counts, Selection selection) {
+  /** Returns 1 where no argument is null, and otherwise 0. */
+  private static double[] countObservations(double[][] observations, Selection selection) {
     int count = selection.getCount();
-    double[] values = selection.allocateRow();
-    if (count < MIN_COPIED_COUNT) {
-      for (int index = 0; index < count; index++) {
-        counts[index] = oldCounts[index] * Nulls.countValueAsInt(x[index]);
-        values[index] = Nulls.replaceIfNull(x[index], replacement);
-      }
-      return values;
+    double[] counts = selection.allocateRow();
+    double[] tested = observations[0];
+    for (int argument = 1; argument < observations.length; argument++) {
+      // The least of the arguments is null if any of them is.
+      ArithmeticKernels.selectLeast(new double[][] {tested, observations[argument]}, counts, count);
+      tested = counts;
     }
-    if (bits.length < count) {
-      bits = new long[selection.getWidth()];
-    }
-    copyElements(MemorySegment.ofArray(x), MemorySegment.ofArray(bits), count);
-    excludeNulls(bits, oldCounts, counts, count);
-    replaceNulls(bits, Double.doubleToRawLongBits(replacement), count);
-    copyElements(MemorySegment.ofArray(bits), MemorySegment.ofArray(values), count);
-    return values;
+    countValues(tested, counts, count);
+    return counts;
   }
 
-  private static void copyElements(MemorySegment source, MemorySegment target, long count) {
-    MemorySegment.copy(source, 0, target, 0, count * Long.BYTES);
-  }
-
-  private static void excludeNulls(long[] bits, double[] oldCounts, double[] counts, int count) {
+  private static void countValues(double[] x, double[] counts, int count) {
     for (int index = 0; index < count; index++) {
-      counts[index] = oldCounts[index] * (int) (Nulls.getPresenceMask(bits[index]) >>> 63);
-    }
-  }
-
-  private static void replaceNulls(long[] bits, long replacementBits, int count) {
-    for (int index = 0; index < count; index++) {
-      bits[index] = Nulls.replaceNullBits(bits[index], replacementBits);
+      counts[index] = Nulls.countValue(x[index]);
     }
   }
 }

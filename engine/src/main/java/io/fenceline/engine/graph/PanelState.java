@@ -1,5 +1,6 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.flow.kernel.MomentMerger;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.Regression;
 import io.fenceline.flow.kernel.Workspace;
@@ -38,12 +39,12 @@ final class PanelState extends DerivedState {
   @Override
   void computeRow(long bar, double[] result) {
     statesByBar.headMap(bar - retention - lookback.barCount()).clear();
-    double[][] state = new double[moments.getComponentCount()][1];
+    var merger =
+        new MomentMerger(moments, new double[moments.getComponentCount()][1], true, workspace);
     for (long each = bar - lookback.barCount() + 1; each <= bar; each++) {
-      double[][] barState = statesByBar.computeIfAbsent(each, this::summarizeBar);
-      moments.adoptPivots(state, barState, 1);
-      moments.mergeStates(state, barState, workspace);
+      merger.mergeState(statesByBar.computeIfAbsent(each, this::summarizeBar));
     }
+    double[][] state = merger.getState();
     if (state[0][0] < lookback.minCount()) {
       Arrays.fill(result, Double.NaN);
     } else {

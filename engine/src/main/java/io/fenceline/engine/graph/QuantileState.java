@@ -3,35 +3,33 @@ package io.fenceline.engine.graph;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.QuantileKernel;
-import io.fenceline.flow.kernel.series.SortedSamples;
+import io.fenceline.flow.kernel.series.QuantileSamples;
 import io.fenceline.flow.operator.Scope;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
- * Applies a {@link QuantileKernel} to a sorted sample for each slot. Moving a sample by one bar, or
+ * Applies a {@link QuantileKernel} to a sample for each slot. Moving a sample by one bar, or
  * revising one of its bars, replaces one value.
  */
 final class QuantileState extends DerivedState {
   private static final long NOT_LOADED = Long.MIN_VALUE / 2;
 
-  private final QuantileKernel kernel;
   private final Lookback lookback;
 
   /** The samples' values by bar modulo n, because the argument forgets those that it replaces. */
   private final double[][] sampledRows;
 
-  private final SortedSamples samples;
+  private final QuantileSamples samples;
 
   /** For each slot, the newest bar of its sample. */
   private long[] sampleBars = {};
 
   QuantileState(NodeSpec spec, QuantileKernel kernel, Lookback lookback) {
     super(spec);
-    this.kernel = kernel;
     this.lookback = lookback;
     sampledRows = new double[lookback.barCount()][1];
-    samples = new SortedSamples(lookback.barCount());
+    samples = kernel.createSamples(sampledRows);
   }
 
   @Override
@@ -83,9 +81,7 @@ final class QuantileState extends DerivedState {
       replaceValue(slot, sampled, current[slot]);
       sampleBars[slot] = bar;
       result[index] =
-          samples.getSize(slot) < lookback.minCount()
-              ? Double.NaN
-              : kernel.computeValue(samples, slot);
+          samples.getSize(slot) < lookback.minCount() ? Double.NaN : samples.computeQuantile(slot);
     }
   }
 
@@ -128,7 +124,7 @@ final class QuantileState extends DerivedState {
       }
     }
     for (int slot : slots) {
-      samples.loadSample(slot, sampledRows);
+      samples.loadSample(slot);
     }
   }
 

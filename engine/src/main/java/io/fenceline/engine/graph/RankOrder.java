@@ -1,6 +1,7 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.IndexSorter;
+import io.fenceline.flow.kernel.OrderStatistics;
 import io.fenceline.flow.kernel.RankKernel;
 import io.fenceline.flow.kernel.Rows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -120,8 +121,10 @@ final class RankOrder {
     }
     for (int stride = distance / 2; stride > 0; stride /= 2) {
       int tested = Math.min(distance + stride, maxDistance);
-      boolean isPassed = direction * (values[position + direction * tested] - value) > 0;
-      distance += (tested - distance) & (isPassed ? -1 : 0);
+      double testedValue = values[position + direction * tested];
+      distance +=
+          (tested - distance)
+              * OrderStatistics.countIfLess(direction * value, direction * testedValue);
     }
     return position + direction * distance;
   }

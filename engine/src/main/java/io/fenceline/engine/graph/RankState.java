@@ -58,7 +58,6 @@ final class RankState extends GroupedState {
     for (int group = 1; group <= getGroupCount(); group++) {
       order.addGroup(members.getSlots(group), members.gatherValues(rows, group)[0], context.sorter);
     }
-    Arrays.fill(result, Double.NaN);
     writeAllRanks(order, result);
   }
 
@@ -75,6 +74,7 @@ final class RankState extends GroupedState {
   }
 
   private void writeAllRanks(RankOrder order, double[] row) {
+    Arrays.fill(row, Double.NaN);
     double[] scratch = allocateScratchRow();
     for (int group = 1; group <= order.getGroupCount(); group++) {
       order.writeRanks(group, order.getStart(group), order.getEnd(group), scratch, row);
@@ -119,9 +119,6 @@ final class RankState extends GroupedState {
       if (shiftCount > (long) SHIFTS_PER_SORTED_MEMBER * selection.getWidth()) {
         return false;
       }
-    }
-    if (isResized) {
-      nullifyRemovedMembers(values, getRow(bar));
     }
     if (isResized || shiftCount > selection.getMaxSparseCount() || !writePassedRanks(order, bar)) {
       writeAllRanks(order, getRow(bar));
@@ -171,14 +168,6 @@ final class RankState extends GroupedState {
     oldPositions[index] = position;
     newPositions[index] = order.moveMember(groups[index], position, value);
     return searchCost + Math.abs(newPositions[index] - position);
-  }
-
-  private void nullifyRemovedMembers(double[] values, double[] row) {
-    for (int index = 0; index < selection.getCount(); index++) {
-      if (Double.isNaN(values[index])) {
-        row[selection.getSlot(index)] = Double.NaN;
-      }
-    }
   }
 
   /**

@@ -39,43 +39,55 @@ final class SlotSet {
     System.arraycopy(slots, 0, target, 0, count);
   }
 
-  private boolean hasSlot(int slot) {
-    return isFull || (slot >>> 6 < words.length && (words[slot >>> 6] & (1L << slot)) != 0);
-  }
-
   void addAllSlots() {
     isFull = true;
   }
 
   void addSlot(int slot) {
-    if (hasSlot(slot)) {
-      return;
+    if (!isFull) {
+      ensureCapacity(1);
+      count += insertSlot(slot, count);
+      isFull = count > selection.getMaxSparseCount();
     }
-    if (count >= selection.getMaxSparseCount()) {
-      isFull = true;
-      return;
-    }
-    int wordIndex = slot >>> 6;
-    if (wordIndex >= words.length) {
-      words = Arrays.copyOf(words, Math.ceilDiv(selection.getWidth(), Long.SIZE));
-    }
-    words[wordIndex] |= 1L << slot;
-    if (count == slots.length) {
-      slots = Arrays.copyOf(slots, 2 * count + 4);
-    }
-    slots[count++] = slot;
   }
 
   void addSlots(SlotSet other) {
-    isFull |= other.isFull;
-    for (int index = 0; index < other.count && !isFull; index++) {
-      addSlot(other.slots[index]);
+    isFull |= other.isFull || other.count > selection.getMaxSparseCount();
+    if (!isFull) {
+      ensureCapacity(other.count);
+      int end = count;
+      for (int index = 0; index < other.count; index++) {
+        end += insertSlot(other.slots[index], end);
+      }
+      count = end;
+      isFull = count > selection.getMaxSparseCount();
     }
   }
 
+  private void ensureCapacity(int addedCount) {
+    if (count + addedCount > slots.length) {
+      slots = Arrays.copyOf(slots, 2 * count + addedCount + 3);
+    }
+    if (words.length * Long.SIZE < selection.getWidth()) {
+      words = Arrays.copyOf(words, Math.ceilDiv(selection.getWidth(), Long.SIZE));
+    }
+  }
+
+  /** Writes {@code slot} at {@code end} of the list, and returns 1 if it is new and otherwise 0. */
+  private int insertSlot(int slot, int end) {
+    long word = words[slot >>> 6];
+    words[slot >>> 6] = word | (1L << slot);
+    slots[end] = slot;
+    return (int) (~word >>> slot) & 1;
+  }
+
   void clear() {
-    for (int index = 0; index < count; index++) {
-      words[slots[index] >>> 6] = 0;
+    if (count > words.length / 8) {
+      Arrays.fill(words, 0);
+    } else {
+      for (int index = 0; index < count; index++) {
+        words[slots[index] >>> 6] = 0;
+      }
     }
     count = 0;
     isFull = false;

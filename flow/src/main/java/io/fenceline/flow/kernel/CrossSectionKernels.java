@@ -44,14 +44,11 @@ public final class CrossSectionKernels {
 
   public static Statistic createQuantile(Options options) {
     var quantile = new Quantile(options.getDouble("q"));
-    var sorter = new IndexSorter();
     return (members, count) -> {
-      sorter.sortDescending(members[0], count);
-      double[] sorted = sorter.getSortedValues();
-      return quantile.interpolateValues(
-          sorted[count - 1 - quantile.getLowPosition(count)],
-          sorted[count - 1 - quantile.getHighPosition(count)],
-          count);
+      int low = quantile.getLowPosition(count);
+      int high = quantile.getHighPosition(count);
+      OrderStatistics.sortPositions(members[0], count, low, high + 1);
+      return quantile.interpolateValues(members[0][low], members[0][high], count);
     };
   }
 
@@ -92,13 +89,31 @@ public final class CrossSectionKernels {
 
   public static Transform createTop(Options options) {
     int n = options.getInt("n");
-    var sorter = new IndexSorter();
     return (members, result, count) -> {
-      int[] order = sorter.sortDescending(members[0], count);
-      Arrays.fill(result, 0, count, 0);
-      for (int position = 0; position < Math.min(n, count); position++) {
-        result[order[position]] = 1;
+      if (n == 0 || n >= count) {
+        Arrays.fill(result, 0, count, Math.min(n, 1));
+      } else {
+        markGreatest(members[0], n, result, count);
       }
     };
+  }
+
+  private static void markGreatest(double[] x, int n, double[] result, int count) {
+    System.arraycopy(x, 0, result, 0, count);
+    OrderStatistics.sortPositions(result, count, count - n, count - n + 1);
+    double threshold = result[count - n];
+    int tiedCount = n;
+    for (int index = count - n; index < count; index++) {
+      tiedCount -= OrderStatistics.countIfLess(threshold, result[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      result[index] = Math.max(Math.signum(x[index] - threshold), 0);
+    }
+    for (int index = 0; tiedCount > 0; index++) {
+      if (x[index] == threshold) {
+        result[index] = 1;
+        tiedCount--;
+      }
+    }
   }
 }

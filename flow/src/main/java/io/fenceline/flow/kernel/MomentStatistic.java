@@ -22,16 +22,8 @@ public enum MomentStatistic {
     double[] values = moments.computeComoments(state, variableCount - 1, 0, workspace);
     switch (this) {
       case VARIANCE, COVARIANCE -> divideByDegreesOfFreedom(values, state[0], count);
-      case DEVIATION -> {
-        divideByDegreesOfFreedom(values, state[0], count);
-        Rows.computeSquareRoots(values, values, count);
-      }
-      case CORRELATION ->
-          divideByNorms(
-              values,
-              moments.computeComoments(state, 0, 0, workspace),
-              moments.computeComoments(state, 1, 1, workspace),
-              count);
+      case DEVIATION -> computeDeviations(values, state[0], count);
+      case CORRELATION -> divideByNorms(values, moments, state, count);
       case BETA ->
           Rows.divideRows(values, moments.computeComoments(state, 1, 1, workspace), values, count);
     }
@@ -44,10 +36,24 @@ public enum MomentStatistic {
     }
   }
 
-  private static void divideByNorms(
-      double[] values, double[] firstSquares, double[] secondSquares, int count) {
+  private static void computeDeviations(double[] values, double[] counts, int count) {
     for (int index = 0; index < count; index++) {
-      values[index] /= Math.sqrt(firstSquares[index]) * Math.sqrt(secondSquares[index]);
+      values[index] = Math.sqrt(values[index] / (counts[index] - 1));
+    }
+  }
+
+  private static void divideByNorms(double[] values, Moments moments, double[][] state, int count) {
+    double[] counts = state[0];
+    double[] xSums = state[moments.getSumIndex(0)];
+    double[] ySums = state[moments.getSumIndex(1)];
+    double[] xSquares = state[moments.getProductIndex(0, 0)];
+    double[] ySquares = state[moments.getProductIndex(1, 1)];
+    for (int index = 0; index < count; index++) {
+      double x =
+          Moments.computeComoment(xSquares[index], xSums[index], xSums[index], counts[index]);
+      double y =
+          Moments.computeComoment(ySquares[index], ySums[index], ySums[index], counts[index]);
+      values[index] /= Math.sqrt(x) * Math.sqrt(y);
     }
   }
 }

@@ -16,6 +16,12 @@ public final class Rows {
     }
   }
 
+  public static void replaceNegativeZeros(double[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] += 0.0;
+    }
+  }
+
   /** A quotient that is not finite is null. */
   public static void divideRows(double[] x, double[] y, double[] result, int count) {
     for (int index = 0; index < count; index++) {
@@ -41,7 +47,7 @@ public final class Rows {
     }
   }
 
-  private static void addTwoRows(double[] a, double[] b, double[] sums, int count) {
+  static void addTwoRows(double[] a, double[] b, double[] sums, int count) {
     for (int index = 0; index < count; index++) {
       sums[index] = a[index] + b[index];
     }

@@ -8,7 +8,7 @@ import io.fenceline.flow.kernel.Workspace;
  * The mean with weights 0.5^(age / half_life). Weights are relative to the newest observation, so
  * their sum cannot underflow.
  */
-public final class ExponentialDecayKernel implements ReductionKernel {
+public final class ExponentialDecayKernel implements PairwiseReduction {
   private static final int WEIGHTED_SUM = 1;
   private static final int WEIGHT_SUM = 2;
 

@@ -3,7 +3,7 @@ package io.fenceline.flow.kernel.series;
 import io.fenceline.flow.kernel.Workspace;
 
 /** The age of the minimum or maximum. The state is the count, the extreme value and its age. */
-public record ExtremeAgeKernel(SimpleReduction extreme) implements ReductionKernel {
+public record ExtremeAgeKernel(SimpleReduction extreme) implements PairwiseReduction {
   @Override
   public int getComponentCount(int argumentCount) {
     return 3;

@@ -3,7 +3,7 @@ package io.fenceline.flow.kernel.series;
 import io.fenceline.flow.kernel.Workspace;
 
 /** The mean with weights n - age. The state is the count and the sums of x, age and age * x. */
-public record LinearDecayKernel(int n) implements ReductionKernel {
+public record LinearDecayKernel(int n) implements PairwiseReduction {
   @Override
   public int getComponentCount(int argumentCount) {
     return 4;
@@ -21,7 +21,7 @@ public record LinearDecayKernel(int n) implements ReductionKernel {
   @Override
   public double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
     if (skipsNulls) {
-      return ReductionKernel.super.mergeParts(parts, true, workspace);
+      return PairwiseReduction.super.mergeParts(parts, true, workspace);
     }
     int barCount = PartState.countBars(parts);
     double[][] state = {

@@ -1,6 +1,6 @@
 package io.fenceline.flow.kernel.series;
 
-import io.fenceline.flow.kernel.CompleteMoments;
+import io.fenceline.flow.kernel.MomentMerger;
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.Regression;
@@ -41,40 +41,30 @@ public abstract class MomentKernel implements ReductionKernel {
   }
 
   @Override
-  public void mergeStates(
-      double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
-    updateLayout(state);
-    moments.adoptPivots(state, newer, workspace.getCount());
-    if (newerBarCount == 1) {
-      moments.addObservations(state, newer, workspace);
-    } else {
-      moments.mergeStates(state, newer, workspace);
-    }
-  }
-
-  @Override
   public double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
-    if (skipsNulls) {
-      return ReductionKernel.super.mergeParts(parts, true, workspace);
-    }
     updateLayout(parts[0].components());
-    var merged = new CompleteMoments(moments, parts[0].components(), workspace);
-    List<double[][]> bars = new ArrayList<>(CompleteMoments.MAX_OBSERVATION_COUNT);
+    var merger = new MomentMerger(moments, parts[0].components(), skipsNulls, workspace);
+    List<double[][]> bars = new ArrayList<>(MomentMerger.MAX_OBSERVATION_COUNT);
     for (int index = 1; index < parts.length; index++) {
       PartState part = parts[index];
       if (part.barCount() > 1) {
-        merged.mergeState(part.components(), part.barCount());
-        continue;
-      }
-      bars.add(part.components());
-      if (bars.size() == CompleteMoments.MAX_OBSERVATION_COUNT
-          || index == parts.length - 1
-          || parts[index + 1].barCount() > 1) {
-        merged.addObservations(bars);
-        bars.clear();
+        merger.mergeState(part.components());
+      } else if (skipsNulls) {
+        merger.addOptionalObservation(part.components());
+      } else {
+        bars.add(part.components());
+        boolean isLastBar = index == parts.length - 1 || parts[index + 1].barCount() > 1;
+        if (isLastBar || bars.size() == MomentMerger.MAX_OBSERVATION_COUNT) {
+          merger.addObservations(bars);
+          bars.clear();
+        }
       }
     }
-    return merged.finishState(workspace.getConstantRow(PartState.countBars(parts)));
+    double[][] state = merger.getState();
+    if (!skipsNulls) {
+      state[0] = workspace.getConstantRow(PartState.countBars(parts));
+    }
+    return state;
   }
 
   private void updateLayout(double[][] state) {

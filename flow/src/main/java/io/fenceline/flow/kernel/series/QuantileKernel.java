@@ -2,14 +2,15 @@ package io.fenceline.flow.kernel.series;
 
 import io.fenceline.flow.kernel.Quantile;
 
-/** A quantile of each key's observations, which the engine keeps sorted from bar to bar. */
+/** A quantile of each key's observations, which the engine keeps as samples from bar to bar. */
 public record QuantileKernel(Quantile quantile) implements TimeSeriesKernel {
-  /** The sample {@code index} must not be empty. */
-  public double computeValue(SortedSamples samples, int index) {
-    int size = samples.getSize(index);
-    return quantile.interpolateValues(
-        samples.getValue(index, quantile.getLowPosition(size)),
-        samples.getValue(index, quantile.getHighPosition(size)),
-        size);
+  /** Up to this size, vectorized shifts of whole samples are faster than bands. */
+  public static final int MAX_SORTED_SIZE = 32;
+
+  /** Returns the samples whose values are the elements of {@code sampledRows}. */
+  public QuantileSamples createSamples(double[][] sampledRows) {
+    return sampledRows.length <= MAX_SORTED_SIZE
+        ? new SortedSamples(quantile, sampledRows)
+        : new BandedSamples(quantile, sampledRows);
   }
 }

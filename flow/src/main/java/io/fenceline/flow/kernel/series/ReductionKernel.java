@@ -21,29 +21,12 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel {
   /** May replace rows in the state of one bar. The rows that it finds are read-only. */
   default void completeBarState(double[][] state, Workspace workspace) {}
 
-  /** Extends {@code state} by the next {@code newerBarCount} bars, whose state is {@code newer}. */
-  void mergeStates(double[][] state, double[][] newer, int newerBarCount, Workspace workspace);
+  /** Merges consecutive parts from the first to the last, and returns their state. */
+  double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace);
 
   /**
-   * Returns the state of consecutive parts, in rows that {@link #computeValues} may overwrite. An
-   * override must give the same bits as merging from the first part to the last.
-   */
-  default double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
-    double[][] state = parts[0].components().clone();
-    for (int component = 0; component < state.length; component++) {
-      state[component] = workspace.copyRow(state[component]);
-    }
-    int usedRowCount = workspace.getUsedRowCount();
-    for (int index = 1; index < parts.length; index++) {
-      mergeStates(state, parts[index].components(), parts[index].barCount(), workspace);
-      workspace.setUsedRowCount(usedRowCount);
-    }
-    return state;
-  }
-
-  /**
-   * Returns the operator's values, and may overwrite {@code state} after component 0. The engine
-   * applies {@code min_count}, and makes infinite values null.
+   * Returns the operator's values from a result of {@link #mergeParts}, whose counts it must keep.
+   * The engine applies {@code min_count}, and makes infinite values null.
    */
   double[] computeValues(double[][] state, History history, Workspace workspace);
 }

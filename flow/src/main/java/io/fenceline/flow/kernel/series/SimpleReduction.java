@@ -5,7 +5,7 @@ import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
 
 /** The reductions whose state is a count and one accumulated value. */
-public enum SimpleReduction implements ReductionKernel {
+public enum SimpleReduction implements PairwiseReduction {
   SUM(0),
   MEAN(0),
   PRODUCT(1),
@@ -42,7 +42,7 @@ public enum SimpleReduction implements ReductionKernel {
   @Override
   public double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
     if (parts.length == 1) {
-      return ReductionKernel.super.mergeParts(parts, skipsNulls, workspace);
+      return PairwiseReduction.super.mergeParts(parts, skipsNulls, workspace);
     }
     double[] counts =
         skipsNulls

@@ -1,6 +1,7 @@
 package io.fenceline.flow.kernel.series;
 
 import io.fenceline.flow.kernel.Nulls;
+import io.fenceline.flow.kernel.Quantile;
 import io.fenceline.flow.kernel.Workspace;
 import java.util.Arrays;
 
@@ -8,36 +9,45 @@ import java.util.Arrays;
  * Samples of equal capacity, each in ascending order with its nulls last. A row holds one position
  * of every sample, so replacing a value in all of them is vectorized. Not thread-safe.
  */
-public final class SortedSamples {
+final class SortedSamples implements QuantileSamples {
   /** It does no harm that a number can equal it, because equal values are interchangeable. */
   private static final double NULL_VALUE = Double.MAX_VALUE;
 
+  private final Quantile quantile;
+  private final double[][] unsortedRows;
   private final double[][] rows;
   private final double[] sortBuffer;
   private double[] sizes = {};
 
-  public SortedSamples(int capacity) {
-    rows = new double[capacity][0];
-    sortBuffer = new double[capacity];
+  SortedSamples(Quantile quantile, double[][] unsortedRows) {
+    this.quantile = quantile;
+    this.unsortedRows = unsortedRows;
+    rows = new double[unsortedRows.length][0];
+    sortBuffer = new double[unsortedRows.length];
   }
 
-  /** Sets the number of samples. A new sample is undefined until it is loaded. */
+  @Override
   public void setWidth(int width) {
     Arrays.setAll(rows, position -> Arrays.copyOf(rows[position], width));
     sizes = Arrays.copyOf(sizes, width);
   }
 
-  /** Returns the number of values that are not null. */
+  @Override
   public int getSize(int index) {
     return (int) sizes[index];
   }
 
-  double getValue(int index, int position) {
-    return rows[position][index];
+  @Override
+  public double computeQuantile(int index) {
+    int size = getSize(index);
+    return quantile.interpolateValues(
+        rows[quantile.getLowPosition(size)][index],
+        rows[quantile.getHighPosition(size)][index],
+        size);
   }
 
-  /** Makes element {@code index} of {@code unsortedRows} the sample of that index. */
-  public void loadSample(int index, double[][] unsortedRows) {
+  @Override
+  public void loadSample(int index) {
     sizes[index] = 0;
     for (int position = 0; position < rows.length; position++) {
       sortBuffer[position] = toSortable(unsortedRows[position][index]);
@@ -49,7 +59,7 @@ public final class SortedSamples {
     }
   }
 
-  /** {@code removed} must be in the sample. */
+  @Override
   public void replaceValue(int index, double removed, double added) {
     double old = toSortable(removed);
     double value = toSortable(added);
@@ -67,7 +77,7 @@ public final class SortedSamples {
     sizes[index] += Nulls.countValue(added) - Nulls.countValue(removed);
   }
 
-  /** Equals {@link #replaceValue} for every sample. */
+  @Override
   public void replaceValues(double[] removed, double[] added, Workspace workspace) {
     double[] old = workspace.allocateRow();
     double[] carried = workspace.allocateRow();

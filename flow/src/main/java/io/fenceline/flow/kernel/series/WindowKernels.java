@@ -38,18 +38,22 @@ public final class WindowKernels {
     }
   }
 
-  /** The average rank of the current x, divided by the observation count. */
+  /**
+   * The average rank of the current x, divided by the observation count. It follows from the
+   * balance: the number of smaller observations minus the number of greater ones.
+   */
   public record Rank(Lookback lookback) implements WindowKernel {
+    /** More than twice any balance. */
+    private static final double COUNT_UNIT = 1 << 26;
+
     @Override
     public void apply(History history, double[] result, Workspace workspace) {
       int count = workspace.getCount();
-      double[] current = history.getRow(0, 0);
-      double[] counts = workspace.allocateRow();
-      Arrays.fill(counts, 0, count, 0);
       Arrays.fill(result, 0, count, 0);
-      for (int age = 0; age < lookback.barCount(); age++) {
-        addComparisons(current, history.getRow(0, age), result, counts, count);
-      }
+      double[] counts =
+          lookback.skipsNulls()
+              ? compareObservations(history, result, workspace)
+              : compareAllBars(history, result, workspace);
       double minCount = lookback.minCount();
       for (int index = 0; index < count; index++) {
         double rank = (result[index] + counts[index] + 1) / 2;
@@ -57,13 +61,64 @@ public final class WindowKernels {
       }
     }
 
-    /** A balance is the number of smaller observations minus the number of greater ones. */
-    private static void addComparisons(
-        double[] current, double[] x, double[] balances, double[] counts, int count) {
+    /** Adds the balances, which a null makes null, and returns the observation counts. */
+    private double[] compareAllBars(History history, double[] balances, Workspace workspace) {
+      double[] current = history.getRow(0, 0);
+      double[][] rows = new double[4][];
+      int usedRowCount = workspace.getUsedRowCount();
+      for (int age = 0; age < lookback.barCount(); ) {
+        for (int index = 0; index < rows.length; index++, age++) {
+          rows[index] = age < lookback.barCount() ? history.getRow(0, age) : current;
+        }
+        addFourComparisons(current, rows, balances, workspace.getCount());
+        workspace.setUsedRowCount(usedRowCount);
+      }
+      return workspace.getConstantRow(lookback.barCount());
+    }
+
+    private static void addFourComparisons(
+        double[] current, double[][] x, double[] balances, int count) {
+      double[] x0 = x[0];
+      double[] x1 = x[1];
+      double[] x2 = x[2];
+      double[] x3 = x[3];
       for (int index = 0; index < count; index++) {
-        double sign = Math.signum(current[index] - x[index]);
-        balances[index] += (int) sign;
-        counts[index] += Nulls.countValue(sign);
+        double value = current[index];
+        balances[index] +=
+            Math.signum(value - x0[index])
+                + Math.signum(value - x1[index])
+                + Math.signum(value - x2[index])
+                + Math.signum(value - x3[index]);
+      }
+    }
+
+    /** Like {@link #compareAllBars}, but skips nulls. */
+    private double[] compareObservations(History history, double[] balances, Workspace workspace) {
+      double[] current = history.getRow(0, 0);
+      double[] counts = workspace.allocateRow();
+      int usedRowCount = workspace.getUsedRowCount();
+      for (int age = 0; age < lookback.barCount(); age++) {
+        addPackedComparisons(current, history.getRow(0, age), balances, workspace.getCount());
+        workspace.setUsedRowCount(usedRowCount);
+      }
+      unpackComparisons(balances, counts, workspace.getCount());
+      return counts;
+    }
+
+    /** One cast, which maps null to 0, serves both the balance and the count. */
+    private static void addPackedComparisons(
+        double[] current, double[] x, double[] sums, int count) {
+      for (int index = 0; index < count; index++) {
+        sums[index] += (int) (Math.signum(current[index] - x[index]) + COUNT_UNIT);
+      }
+    }
+
+    private static void unpackComparisons(double[] sums, double[] counts, int count) {
+      for (int index = 0; index < count; index++) {
+        double sum = sums[index];
+        double observationCount = Math.rint(sum / COUNT_UNIT);
+        counts[index] = observationCount;
+        sums[index] = sum - observationCount * COUNT_UNIT;
       }
     }
   }
