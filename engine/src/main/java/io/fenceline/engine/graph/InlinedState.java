@@ -21,10 +21,11 @@ final class InlinedState extends ElementwiseState {
 
   @Override
   double[] readValues(long bar, Selection readerSelection) {
-    double[] values = selection.allocateRow();
-    int usedRowCount = selection.getUsedRowCount();
-    computeRow(bar, values);
-    selection.setUsedRowCount(usedRowCount);
-    return values;
+    return computeScratchRow(bar);
+  }
+
+  @Override
+  SlotSet getSupport(long bar) {
+    return findCommonSupport(bar, 0);
   }
 }
