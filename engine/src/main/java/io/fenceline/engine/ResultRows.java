@@ -4,6 +4,7 @@ import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.kernel.NullReplacer;
+import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Rows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
@@ -49,13 +50,11 @@ final class ResultRows {
   }
 
   private static int findSlotsWithValues(int[] sortedSlots, double[][] rows, int[] result) {
-    if (rows.length == 1 && rows[0].length > 1) {
-      return Rows.selectNonNullIndexes(rows[0], sortedSlots, result, sortedSlots.length);
-    }
     int count = 0;
     for (int slot : sortedSlots) {
       result[count] = slot;
-      count += countRow(rows, slot);
+      count +=
+          rows.length == 1 ? Nulls.countValueAsInt(getValue(rows[0], slot)) : countRow(rows, slot);
     }
     return count;
   }

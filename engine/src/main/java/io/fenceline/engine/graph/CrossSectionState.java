@@ -25,8 +25,7 @@ final class CrossSectionState extends GroupedState {
     switch (kernel) {
       case Statistic statistic -> applyStatistic(statistic, rows, result);
       case Transform transform -> applyTransform(transform, rows, result);
-      case Fit fit when isGrouped || hasFewMembers() ->
-          applyTransform(toTransform(fit), rows, result);
+      case Fit fit when isGrouped -> applyTransform(toTransform(fit), rows, result);
       case Fit fit -> applyFitToRows(fit, rows, result);
     }
   }
@@ -74,11 +73,11 @@ final class CrossSectionState extends GroupedState {
   /** A key that is no member has a null argument, so the function gives it null. */
   private void applyFitToRows(Fit fit, double[][] rows, double[] result) {
     int count = members.getSlots(Members.SINGLE_GROUP).size();
-    fit.fitFunction(members.gatherValues(rows, Members.SINGLE_GROUP), count)
-        .apply(rows, result, result.length);
-  }
-
-  private boolean hasFewMembers() {
-    return members.getSlots(Members.SINGLE_GROUP).size() <= selection.getMaxSparseCount();
+    if (count == 0) {
+      Arrays.fill(result, Double.NaN);
+    } else {
+      fit.fitFunction(members.gatherValues(rows, Members.SINGLE_GROUP), count)
+          .apply(rows, result, result.length);
+    }
   }
 }

@@ -10,7 +10,6 @@ import java.util.function.ObjLongConsumer;
 abstract class DerivedState extends NodeState {
   private static final int MAX_UNCOMPARED_REVISION_COUNT = 15;
 
-  final boolean inheritsSupport;
   private final int reach;
   private int uncomparedRevisionCount;
   private SlotSet affectedSlots = new SlotSet(selection);
@@ -18,7 +17,6 @@ abstract class DerivedState extends NodeState {
 
   DerivedState(NodeSpec spec) {
     super(spec);
-    inheritsSupport = spec.inheritsSupport();
     reach = spec.reach();
   }
 
@@ -27,19 +25,6 @@ abstract class DerivedState extends NodeState {
 
   /** Computes the selected slots of {@code bar}. */
   abstract void computeRow(long bar, double[] result);
-
-  final double[] computeScratchRow(long bar) {
-    double[] values = selection.allocateRow();
-    int usedRowCount = selection.getUsedRowCount();
-    computeRow(bar, values);
-    selection.setUsedRowCount(usedRowCount);
-    return values;
-  }
-
-  @Override
-  SlotSet getSupport(long bar) {
-    return inheritsSupport ? findCommonSupport(bar, 0) : super.getSupport(bar);
-  }
 
   /** Selects the slots that can depend on {@code changedSlots} of the arguments. */
   void selectDependentSlots(SlotSet changedSlots) {
@@ -59,7 +44,9 @@ abstract class DerivedState extends NodeState {
       changes.openBar(bar).addAllSlots();
       return;
     }
-    reviseRow(bar, computeScratchRow(bar));
+    double[] values = selection.allocateRow();
+    computeRow(bar, values);
+    reviseRow(bar, values);
     if (selection.getWidth() > 1 && changes.openBar(bar).isFull()) {
       uncomparedRevisionCount = MAX_UNCOMPARED_REVISION_COUNT;
     }
@@ -150,17 +137,6 @@ abstract class DerivedState extends NodeState {
       rows[index] = arguments[index].readValues(index == 0 ? bar : bar - horizon, selection);
     }
     return rows;
-  }
-
-  /** Returns a superset of the slots in which no row of {@link #readArguments} is null. */
-  final SlotSet findCommonSupport(long bar, int horizon) {
-    for (int index = 0; index < arguments.length; index++) {
-      SlotSet support = arguments[index].getSupport(index == 0 ? bar : bar - horizon);
-      if (!support.isFull()) {
-        return support;
-      }
-    }
-    return context.allSlots;
   }
 
   /** Returns the selected slots of the arguments, by their age from {@code bar}. */

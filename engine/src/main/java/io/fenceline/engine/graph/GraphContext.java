@@ -19,9 +19,6 @@ final class GraphContext {
   /** The scratch rows of one group's members. */
   final Selection memberSelection = new Selection(0);
 
-  /** Read-only. */
-  final SlotSet allSlots = new SlotSet(keySelection);
-
   final IndexSorter sorter = new IndexSorter();
   final BarStates barStates = new BarStates();
 
@@ -29,7 +26,6 @@ final class GraphContext {
     this.schedule = schedule;
     this.source = source;
     this.keys = new KeySlots(source);
-    allSlots.addAllSlots();
   }
 
   /** Takes over new keys, and returns whether rows must become wider. */

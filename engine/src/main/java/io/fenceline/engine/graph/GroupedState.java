@@ -20,7 +20,7 @@ abstract class GroupedState extends DerivedState {
   final double[][] updateMembers(long bar) {
     double[][] rows = getKeyRows(bar, 0);
     if (!isGrouped) {
-      members.updateMembers(rows, findCommonSupport(bar, 0));
+      members.updateMembers(rows);
       return rows;
     }
     double[][] valueRows = Arrays.copyOf(rows, rows.length - 1);

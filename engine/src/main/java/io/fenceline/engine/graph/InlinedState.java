@@ -21,11 +21,10 @@ final class InlinedState extends ElementwiseState {
 
   @Override
   double[] readValues(long bar, Selection readerSelection) {
-    return computeScratchRow(bar);
-  }
-
-  @Override
-  SlotSet getSupport(long bar) {
-    return findCommonSupport(bar, 0);
+    double[] values = selection.allocateRow();
+    int usedRowCount = selection.getUsedRowCount();
+    computeRow(bar, values);
+    selection.setUsedRowCount(usedRowCount);
+    return values;
   }
 }

@@ -58,25 +58,6 @@ final class KeySlots {
     return Integer.compare(positions[left], positions[right]);
   }
 
-  /** Sorts the first {@code count} slots by their keys. */
-  void sortSlots(int[] slots, int count) {
-    int end = 1;
-    while (end < count && compareSlots(slots[end - 1], slots[end]) < 0) {
-      end++;
-    }
-    if (end < count) {
-      mapElements(slots, positions, count);
-      Arrays.sort(slots, 0, count);
-      mapElements(slots, sortedSlots, count);
-    }
-  }
-
-  private static void mapElements(int[] elements, int[] mapping, int count) {
-    for (int index = 0; index < count; index++) {
-      elements[index] = mapping[elements[index]];
-    }
-  }
-
   int getKeyCount() {
     return sortedSlots.length;
   }

@@ -31,11 +31,4 @@ final class LagState extends NodeState {
         ? selection.getNullRow()
         : arguments[0].getRow(findBarOfAge(bar, age, scope));
   }
-
-  @Override
-  SlotSet getSupport(long bar) {
-    return bar < context.schedule.getFirstBar()
-        ? context.allSlots
-        : arguments[0].getSupport(findBarOfAge(bar, age, scope));
-  }
 }

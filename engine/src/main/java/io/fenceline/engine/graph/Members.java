@@ -30,34 +30,24 @@ final class Members {
 
   private int[] nextMemberGroups = {};
 
-  /** Whether the lists agree with {@link #memberGroups}. */
-  private boolean canPatchLists;
-
   Members(GraphContext context) {
     this.context = context;
   }
 
-  /** Lists the members of {@link #SINGLE_GROUP}, all of which are in {@code support}. */
-  void updateMembers(double[][] rows, SlotSet support) {
-    prepareLists(SINGLE_GROUP);
-    if (support.isFull()) {
-      Arrays.fill(nextMemberGroups, SINGLE_GROUP);
-      updateLists(rows, SINGLE_GROUP);
-    } else {
-      listSparseMembers(rows, support);
-    }
+  /** Lists the members of {@link #SINGLE_GROUP}. */
+  void updateMembers(double[][] rows) {
+    updateKeyCount();
+    Arrays.fill(nextMemberGroups, SINGLE_GROUP);
+    updateLists(rows, SINGLE_GROUP);
   }
 
   void updateMembers(double[][] rows, Partition partition) {
-    prepareLists(partition.getGroupCount());
+    updateKeyCount();
     System.arraycopy(partition.getGroupsBySlot(), 0, nextMemberGroups, 0, keyCount);
     updateLists(rows, partition.getGroupCount());
   }
 
-  private void prepareLists(int groupCount) {
-    while (slotsByGroup.size() <= groupCount) {
-      slotsByGroup.add(new IntArrayList());
-    }
+  private void updateKeyCount() {
     if (keyCount != context.keys.getKeyCount()) {
       keyCount = context.keys.getKeyCount();
       memberGroups = Arrays.copyOf(memberGroups, keyCount);
@@ -65,29 +55,20 @@ final class Members {
     }
   }
 
-  private void listSparseMembers(double[][] rows, SlotSet support) {
-    IntArrayList list = getSlots(SINGLE_GROUP);
-    list.size(support.getCount());
-    support.copySlots(list.elements());
-    for (double[] row : rows) {
-      list.size(Rows.selectNonNullIndexes(row, list.elements(), list.elements(), list.size()));
-    }
-    context.keys.sortSlots(list.elements(), list.size());
-    canPatchLists = false;
-  }
-
   private void updateLists(double[][] rows, int groupCount) {
+    while (slotsByGroup.size() <= groupCount) {
+      slotsByGroup.add(new IntArrayList());
+    }
     int[] oldGroups = memberGroups;
     memberGroups = nextMemberGroups;
     nextMemberGroups = oldGroups;
     for (double[] row : rows) {
       excludeNulls(row, memberGroups);
     }
-    if (canPatchLists && findMovedSlots(oldGroups)) {
+    if (findMovedSlots(oldGroups)) {
       movedSlots.forEach(slot -> moveSlot(slot, oldGroups[slot], memberGroups[slot]));
       return;
     }
-    canPatchLists = true;
     slotsByGroup.forEach(IntArrayList::clear);
     if (groupCount == SINGLE_GROUP) {
       listSingleGroup();

@@ -12,7 +12,6 @@ import io.fenceline.flow.kernel.series.WindowKernel;
 import io.fenceline.flow.model.PredictionKernel;
 import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.operator.Options;
-import io.fenceline.flow.operator.TypingRule;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Retentions;
@@ -24,9 +23,6 @@ import java.util.List;
  * The states of all nodes of a plan, which move together from window to window. Not thread-safe.
  */
 public final class NodeGraph {
-  /** Bounds the recursion through the arguments when a support is looked up. */
-  private static final int MAX_SUPPORT_VISIT_COUNT = 32;
-
   private final GraphContext context;
   private final List<NodeState> states = new ArrayList<>();
 
@@ -40,7 +36,6 @@ public final class NodeGraph {
     context = new GraphContext(plan.getSchedule(), source);
     int[] retentions = Retentions.computeRetentions(plan);
     RowStorage[] storage = RowStorage.chooseStorage(plan);
-    boolean[] inheritsSupport = findNodesThatInheritSupport(plan);
     for (Node node : plan.getNodes()) {
       int id = states.size();
       var spec =
@@ -50,34 +45,12 @@ public final class NodeGraph {
               plan.getTyping(id).global(),
               plan.getHistory(id),
               retentions[id],
-              plan.getReach(id),
-              inheritsSupport[id]);
+              plan.getReach(id));
       states.add(createState(node, spec, storage[id]));
       if (node instanceof Node.FirstRelease) {
         releaseHistory = Math.max(releaseHistory, spec.history());
       }
     }
-  }
-
-  private static boolean[] findNodesThatInheritSupport(Plan plan) {
-    boolean[] inheritsSupport = new boolean[plan.getNodes().size()];
-    int[] visitCounts = new int[inheritsSupport.length];
-    for (int id = 0; id < visitCounts.length; id++) {
-      Node node = plan.getNodes().get(id);
-      int visitCount = node.arguments().stream().mapToInt(each -> 1 + visitCounts[each]).sum();
-      inheritsSupport[id] = visitCount <= MAX_SUPPORT_VISIT_COUNT && propagatesNulls(node);
-      visitCounts[id] = inheritsSupport[id] ? visitCount : 0;
-    }
-    return inheritsSupport;
-  }
-
-  /** Returns whether a null in any argument makes the node null for that key. */
-  private static boolean propagatesNulls(Node node) {
-    return switch (node) {
-      case Node.Elementwise call -> call.operator().getTypingRule() == TypingRule.ANY_ARGUMENT;
-      case Node.CrossSection call -> call.operator().getTypingRule() == TypingRule.KEY_BOUND;
-      default -> false;
-    };
   }
 
   private NodeState createState(Node node, NodeSpec spec, RowStorage storage) {

@@ -8,7 +8,6 @@ import java.util.List;
  * @param history the greatest age, from a window's last bar, at which the node is needed
  * @param retention the greatest age, from any one step, at which it is needed
  * @param reach the greatest age at which it reads its arguments
- * @param inheritsSupport whether it uses the support of an argument, whose nulls it propagates
  */
 record NodeSpec(
     GraphContext context,
@@ -16,5 +15,4 @@ record NodeSpec(
     boolean isGlobal,
     int history,
     int retention,
-    int reach,
-    boolean inheritsSupport) {}
+    int reach) {}

@@ -22,7 +22,6 @@ abstract class NodeState {
   private final int history;
   private final long calendarFirstBar;
   private final double[][] rows;
-  private final SupportCache supports;
   private long lastBar = Long.MIN_VALUE;
 
   /**
@@ -40,7 +39,6 @@ abstract class NodeState {
     calendarFirstBar = context.schedule.getFirstBar();
     changes = new ChangedCells(selection, retention);
     rows = new double[retention + 1][];
-    supports = new SupportCache(selection, rows.length);
   }
 
   /** Moves to {@code step}, keeping only the bars that windows from {@code windowBar} on need. */
@@ -55,7 +53,6 @@ abstract class NodeState {
     }
     if (firstBar <= lastBar) {
       reviseBars(firstBar, lastBar, step);
-      changes.forEachBar((slots, bar) -> supports.addChangedSlots(getRowIndex(bar), bar, slots));
     }
     appendBars(Math.max(firstBar, lastBar + 1), step);
     lastBar = step;
@@ -73,7 +70,6 @@ abstract class NodeState {
   /** Extends the rows to the selection's width, with copies of their last, spare slot. */
   void widenRows() {
     widenRows(rows, selection.getWidth());
-    supports.clearSupports();
   }
 
   static void widenRows(double[][] rows, int width) {
@@ -91,26 +87,12 @@ abstract class NodeState {
     if (bar < calendarFirstBar) {
       return selection.getNullRow();
     }
-    int index = getRowIndex(bar);
+    int distance = (int) (bar - barOfFirstRow);
+    int index = distance + (rows.length & (distance >> 31));
     if (rows[index] == null) {
       rows[index] = selection.acquireRow();
     }
     return rows[index];
-  }
-
-  private int getRowIndex(long bar) {
-    int distance = (int) (bar - barOfFirstRow);
-    return distance + (rows.length & (distance >> 31));
-  }
-
-  /**
-   * Returns a read-only superset of the slots that are not null in a retained bar. It is full
-   * unless most slots are null, as they are in short bars, in which few instruments trade.
-   */
-  SlotSet getSupport(long bar) {
-    return bar < calendarFirstBar || selection.getWidth() == 1
-        ? context.allSlots
-        : supports.getSupport(getRowIndex(bar), bar, getRow(bar));
   }
 
   /**
@@ -154,12 +136,15 @@ abstract class NodeState {
     selection.scatterRow(values, row);
   }
 
+  /** Adds all slots as soon as the differences are too frequent for a sparse set. */
   private static void findDifferences(double[] row, double[] values, SlotSet changed) {
     for (int slot = Rows.findDifference(row, values, 0);
         slot < row.length && !changed.isFull();
         slot = Rows.findDifference(row, values, slot + 1)) {
       changed.addSlot(slot);
-      changed.fillIfFrequent(slot);
+      if (changed.getCount() > 32 + slot / 8) {
+        changed.addAllSlots();
+      }
     }
   }
 }

@@ -55,7 +55,7 @@ final class PanelState extends DerivedState {
 
   private double[][] summarizeBar(long bar) {
     double[][] rows = getKeyRows(bar, lookback.horizon());
-    members.updateMembers(rows, findCommonSupport(bar, lookback.horizon()));
+    members.updateMembers(rows);
     return moments.summarizeSample(
         members.gatherValues(rows, Members.SINGLE_GROUP),
         members.getSlots(Members.SINGLE_GROUP).size());

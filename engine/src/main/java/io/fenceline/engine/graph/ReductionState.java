@@ -5,7 +5,6 @@ import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.PartState;
 import io.fenceline.flow.kernel.series.ReductionKernel;
-import io.fenceline.flow.kernel.series.SparseReduction;
 import io.fenceline.flow.operator.Scope;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,28 +103,11 @@ final class ReductionState extends DerivedState {
   }
 
   private double[][] mergeParts(List<Part> parts) {
-    if (selection.isDense() && lookback.skipsNulls() && kernel instanceof SparseReduction sparse) {
-      return mergePartsBySupport(parts, sparse);
-    }
     var states = new PartState[parts.size()];
     for (int index = 0; index < states.length; index++) {
       states[index] = readState(parts.get(index));
     }
     return kernel.mergeParts(states, lookback.skipsNulls(), selection);
-  }
-
-  private double[][] mergePartsBySupport(List<Part> parts, SparseReduction sparse) {
-    var merger = new SparseBarMerger(sparse, arguments.length, selection);
-    for (Part part : parts) {
-      SlotSet support =
-          part.block == null ? findCommonSupport(part.start, lookback.horizon()) : context.allSlots;
-      if (support.isFull()) {
-        merger.addPart(readState(part));
-      } else {
-        merger.addSparseBar(getKeyRows(part.start, lookback.horizon()), support);
-      }
-    }
-    return merger.mergeParts();
   }
 
   /** Returns the selected slots of a part's state. */

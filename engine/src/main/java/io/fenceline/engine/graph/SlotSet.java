@@ -1,6 +1,5 @@
 package io.fenceline.engine.graph;
 
-import io.fenceline.flow.kernel.Nulls;
 import java.util.Arrays;
 
 /**
@@ -8,8 +7,6 @@ import java.util.Arrays;
  * Selection#getMaxSparseCount} it becomes the set of all slots. Not thread-safe.
  */
 final class SlotSet {
-  private static final int SCAN_LENGTH = 256;
-
   private final Selection selection;
   private long[] words = {};
   private int[] slots = {};
@@ -37,13 +34,6 @@ final class SlotSet {
     return isFull ? index : slots[index];
   }
 
-  /**
-   * Returns the first {@link #getCount} elements as the slots of a set that is not full. Read-only.
-   */
-  int[] getSlots() {
-    return slots;
-  }
-
   /** Copies the slots of a set that is not full. */
   void copySlots(int[] target) {
     System.arraycopy(slots, 0, target, 0, count);
@@ -55,41 +45,10 @@ final class SlotSet {
 
   void addSlot(int slot) {
     if (!isFull) {
-      if (count == slots.length || slot >>> 6 >= words.length) {
-        ensureCapacity(1);
-      }
+      ensureCapacity(1);
       count += insertSlot(slot, count);
       isFull = count > selection.getMaxSparseCount();
     }
-  }
-
-  /** Makes this the set of the slots that are not null in {@code row}, or a superset. */
-  void setNonNullSlots(double[] row) {
-    clear();
-    for (int start = 0; start < row.length && !isFull; start += SCAN_LENGTH) {
-      int end = Math.min(row.length, start + SCAN_LENGTH);
-      ensureCapacity(SCAN_LENGTH);
-      count = appendNonNullSlots(row, start, end, slots, count);
-      fillIfFrequent(end);
-    }
-    if (!isFull) {
-      for (int index = 0; index < count; index++) {
-        insertSlot(slots[index], index);
-      }
-    }
-  }
-
-  private static int appendNonNullSlots(double[] row, int start, int end, int[] slots, int count) {
-    for (int slot = start; slot < end; slot++) {
-      slots[count] = slot;
-      count += Nulls.countValueAsInt(row[slot]);
-    }
-    return count;
-  }
-
-  /** Adds all slots if those that a scan found so far are too frequent for a sparse set. */
-  void fillIfFrequent(int scannedCount) {
-    isFull |= count > Math.min(selection.getMaxSparseCount(), 32 + scannedCount / 8);
   }
 
   void addSlots(SlotSet other) {

@@ -46,36 +46,6 @@ public record Moments(int variableCount) {
     return state;
   }
 
-  /** Adds to the samples at {@code indexes} their element of the variables, unless one is null. */
-  public void addObservations(double[][] state, double[][] variables, int[] indexes, int count) {
-    double[] deviations = new double[variableCount];
-    for (int position = 0; position < count; position++) {
-      int index = indexes[position];
-      boolean isComplete = true;
-      for (double[] x : variables) {
-        isComplete &= !Double.isNaN(x[index]);
-      }
-      if (isComplete) {
-        addObservation(state, variables, index, deviations);
-      }
-    }
-  }
-
-  private void addObservation(
-      double[][] state, double[][] variables, int index, double[] deviations) {
-    double isPresent = Math.signum(state[0][index]++);
-    for (int first = 0; first < variableCount; first++) {
-      double value = variables[first][index];
-      double[] pivots = getPivots(state, first);
-      pivots[index] = isPresent * pivots[index] + (1 - isPresent) * value;
-      deviations[first] = value - pivots[index];
-      state[getSumIndex(first)][index] += deviations[first];
-      for (int second = 0; second <= first; second++) {
-        state[getProductIndex(first, second)][index] += deviations[first] * deviations[second];
-      }
-    }
-  }
-
   double[] getPivots(double[][] state, int variable) {
     return state[getPivotIndex(variable)];
   }

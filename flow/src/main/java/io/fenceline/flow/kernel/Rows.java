@@ -66,17 +66,6 @@ public final class Rows {
     }
   }
 
-  /** Copies the indexes at which {@code row} is not null, and returns their number. */
-  public static int selectNonNullIndexes(double[] row, int[] indexes, int[] selected, int count) {
-    int selectedCount = 0;
-    for (int position = 0; position < count; position++) {
-      int index = indexes[position];
-      selected[selectedCount] = index;
-      selectedCount += Nulls.countValueAsInt(row[index]);
-    }
-    return selectedCount;
-  }
-
   /** Writes {@code values[i]} to the element {@code indexes[offset + i]} of {@code row}. */
   public static void scatterValues(
       double[] values, int[] indexes, int offset, double[] row, int count) {

@@ -39,14 +39,6 @@ public interface Workspace {
     return copy;
   }
 
-  default double[][] copyRows(double[][] rows) {
-    double[][] copies = new double[rows.length][];
-    for (int index = 0; index < rows.length; index++) {
-      copies[index] = copyRow(rows[index]);
-    }
-    return copies;
-  }
-
   default double[] allocateFilledRow(double value) {
     double[] row = allocateRow();
     Arrays.fill(row, 0, getCount(), value);

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The reductions whose state is the {@link Moments} of all their arguments. */
-public abstract class MomentKernel implements SparseReduction {
+public abstract class MomentKernel implements ReductionKernel {
   private Moments moments = new Moments(0);
 
   private MomentKernel() {}
@@ -33,11 +33,6 @@ public abstract class MomentKernel implements SparseReduction {
             .predictForEachSample(history.getRows(0));
       }
     };
-  }
-
-  @Override
-  public void addSparseBar(double[][] state, double[][] arguments, int[] indexes, int count) {
-    new Moments(arguments.length).addObservations(state, arguments, indexes, count);
   }
 
   @Override

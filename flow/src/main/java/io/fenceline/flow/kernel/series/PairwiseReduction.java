@@ -10,7 +10,10 @@ interface PairwiseReduction extends ReductionKernel {
   /** An override must give the same bits. */
   @Override
   default double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
-    double[][] state = workspace.copyRows(parts[0].components());
+    double[][] state = parts[0].components().clone();
+    for (int component = 0; component < state.length; component++) {
+      state[component] = workspace.copyRow(state[component]);
+    }
     int usedRowCount = workspace.getUsedRowCount();
     for (int index = 1; index < parts.length; index++) {
       mergeStates(state, parts[index].components(), parts[index].barCount(), workspace);

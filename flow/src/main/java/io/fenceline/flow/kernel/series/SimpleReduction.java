@@ -1,12 +1,11 @@
 package io.fenceline.flow.kernel.series;
 
 import io.fenceline.flow.kernel.ArithmeticKernels;
-import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
 
 /** The reductions whose state is a count and one accumulated value. */
-public enum SimpleReduction implements PairwiseReduction, SparseReduction {
+public enum SimpleReduction implements PairwiseReduction {
   SUM(0),
   MEAN(0),
   PRODUCT(1),
@@ -21,30 +20,6 @@ public enum SimpleReduction implements PairwiseReduction, SparseReduction {
 
   SimpleReduction(double identity) {
     this.identity = identity;
-  }
-
-  @Override
-  public void addSparseBar(double[][] state, double[][] arguments, int[] indexes, int count) {
-    double[] counts = state[0];
-    double[] values = state[1];
-    double[] x = arguments[0];
-    for (int position = 0; position < count; position++) {
-      int index = indexes[position];
-      if (!Double.isNaN(x[index])) {
-        counts[index]++;
-        values[index] = mergeValue(values[index], x[index]);
-      }
-    }
-  }
-
-  private double mergeValue(double older, double newer) {
-    return switch (this) {
-      case SUM, MEAN -> older + newer;
-      case PRODUCT -> Nulls.toFiniteOrNull(older * newer);
-      case MIN -> Math.min(older, newer);
-      case MAX, COUNT -> Math.max(older, newer);
-      case LAST -> newer;
-    };
   }
 
   @Override
