@@ -2,7 +2,6 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.ArithmeticKernels;
 import io.fenceline.flow.kernel.NullReplacer;
-import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.series.ReductionKernel;
 
 /**
@@ -23,35 +22,24 @@ final class BarStates {
               : selection.getConstantRow(0);
     }
     if (skipsNulls) {
-      state[0] = countObservations(observations, selection);
       for (int component = 1; component <= observations.length; component++) {
-        double[] x = state[component];
-        state[component] = selection.allocateRow();
-        replacer.replaceNulls(
-            x, kernel.getNullReplacement(), state[component], selection.getCount());
+        skipNulls(state, component, kernel.getNullReplacement(), selection);
       }
     }
     kernel.completeBarState(state, selection);
     return state;
   }
 
-  /** Returns 1 where no argument is null, and otherwise 0. */
-  private static double[] countObservations(double[][] observations, Selection selection) {
-    int count = selection.getCount();
+  /** Replaces the nulls of one argument in {@code state}, and makes their counts 0. */
+  private void skipNulls(double[][] state, int component, double replacement, Selection selection) {
     double[] counts = selection.allocateRow();
-    double[] tested = observations[0];
-    for (int argument = 1; argument < observations.length; argument++) {
-      // The least of the arguments is null if any of them is.
-      ArithmeticKernels.selectLeast(new double[][] {tested, observations[argument]}, counts, count);
-      tested = counts;
+    double[] values = selection.allocateRow();
+    replacer.replaceNullsAndCountValues(
+        state[component], replacement, values, counts, selection.getCount());
+    if (component > 1) {
+      ArithmeticKernels.multiply(new double[][] {state[0], counts}, counts, selection.getCount());
     }
-    countValues(tested, counts, count);
-    return counts;
-  }
-
-  private static void countValues(double[] x, double[] counts, int count) {
-    for (int index = 0; index < count; index++) {
-      counts[index] = Nulls.countValue(x[index]);
-    }
+    state[0] = counts;
+    state[component] = values;
   }
 }

@@ -3,7 +3,7 @@ package io.fenceline.engine.graph;
 import io.fenceline.engine.graph.BlockCache.Block;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.series.Lookback;
-import io.fenceline.flow.kernel.series.PartState;
+import io.fenceline.flow.kernel.series.Parts;
 import io.fenceline.flow.kernel.series.ReductionKernel;
 import io.fenceline.flow.operator.Scope;
 import java.util.ArrayList;
@@ -103,20 +103,15 @@ final class ReductionState extends DerivedState {
   }
 
   private double[][] mergeParts(List<Part> parts) {
-    var states = new PartState[parts.size()];
-    for (int index = 0; index < states.length; index++) {
-      states[index] = readState(parts.get(index));
-    }
-    return kernel.mergeParts(states, lookback.skipsNulls(), selection);
+    return kernel.mergeParts(new SelectedParts(parts), lookback.skipsNulls(), selection);
   }
 
   /** Returns the selected slots of a part's state. */
-  private PartState readState(Part part) {
+  private double[][] readPartState(Part part) {
     Block block = part.block;
     if (block == null) {
       double[][] observations = readArguments(part.start, lookback.horizon());
-      return new PartState(
-          1, context.barStates.createState(kernel, observations, lookback.skipsNulls(), selection));
+      return context.barStates.createState(kernel, observations, lookback.skipsNulls(), selection);
     }
     double[][] state = new double[firstCachedComponent + block.rows.length][];
     if (firstCachedComponent > 0) {
@@ -125,13 +120,36 @@ final class ReductionState extends DerivedState {
     for (int index = 0; index < block.rows.length; index++) {
       state[firstCachedComponent + index] = selection.gatherRow(block.rows[index]);
     }
-    return new PartState(part.barCount, state);
+    return state;
   }
 
   private static void applyMinCount(
       double[] values, double[] counts, double minCount, double[] result, int count) {
     for (int index = 0; index < count; index++) {
       result[index] = Nulls.keepUnlessNegative(counts[index] - minCount, values[index]);
+    }
+  }
+
+  private final class SelectedParts implements Parts {
+    private final List<Part> parts;
+
+    SelectedParts(List<Part> parts) {
+      this.parts = parts;
+    }
+
+    @Override
+    public int getPartCount() {
+      return parts.size();
+    }
+
+    @Override
+    public int getBarCount(int part) {
+      return parts.get(part).barCount;
+    }
+
+    @Override
+    public double[][] readState(int part) {
+      return readPartState(parts.get(part));
     }
   }
 }

@@ -45,7 +45,9 @@ final class SlotSet {
 
   void addSlot(int slot) {
     if (!isFull) {
-      ensureCapacity(1);
+      if (count == slots.length || slot >>> 6 >= words.length) {
+        ensureCapacity(1);
+      }
       count += insertSlot(slot, count);
       isFull = count > selection.getMaxSparseCount();
     }

@@ -8,26 +8,59 @@ import java.lang.foreign.MemorySegment;
  */
 public final class NullReplacer {
   private static final int MIN_COPIED_COUNT = 128;
+  private static final long ONE_BITS = Double.doubleToRawLongBits(1);
 
-  /** A part of a row, which stays in the level 1 cache. */
-  private final long[] bits = new long[1024];
+  /** The chunks of a row stay in the level 1 cache. */
+  private static final int CHUNK_LENGTH = 2048;
+
+  private final long[] bits = new long[CHUNK_LENGTH];
+  private final long[] countBits = new long[CHUNK_LENGTH];
+  private final MemorySegment bitsSegment = MemorySegment.ofArray(bits);
+  private final MemorySegment countBitsSegment = MemorySegment.ofArray(countBits);
 
   /** {@code result} may be {@code x}. */
   public void replaceNulls(double[] x, double replacement, double[] result, int count) {
+    for (int start = 0; start < count; start += CHUNK_LENGTH) {
+      int length = Math.min(CHUNK_LENGTH, count - start);
+      loadChunk(x, start, length);
+      replaceNullBits(bits, Double.doubleToRawLongBits(replacement), length);
+      storeChunk(bitsSegment, result, start, length);
+    }
+  }
+
+  /** Also writes {@link Nulls#countValue} of each element to {@code counts}. */
+  public void replaceNullsAndCountValues(
+      double[] x, double replacement, double[] result, double[] counts, int count) {
     if (count < MIN_COPIED_COUNT) {
       for (int index = 0; index < count; index++) {
+        counts[index] = Nulls.countValueAsInt(x[index]);
         result[index] = Nulls.replaceIfNull(x[index], replacement);
       }
       return;
     }
-    MemorySegment buffer = MemorySegment.ofArray(bits);
-    for (long start = 0; start < count; start += bits.length) {
-      long length = Math.min(bits.length, count - start);
-      MemorySegment.copy(
-          MemorySegment.ofArray(x), start * Long.BYTES, buffer, 0, length * Long.BYTES);
-      replaceNullBits(bits, Double.doubleToRawLongBits(replacement), (int) length);
-      MemorySegment.copy(
-          buffer, 0, MemorySegment.ofArray(result), start * Long.BYTES, length * Long.BYTES);
+    for (int start = 0; start < count; start += CHUNK_LENGTH) {
+      int length = Math.min(CHUNK_LENGTH, count - start);
+      loadChunk(x, start, length);
+      countValueBits(bits, countBits, length);
+      storeChunk(countBitsSegment, counts, start, length);
+      replaceNullBits(bits, Double.doubleToRawLongBits(replacement), length);
+      storeChunk(bitsSegment, result, start, length);
+    }
+  }
+
+  private void loadChunk(double[] row, long start, long length) {
+    MemorySegment.copy(
+        MemorySegment.ofArray(row), start * Long.BYTES, bitsSegment, 0, length * Long.BYTES);
+  }
+
+  private static void storeChunk(MemorySegment chunk, double[] row, long start, long length) {
+    MemorySegment.copy(
+        chunk, 0, MemorySegment.ofArray(row), start * Long.BYTES, length * Long.BYTES);
+  }
+
+  private static void countValueBits(long[] bits, long[] countBits, int count) {
+    for (int index = 0; index < count; index++) {
+      countBits[index] = Nulls.getPresenceMask(bits[index]) & ONE_BITS;
     }
   }
 

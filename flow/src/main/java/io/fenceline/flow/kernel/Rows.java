@@ -35,25 +35,14 @@ public final class Rows {
     }
   }
 
-  /** Writes the sums of two or more {@code rows}, which it adds from the first to the last. */
-  public static void addRows(double[][] rows, double[] sums, int count) {
-    double[] partialSums = rows[0];
-    int next = 1;
-    for (; next + 2 < rows.length; next += 3, partialSums = sums) {
-      addFourRows(partialSums, rows[next], rows[next + 1], rows[next + 2], sums, count);
-    }
-    for (; next < rows.length; next++, partialSums = sums) {
-      addTwoRows(partialSums, rows[next], sums, count);
-    }
-  }
-
-  static void addTwoRows(double[] a, double[] b, double[] sums, int count) {
+  public static void addTwoRows(double[] a, double[] b, double[] sums, int count) {
     for (int index = 0; index < count; index++) {
       sums[index] = a[index] + b[index];
     }
   }
 
-  private static void addFourRows(
+  /** Adds from the first row to the last. */
+  public static void addFourRows(
       double[] a, double[] b, double[] c, double[] d, double[] sums, int count) {
     for (int index = 0; index < count; index++) {
       sums[index] = a[index] + b[index] + c[index] + d[index];

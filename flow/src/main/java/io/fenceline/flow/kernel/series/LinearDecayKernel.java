@@ -19,19 +19,19 @@ public record LinearDecayKernel(int n) implements PairwiseReduction {
 
   /** Without skipped nulls, the count and the sum of ages are equal for all keys. */
   @Override
-  public double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
+  public double[][] mergeParts(Parts parts, boolean skipsNulls, Workspace workspace) {
     if (skipsNulls) {
       return PairwiseReduction.super.mergeParts(parts, true, workspace);
     }
-    int barCount = PartState.countBars(parts);
+    int barCount = parts.getTotalBarCount();
     double[][] state = {
       workspace.getConstantRow(barCount),
-      workspace.copyRow(parts[0].components()[1]),
+      workspace.copyRow(parts.readState(0)[1]),
       workspace.allocateFilledRow(0.5 * barCount * (barCount - 1)),
-      workspace.copyRow(parts[0].components()[3])
+      workspace.copyRow(parts.readState(0)[3])
     };
-    for (int index = 1; index < parts.length; index++) {
-      mergeSums(state, parts[index].components(), 1, parts[index].barCount(), workspace.getCount());
+    for (int index = 1; index < parts.getPartCount(); index++) {
+      mergeSums(state, parts.readState(index), 1, parts.getBarCount(index), workspace.getCount());
     }
     return state;
   }

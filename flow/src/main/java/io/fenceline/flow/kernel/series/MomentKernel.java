@@ -41,28 +41,32 @@ public abstract class MomentKernel implements ReductionKernel {
   }
 
   @Override
-  public double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
-    updateLayout(parts[0].components());
-    var merger = new MomentMerger(moments, parts[0].components(), skipsNulls, workspace);
+  public double[][] mergeParts(Parts parts, boolean skipsNulls, Workspace workspace) {
+    double[][] oldest = parts.readState(0);
+    updateLayout(oldest);
+    var merger = new MomentMerger(moments, oldest, skipsNulls, workspace);
     List<double[][]> bars = new ArrayList<>(MomentMerger.MAX_OBSERVATION_COUNT);
-    for (int index = 1; index < parts.length; index++) {
-      PartState part = parts[index];
-      if (part.barCount() > 1) {
-        merger.mergeState(part.components());
+    int usedRowCount = workspace.getUsedRowCount();
+    for (int index = 1; index < parts.getPartCount(); index++) {
+      if (parts.getBarCount(index) > 1) {
+        merger.mergeState(parts.readState(index));
       } else if (skipsNulls) {
-        merger.addOptionalObservation(part.components());
+        merger.addOptionalObservation(parts.readState(index));
       } else {
-        bars.add(part.components());
-        boolean isLastBar = index == parts.length - 1 || parts[index + 1].barCount() > 1;
+        bars.add(parts.readState(index));
+        boolean isLastBar = index == parts.getPartCount() - 1 || parts.getBarCount(index + 1) > 1;
         if (isLastBar || bars.size() == MomentMerger.MAX_OBSERVATION_COUNT) {
           merger.addObservations(bars);
           bars.clear();
         }
       }
+      if (bars.isEmpty()) {
+        workspace.setUsedRowCount(usedRowCount);
+      }
     }
     double[][] state = merger.getState();
     if (!skipsNulls) {
-      state[0] = workspace.getConstantRow(PartState.countBars(parts));
+      state[0] = workspace.getConstantRow(parts.getTotalBarCount());
     }
     return state;
   }

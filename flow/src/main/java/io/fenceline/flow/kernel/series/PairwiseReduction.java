@@ -9,14 +9,14 @@ interface PairwiseReduction extends ReductionKernel {
 
   /** An override must give the same bits. */
   @Override
-  default double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
-    double[][] state = parts[0].components().clone();
+  default double[][] mergeParts(Parts parts, boolean skipsNulls, Workspace workspace) {
+    double[][] state = parts.readState(0).clone();
     for (int component = 0; component < state.length; component++) {
       state[component] = workspace.copyRow(state[component]);
     }
     int usedRowCount = workspace.getUsedRowCount();
-    for (int index = 1; index < parts.length; index++) {
-      mergeStates(state, parts[index].components(), parts[index].barCount(), workspace);
+    for (int index = 1; index < parts.getPartCount(); index++) {
+      mergeStates(state, parts.readState(index), parts.getBarCount(index), workspace);
       workspace.setUsedRowCount(usedRowCount);
     }
     return state;

@@ -22,7 +22,7 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel {
   default void completeBarState(double[][] state, Workspace workspace) {}
 
   /** Merges consecutive parts from the first to the last, and returns their state. */
-  double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace);
+  double[][] mergeParts(Parts parts, boolean skipsNulls, Workspace workspace);
 
   /**
    * Returns the operator's values from a result of {@link #mergeParts}, whose counts it must keep.

@@ -40,39 +40,46 @@ public enum SimpleReduction implements PairwiseReduction {
   }
 
   @Override
-  public double[][] mergeParts(PartState[] parts, boolean skipsNulls, Workspace workspace) {
-    if (parts.length == 1) {
+  public double[][] mergeParts(Parts parts, boolean skipsNulls, Workspace workspace) {
+    if (parts.getPartCount() == 1) {
       return PairwiseReduction.super.mergeParts(parts, skipsNulls, workspace);
     }
-    double[] counts =
-        skipsNulls
-            ? addComponents(parts, 0, workspace)
-            : workspace.getConstantRow(PartState.countBars(parts));
-    if (this == SUM || this == MEAN) {
-      return new double[][] {counts, addComponents(parts, 1, workspace)};
+    double[][] state = {
+      skipsNulls ? workspace.allocateRow() : workspace.getConstantRow(parts.getTotalBarCount()),
+      workspace.allocateRow()
+    };
+    int usedRowCount = workspace.getUsedRowCount();
+    double[][] older = parts.readState(0);
+    for (int next = 1; next < parts.getPartCount(); older = state) {
+      if ((this == SUM || this == MEAN) && next + 2 < parts.getPartCount()) {
+        addThreeParts(older, parts, next, state, skipsNulls ? 0 : 1, workspace.getCount());
+        next += 3;
+      } else {
+        double[][] newer = parts.readState(next++);
+        mergeValues(older[1], newer, state[1], workspace.getCount());
+        if (skipsNulls) {
+          Rows.addTwoRows(older[0], newer[0], state[0], workspace.getCount());
+        }
+      }
+      workspace.setUsedRowCount(usedRowCount);
     }
-    double[] values = workspace.allocateRow();
-    for (int index = 1; index < parts.length; index++) {
-      double[] older = index == 1 ? parts[0].components()[1] : values;
-      mergeValues(older, parts[index].components(), values, workspace.getCount());
-    }
-    return new double[][] {counts, values};
+    return state;
   }
 
-  private static double[] addComponents(PartState[] parts, int component, Workspace workspace) {
-    double[][] rows = new double[parts.length][];
-    for (int index = 0; index < parts.length; index++) {
-      rows[index] = parts[index].components()[component];
+  private static void addThreeParts(
+      double[][] older, Parts parts, int first, double[][] sums, int firstComponent, int count) {
+    double[][] a = parts.readState(first);
+    double[][] b = parts.readState(first + 1);
+    double[][] c = parts.readState(first + 2);
+    for (int index = firstComponent; index < sums.length; index++) {
+      Rows.addFourRows(older[index], a[index], b[index], c[index], sums[index], count);
     }
-    double[] sums = workspace.allocateRow();
-    Rows.addRows(rows, sums, workspace.getCount());
-    return sums;
   }
 
   private void mergeValues(double[] older, double[][] newer, double[] result, int count) {
     double[][] values = {older, newer[1]};
     switch (this) {
-      case SUM, MEAN -> Rows.addRows(values, result, count);
+      case SUM, MEAN -> Rows.addTwoRows(older, newer[1], result, count);
       case PRODUCT -> ArithmeticKernels.multiply(values, result, count);
       case MIN -> ArithmeticKernels.selectLeast(values, result, count);
       case MAX, COUNT -> ArithmeticKernels.selectGreatest(values, result, count);
