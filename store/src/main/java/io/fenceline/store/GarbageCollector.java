@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** Asks a group for verdicts on its blobs, and deletes only those that it declares dead. */
 final class GarbageCollector {
   /** Small enough that one request does not delay the group's commits. */
-  private static final int BATCH_SIZE = 200;
+  private static final int BATCH_SIZE = 400;
 
   /** A million orphans take 25 of the 60 seconds in which their space must be free. */
   private static final int MAX_VERDICTS_PER_SECOND = 40_000;

@@ -71,7 +71,7 @@ public final class BlobDisk implements Closeable {
     this.bulkExecutor = bulkExecutor;
     fileStore = Files.getFileStore(path);
     index = new BlobIndex(timeSource);
-    directory = new PackDirectory(path, index, new SyncScheduler());
+    directory = new PackDirectory(path, index, new SyncScheduler(), new PackDeleter());
     List<PackAppender> appenders = new ArrayList<>();
     for (WriteKind kind : WriteKind.values()) {
       var appender = new PackAppender(directory, SHARED_PACK_BYTE_COUNT, kind == WriteKind.STAGING);
@@ -131,7 +131,7 @@ public final class BlobDisk implements Closeable {
     if (record == null) {
       return Optional.empty();
     }
-    try {
+    try (var _ = directory.deleter().pinPack(record.pack())) {
       return Optional.of(record.readContent())
           .filter(content ->
               RecordHeader.computeChecksum(ByteBuffer.wrap(content)) == record.header().checksum());
@@ -272,7 +272,8 @@ public final class BlobDisk implements Closeable {
 
   /** Follows a blob that has moved. A deleted one reads as zeros, which fail the reader's hash. */
   private void copyContent(PackRecord record, OutputStream output) throws IOException {
-    try (FileChannel channel = record.pack().openForReading()) {
+    try (var _ = directory.deleter().pinPack(record.pack());
+        FileChannel channel = record.pack().openForReading()) {
       record.copyContent(channel, output);
     } catch (NoSuchFileException _) {
       PackRecord current = index.findRecord(record.header().blobId());

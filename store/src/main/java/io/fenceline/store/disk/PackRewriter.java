@@ -21,19 +21,22 @@ import java.util.function.Predicate;
 public final class PackRewriter implements Closeable {
   private static final long RECLAIM_STEP_BYTE_COUNT = 256 << 20;
   private static final long ARCHIVE_STEP_BYTE_COUNT = 16 << 20;
+  private static final long DELETION_STEP_SECONDS = 8;
+  private static final long COPY_BYTES_PER_SECOND = 64 << 20;
 
   private final BlobIndex index;
+  private final PackDeleter deleter;
   private final FileStore fileStore;
   private final PackAppender survivorAppender;
   private final PackAppender archiveAppender;
   private final List<PackAppender> appenders = new ArrayList<>();
-  private final RateLimiter copyLimiter = new RateLimiter(64 << 20);
-
-  /** Freeing blocks occupies the file system's allocator, and the device if it discards them. */
-  private final RateLimiter deletionLimiter = new RateLimiter(512 << 20);
+  private final RateLimiter copyLimiter = new RateLimiter(COPY_BYTES_PER_SECOND);
+  private RateLimiter deletionLimiter =
+      new RateLimiter(PackSelection.MIN_DELETION_BYTES_PER_SECOND);
 
   PackRewriter(PackDirectory directory, List<PackAppender> writers) throws IOException {
     index = directory.index();
+    deleter = directory.deleter();
     fileStore = Files.getFileStore(directory.path());
     survivorAppender = new PackAppender(directory, BlobDisk.SHARED_PACK_BYTE_COUNT, false);
     archiveAppender = new PackAppender(directory, PackSelection.ARCHIVE_BYTE_COUNT, false);
@@ -43,11 +46,16 @@ public final class PackRewriter implements Closeable {
 
   /** Deletes the packs that {@link PackSelection#selectGarbage} returns. */
   public synchronized void reclaimSpace(boolean isThorough) {
-    long remainingByteCount = RECLAIM_STEP_BYTE_COUNT;
-    for (PackUsage usage : PackSelection.selectGarbage(index.listPacks(), isThorough)) {
-      if (remainingByteCount > 0) {
+    List<PackUsage> packs = PackSelection.selectGarbage(index.listPacks(), isThorough);
+    long deletionRate = PackSelection.computeDeletionRate(packs);
+    deletionLimiter = new RateLimiter(deletionRate);
+    long copyBudget = RECLAIM_STEP_BYTE_COUNT;
+    long deletionBudget = DELETION_STEP_SECONDS * deletionRate;
+    for (PackUsage usage : packs) {
+      if (copyBudget > 0 && deletionBudget > 0) {
         PackAppender target = PackSelection.isArchive(usage) ? archiveAppender : survivorAppender;
-        remainingByteCount -= emptyPack(usage, target, remainingByteCount);
+        copyBudget -= emptyPack(usage, target, copyBudget);
+        deletionBudget -= usage.getByteCount();
       }
     }
   }
@@ -90,8 +98,7 @@ public final class PackRewriter implements Closeable {
         }
         movedByteCount += moveSurvivors(pack, batch, target);
       }
-      deletionLimiter.acquirePermits(usage.getByteCount());
-      Files.deleteIfExists(pack.path());
+      deleter.deletePack(pack, deletionLimiter);
       index.removePack(pack);
       return movedByteCount;
     } catch (IOException e) {

@@ -8,6 +8,10 @@ import java.util.List;
 /** Chooses the packs to rewrite. */
 final class PackSelection {
   static final long ARCHIVE_BYTE_COUNT = 2L << 30;
+  static final long MIN_DELETION_BYTES_PER_SECOND = 64 << 20;
+
+  /** Leaves 25 of the 60 seconds in which an orphan's space must be free for its verdict. */
+  private static final long DELETION_TIMEOUT_NANOS = 35 * Times.SECOND;
 
   /** More blobs of a pack that has just lost some are about to die, and need no copy. */
   private static final long MIN_QUICK_IDLE_NANOS = 2 * Times.SECOND;
@@ -28,8 +32,21 @@ final class PackSelection {
   static List<PackUsage> selectGarbage(List<PackUsage> packs, boolean isThorough) {
     return packs.stream()
         .filter(pack -> isWorthReclaiming(pack, isThorough))
-        .sorted(Comparator.comparingLong(PackUsage::liveByteCount))
+        .sorted(
+            Comparator.comparingLong(PackUsage::liveByteCount)
+                .thenComparingLong(pack -> -pack.idleNanos()))
         .toList();
+  }
+
+  /** Returns the bytes a second at which each of {@code packs} is deleted just in time. */
+  static long computeDeletionRate(List<PackUsage> packs) {
+    long rate = 0;
+    for (PackUsage pack : packs) {
+      rate +=
+          pack.deadByteCount()
+              / Math.max(1, (DELETION_TIMEOUT_NANOS - pack.idleNanos()) / Times.SECOND);
+    }
+    return Math.max(rate, MIN_DELETION_BYTES_PER_SECOND);
   }
 
   /** Returns the packs to merge into an archive, oldest first. */

@@ -155,6 +155,28 @@ class BlobDiskTest {
   }
 
   @Test
+  void finishesAReadThatStartedBeforeItsPackWasDeleted() throws IOException {
+    byte[] content = createContent(0, 3 << 20);
+    try (BlobDisk disk = openDisk()) {
+      writeBlob(disk, createId(0), content);
+      var output =
+          new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+              disk.deleteBlob(createId(0), true);
+              disk.getRewriter().reclaimSpace(true);
+              super.write(bytes, offset, length);
+            }
+          };
+
+      disk.findContent(createId(0)).orElseThrow().writeTo(output);
+
+      assertThat(PackFile.listPacks(directory)).isEmpty();
+      assertThat(output.toByteArray()).isEqualTo(content);
+    }
+  }
+
+  @Test
   void refusesOtherContentUnderOneId() throws IOException {
     writeBlobs(1);
     try (BlobDisk disk = openDisk()) {
