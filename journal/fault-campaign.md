@@ -112,3 +112,21 @@ so the coordinator exited at each start instead of setting its state aside, and 
 cost the quorum. That exception now counts as corruption. With the change, a coordinator started on a copy
 of the damaged directory. A shorter campaign on that commit (c1d9756) had 712 faults and no violation.
 That change covered one exception. [The vote gate](vote-gate.md#damaged-snapshots) has the general fix.
+
+## Damaging every kind of file
+
+Random bit flips had found two defects by luck, so each kind of file was then considered in turn.
+`RaftDamageTest` and `DamagedFilesIT` flip, truncate and delete them.
+
+| file | finding |
+|---|---|
+| Raft log, format version, working state | none |
+| snapshot metadata and manifest | [not covered by a checksum](vote-gate.md#damaged-snapshots) |
+| pack files | none |
+| a worker's cached segments, a gateway's mapped copies | [verified only at download](mapped-files.md) |
+| an import's upload and sorted runs | read back without a checksum |
+| `cluster.json` | One bit turns 8 gate shards into 9. Most flows then map to a shard that lacks their results, and would be published again. Found by reading. Coordinators now store the count, and the handshake signs it |
+
+The harness itself counted a slow disk or a partition whether or not the node had written or sent anything.
+It now counts such a fault only if it met a write or a message, and prints 0 for a kind or step that never
+occurred.

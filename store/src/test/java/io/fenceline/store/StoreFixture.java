@@ -139,7 +139,7 @@ final class StoreFixture implements AutoCloseable {
 
   private NodeContext openContext(
       String name, NodeRole role, String failureDomain, Path dataDirectory) {
-    var credentials = new NodeCredentials(new NodeId(name), secret, null);
+    var credentials = new NodeCredentials(new NodeId(name), secret, 1, null);
     RpcServer server = RpcServer.start(new Address("localhost", 0), credentials);
     var address = new Address("localhost", server.getPort());
     if (config == null) {

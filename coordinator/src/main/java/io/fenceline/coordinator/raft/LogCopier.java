@@ -53,14 +53,14 @@ final class LogCopier {
 
   /** Returns a node that ends the running copy at each message from a leader. */
   NodeImpl createNode(GroupId groupId, PeerId self) {
-    String selfId = self.toString();
+
     return new NodeImpl(groupId.toString(), self) {
       @Override
       public @Nullable Message handleAppendEntriesRequest(
           AppendEntriesRequest request, RpcRequestClosure done) {
         synchronized (LogCopier.this) {
           Message response = super.handleAppendEntriesRequest(request, done);
-          if (!request.getServerId().equals(selfId)) {
+          if (!request.getServerId().equals(LogSource.SERVER_ID)) {
             recordLeaderMessage(request, response == null || isSuccess(response));
           }
           return response;

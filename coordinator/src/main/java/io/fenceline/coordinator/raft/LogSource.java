@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one replica's durable log and snapshot to a peer's {@link LogCopier}. Thread-safe. */
 record LogSource(GroupLogStorage log, SnapshotStorage snapshots, RaftEndpoint endpoint) {
+  /** The sender of its messages, which JRaft takes for the leader of their term. */
+  static final String SERVER_ID = "log-copy:0";
+
   private static final int MAX_ENTRY_COUNT = 1_024;
   private static final int MAX_BYTE_COUNT = 1 << 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
@@ -100,7 +103,7 @@ record LogSource(GroupLogStorage log, SnapshotStorage snapshots, RaftEndpoint en
     InstallSnapshotRequest message =
         InstallSnapshotRequest.newBuilder()
             .setGroupId(request.groupId().toString())
-            .setServerId(request.receiver().toString())
+            .setServerId(SERVER_ID)
             .setPeerId(request.receiver().toString())
             .setTerm(request.term())
             .setMeta(snapshot.load())
@@ -113,7 +116,7 @@ record LogSource(GroupLogStorage log, SnapshotStorage snapshots, RaftEndpoint en
     AppendEntriesRequest.Builder message =
         AppendEntriesRequest.newBuilder()
             .setGroupId(request.groupId().toString())
-            .setServerId(request.receiver().toString())
+            .setServerId(SERVER_ID)
             .setPeerId(request.receiver().toString())
             .setTerm(request.term())
             .setPrevLogTerm(previous.term())

@@ -3,6 +3,7 @@ package io.fenceline.coordinator.raft;
 import io.fenceline.coordinator.raft.storage.LogDatabase;
 import io.fenceline.coordinator.raft.storage.RaftDirectory;
 import io.fenceline.coordinator.raft.storage.StorageException;
+import io.fenceline.coordinator.raft.storage.StoredShardCount;
 import io.fenceline.coordinator.state.StateMachine;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -150,6 +151,8 @@ public final class RaftHost implements AutoCloseable {
   private RaftHost startGroups(
       NodeContext context, RaftSettings settings, List<GroupDefinition<?, ?>> definitions) {
     try {
+      StoredShardCount.checkShardCount(
+          resources.logDatabase(), context.getConfig().gateShardCount());
       runInParallel(definitions, this::startGroup);
     } catch (RuntimeException e) {
       close();

@@ -45,7 +45,7 @@ final class RaftFixture implements AutoCloseable {
   private final Path directory;
   private final NodeCredentials credentials =
       new NodeCredentials(
-          new NodeId("test"), new ClusterSecret(ClusterSecret.generateText()), null);
+          new NodeId("test"), new ClusterSecret(ClusterSecret.generateText()), 1, null);
   private final ClusterConfig config;
   private final Map<Integer, RunningNode> nodes = new ConcurrentHashMap<>();
   private final Map<Integer, Long> clockShifts = new ConcurrentHashMap<>();

@@ -85,7 +85,8 @@ public record ClusterDirectory(Path path) {
 
   public NodeCredentials loadCredentials(NodeId nodeId) {
     var secret = new ClusterSecret(Tokens.readTokenFile(getSecretFile()));
-    return new NodeCredentials(nodeId, secret, getTlsFiles().loadContext());
+    return new NodeCredentials(
+        nodeId, secret, readConfig().gateShardCount(), getTlsFiles().loadContext());
   }
 
   public TlsFiles getTlsFiles() {

@@ -7,7 +7,10 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.UUID;
 
-/** Mutual challenge and response that proves possession of the cluster secret. */
+/**
+ * Mutual challenge and response that proves possession of the cluster secret, and equal shard
+ * counts.
+ */
 final class Handshake {
   /** "FLR" and the protocol version. */
   private static final int PROTOCOL_MAGIC = 0x464c5202;
@@ -49,15 +52,19 @@ final class Handshake {
 
   private static void writeProof(
       DataOutputStream output, NodeCredentials credentials, String transcript) throws IOException {
-    output.write(credentials.secret().signMessage(transcript).toBytes());
+    output.write(signTranscript(credentials, transcript).toBytes());
     output.flush();
   }
 
   private static void verifyProof(
       DataInputStream input, NodeCredentials credentials, String transcript) throws IOException {
     ContentHash proof = ContentHash.fromBytes(Frame.readBytes(input, ContentHash.BYTE_COUNT));
-    if (!proof.equals(credentials.secret().signMessage(transcript))) {
-      throw new IOException("The peer has another cluster secret");
+    if (!proof.equals(signTranscript(credentials, transcript))) {
+      throw new IOException("The peer has another cluster secret or gate_shard_count");
     }
+  }
+
+  private static ContentHash signTranscript(NodeCredentials credentials, String transcript) {
+    return credentials.secret().signMessage(transcript + "\n" + credentials.gateShardCount());
   }
 }

@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node presents to its peers.
  *
+ * @param gateShardCount must equal the peers', because it assigns each flow to a shard
  * @param tlsContext the node's certificate and the cluster's CA; null limits the node to loopback
  */
 public record NodeCredentials(
-    NodeId nodeId, ClusterSecret secret, @Nullable SSLContext tlsContext) {
+    NodeId nodeId, ClusterSecret secret, int gateShardCount, @Nullable SSLContext tlsContext) {
   /** Refuses unencrypted traffic on any address but loopback. */
   public void checkTlsRequirement(Address address) {
     if (tlsContext == null && !address.isLoopback()) {

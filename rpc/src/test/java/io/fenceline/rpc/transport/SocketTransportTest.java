@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SocketTransportTest {
   private static final ClusterSecret SECRET = new ClusterSecret(ClusterSecret.generateText());
   private static final NodeCredentials PLAIN =
-      new NodeCredentials(new NodeId("node"), SECRET, null);
+      new NodeCredentials(new NodeId("node"), SECRET, 1, null);
 
   record Echo(List<Payload> payloads) implements Request<List<Payload>> {}
 
@@ -158,7 +158,7 @@ class SocketTransportTest {
   }
 
   @Test
-  void refusesAnotherSecretAnotherCaAndPlainText() throws IOException {
+  void refusesAnotherSecretShardCountOrCaAndPlainText() throws IOException {
     NodeCredentials credentials = createTlsCredentials();
     Address address = startServer(credentials, 0);
     var requestCount = new AtomicInteger();
@@ -167,9 +167,15 @@ class SocketTransportTest {
         new NodeCredentials(
             credentials.nodeId(),
             new ClusterSecret(ClusterSecret.generateText()),
+            1,
             credentials.tlsContext());
 
-    for (NodeCredentials invalid : List.of(otherSecret, createTlsCredentials(), PLAIN)) {
+    var otherShardCount =
+        new NodeCredentials(
+            credentials.nodeId(), credentials.secret(), 2, credentials.tlsContext());
+
+    for (NodeCredentials invalid :
+        List.of(otherSecret, otherShardCount, createTlsCredentials(), PLAIN)) {
       assertFails(() -> connect(invalid, address), ErrorCode.UNAVAILABLE, "Cannot connect");
     }
     assertThat(connect(credentials, address).call(address, new Append(1))).isEqualTo(1);
@@ -236,7 +242,7 @@ class SocketTransportTest {
   private NodeCredentials createTlsCredentials() throws IOException {
     var files = new TlsFiles(Files.createTempDirectory(directory, "tls"));
     CertificateGenerator.generateFiles(files, List.of("localhost", "127.0.0.1"));
-    return new NodeCredentials(PLAIN.nodeId(), SECRET, files.loadContext());
+    return new NodeCredentials(PLAIN.nodeId(), SECRET, 1, files.loadContext());
   }
 
   private Address startServer(NodeCredentials credentials, int port) {

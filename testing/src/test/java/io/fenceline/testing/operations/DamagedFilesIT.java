@@ -1,5 +1,6 @@
 package io.fenceline.testing.operations;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.node.launcher.LocalCluster;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -56,6 +58,19 @@ class DamagedFilesIT {
       cluster.wipeNode(intactStore);
       cluster.startAllNodes();
       history.verifyAndExtend(cluster);
+    }
+  }
+
+  @Test
+  void coordinatorRefusesChangedShardCount() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.builder().coordinators(1).stores(1).workers(0).gateShards(2).start()) {
+      cluster.killAllNodes();
+      Path file = cluster.getDirectory().path().resolve("cluster.json");
+      Files.writeString(
+          file, Files.readString(file).replaceFirst("(?<=gate_shard_count\" : )2", "3"));
+
+      assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("was created with 2");
     }
   }
 }
