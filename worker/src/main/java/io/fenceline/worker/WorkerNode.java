@@ -59,14 +59,16 @@ public final class WorkerNode implements AutoCloseable {
     InputServices inputs = createInputServices(context, scratchMemory, diskByteLimit);
     barService = new BarService(context, plans, inputs.segments(), BAR_CACHE_BYTE_COUNT);
     var barLoader = new BarLoader(barService, READ_AHEAD_BYTE_COUNT / options.slotCount());
-    TaskRunner runner =
-        createRunner(
-            plans, inputs, barLoader, scratchMemory, Math.max(diskByteLimit, HEAP_BYTE_COUNT));
+    long maxViewByteCount = Math.max(diskByteLimit, HEAP_BYTE_COUNT);
+    TaskRunner runner = createRunner(plans, inputs, barLoader, scratchMemory, maxViewByteCount);
     session =
         WorkerSession.start(
             context,
             new WorkerCapacity(
-                options.slotCount(), TASK_STATE_BYTE_COUNT, Set.of(Plan.KERNEL_VERSION)),
+                options.slotCount(),
+                TASK_STATE_BYTE_COUNT,
+                Set.of(Plan.KERNEL_VERSION),
+                maxViewByteCount),
             new BlobResultFormat(),
             attempt ->
                 (attempt.getAssignment().run().isStream() ? streamThreads : taskThreads)

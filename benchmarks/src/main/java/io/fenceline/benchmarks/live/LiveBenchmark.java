@@ -69,6 +69,9 @@ public final class LiveBenchmark implements Runnable {
   @Option(names = "--keys-per-stream", description = "The instruments of a narrow stream.")
   private int narrowKeyCount = 300;
 
+  @Option(names = "--replays", description = "The replays at the end. Only the first downloads.")
+  private int replayCount = 1;
+
   @Option(names = "--workers", description = "The workers of the temporary cluster.")
   private int workerCount = 2;
 
@@ -212,10 +215,12 @@ public final class LiveBenchmark implements Runnable {
     }
     ContentHash snapshotId = client.sealSnapshot(names, null).snapshotId();
     MeasuredStream first = streams.getFirst();
-    double seconds = first.verifyWindows(Run.Mode.REPLAY, snapshotId);
-    System.out.printf(
-        "REPLAY: %d windows in %.2f s, %.0fx real time%n",
-        first.getWindowCount(), seconds, first.getWindowCount() / seconds);
+    for (int index = 0; index < replayCount; index++) {
+      double seconds = first.verifyWindows(Run.Mode.REPLAY, snapshotId);
+      System.out.printf(
+          "REPLAY: %d windows in %.2f s, %.0fx real time%n",
+          first.getWindowCount(), seconds, first.getWindowCount() / seconds);
+    }
     streams.forEach(stream -> stream.verifyWindows(Run.Mode.BATCH, snapshotId));
     System.out.printf(
         "Verified %d rows, and every window of %d streams against batch%n",

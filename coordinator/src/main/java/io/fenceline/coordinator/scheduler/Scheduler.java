@@ -143,6 +143,10 @@ public final class Scheduler {
         available.stream().mapToInt(WorkerState::getUsedSlotCount).sum(),
         available.stream().mapToInt(WorkerState::getStreamCount).sum(),
         available.stream().mapToLong(worker -> worker.getCapacity().memoryBytes()).max().orElse(0),
+        available.stream()
+            .mapToLong(worker -> worker.getCapacity().lookbackBytes())
+            .max()
+            .orElse(0),
         queue.countRunsByOwner());
   }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * One worker as the scheduler sees it: its session, its placements and its undelivered directives.
  */
 final class WorkerState {
-  private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of());
+  private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of(), 0);
   private static final int MAX_CACHED_INPUT_COUNT = 16;
   private static final int MAX_CACHED_RANGE_COUNT = 64;
   private static final int MAX_ASSIGNMENTS_PER_REPLY = 8;

@@ -229,7 +229,7 @@ class PlacementTest {
   @Test
   void waitsForWorkerWithMemoryAndKernelVersion() {
     cluster.addWorkers(1, 3);
-    cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(2)));
+    cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(2), 0));
     cluster.submitRun(
         "alice",
         RunMode.BATCH,
@@ -239,7 +239,7 @@ class PlacementTest {
     assertThat(cluster.listAssignments()).isEmpty();
 
     SchedulerFixture.Worker suitable =
-        cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(1, 2)));
+        cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(1, 2), 0));
 
     assertThat(suitable.assignments).hasSize(2);
   }

@@ -121,7 +121,7 @@ class RevocationTest {
 
   @Test
   void oneSilentWorkerCountsOnceTowardRateLimit() {
-    SchedulerFixture.Worker worker = cluster.addWorker(new WorkerCapacity(4, 0, Set.of(1)));
+    SchedulerFixture.Worker worker = cluster.addWorker(new WorkerCapacity(4, 0, Set.of(1), 0));
     worker.isPaused = true;
     assertThat(worker.assignments).hasSize(4);
     for (Assignment task : List.copyOf(worker.assignments.values())) {

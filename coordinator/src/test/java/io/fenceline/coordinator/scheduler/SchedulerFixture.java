@@ -86,7 +86,7 @@ final class SchedulerFixture {
 
   void addWorkers(int workerCount, int slotCount) {
     for (int index = 0; index < workerCount; index++) {
-      addWorker(new WorkerCapacity(slotCount, WORKER_MEMORY_BYTES, Set.of(1)));
+      addWorker(new WorkerCapacity(slotCount, WORKER_MEMORY_BYTES, Set.of(1), 0));
     }
     advanceMillis(2_000);
   }

@@ -27,7 +27,9 @@ public record Bitmap(MemorySegment memory) {
   }
 
   public boolean contains(int row) {
-    return findNext(row, row + 1) == row;
+    int index = row >>> 6;
+    return index < memory.byteSize() >>> 3
+        && ((memory.getAtIndex(JAVA_LONG_UNALIGNED, index) >>> row) & 1) != 0;
   }
 
   boolean[] toArray(int fromRow, int toRow) {

@@ -65,6 +65,21 @@ public final class PackedLongs {
     }
   }
 
+  /** Decodes the first {@code count} of {@code rows}, in a loop whose cache misses overlap. */
+  public void gather(int[] rows, int count, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = base + multiplier * getCode((long) rows[index] * bitWidth);
+    }
+    if (exceptionCount > 0) {
+      long exceptionMark = base + multiplier * mask;
+      for (int index = 0; index < count; index++) {
+        if (target[index] == exceptionMark) {
+          target[index] = get(rows[index]);
+        }
+      }
+    }
+  }
+
   /** Returns the first row of the ascending range [fromRow, toRow) above {@code value}. */
   public int findFirstAbove(int fromRow, int toRow, long value) {
     return BinarySearch.findFirst(fromRow, toRow, row -> get(row) > value);

@@ -199,10 +199,37 @@ public final class Segment {
     }
   }
 
+  /** Decodes the known time of every row. */
+  public long[] readKnownTimes() {
+    long[] target = new long[statistics.rowCount()];
+    if (knownDelays == null) {
+      Arrays.fill(target, statistics.minKnownTime());
+      return target;
+    }
+    knownDelays.read(0, target.length, target, 0);
+    long[] times = new long[Math.min(target.length, DecodeBuffer.ROW_COUNT)];
+    for (int fromRow = 0; fromRow < target.length; fromRow += times.length) {
+      int count = Math.min(times.length, target.length - fromRow);
+      eventTimes.read(fromRow, fromRow + count, times, 0);
+      for (int index = 0; index < count; index++) {
+        target[fromRow + index] += times[index];
+      }
+    }
+    return target;
+  }
+
   /** Decodes the ordinals of the rows [fromRow, toRow) into {@code target} at {@code offset}. */
   public void readOrdinals(int fromRow, int toRow, long[] target, int offset) {
     ordinals.read(fromRow, toRow, target, offset);
     for (int index = offset; index < offset + toRow - fromRow; index++) {
+      target[index] += ordinalOffset;
+    }
+  }
+
+  /** Decodes the ordinals of the first {@code count} of {@code rows}. */
+  public void gatherOrdinals(int[] rows, int count, long[] target) {
+    ordinals.gather(rows, count, target);
+    for (int index = 0; index < count; index++) {
       target[index] += ordinalOffset;
     }
   }

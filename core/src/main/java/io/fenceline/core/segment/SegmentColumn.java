@@ -69,11 +69,18 @@ public final class SegmentColumn {
     }
   }
 
-  /** Decodes one row as {@link #readNumbers} does. */
-  public double getNumber(int row) {
-    long stored = values.get(row);
-    double value = scale == RAW_BITS_SCALE ? Double.longBitsToDouble(stored) : stored / scale;
-    return Double.isFinite(value) && !nulls.contains(row) ? value : Double.NaN;
+  /**
+   * Decodes the first {@code count} of {@code rows} as the bits of {@link #readNumbers}' values.
+   */
+  public void gatherNumberBits(int[] rows, int count, long[] target) {
+    values.gather(rows, count, target);
+    boolean hasNulls = nulls.memory().byteSize() > 0;
+    for (int index = 0; index < count; index++) {
+      long stored = target[index];
+      double value = scale == RAW_BITS_SCALE ? Double.longBitsToDouble(stored) : stored / scale;
+      boolean isNull = !Double.isFinite(value) || (hasNulls && nulls.contains(rows[index]));
+      target[index] = Double.doubleToRawLongBits(isNull ? Double.NaN : value);
+    }
   }
 
   ValueColumn readValues(int fromRow, int toRow) {

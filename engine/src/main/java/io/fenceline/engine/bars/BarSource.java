@@ -1,5 +1,7 @@
 package io.fenceline.engine.bars;
 
+import io.fenceline.core.record.StringDictionary;
+
 /**
  * The versioned bars of a plan's aggregates: the input of stage 2 in every mode.
  *
@@ -31,11 +33,17 @@ public interface BarSource {
 
   String getKey(int slot);
 
+  StringDictionary getStrings();
+
   /** Returns the code of a string in this source's rows. Codes have equality, but no order. */
-  double internString(String string);
+  default double internString(String string) {
+    return getStrings().intern(string);
+  }
 
   /** Inverts {@link #internString}. */
-  String getString(double code);
+  default String getString(double code) {
+    return getStrings().getString((int) code);
+  }
 
   /** Overwrites the first {@link #getKeyCount} elements of {@code row} with a first release. */
   void readBar(int aggregateIndex, long bar, double[] row);

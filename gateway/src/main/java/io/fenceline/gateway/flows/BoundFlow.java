@@ -26,6 +26,7 @@ public record BoundFlow(
     FlowDefinition definition, Plan plan, Map<String, DatasetInfo> datasets, long keyCount) {
   private static final long BATCH_NANOS_PER_RECORD = 15;
   private static final long REPLAY_NANOS_PER_RECORD = 300;
+  private static final long REPLAY_LOOKBACK_NANOS_PER_RECORD = 100;
 
   public DatasetInfo getDataset(Input input) {
     return Objects.requireNonNull(datasets.get(input.name()));
@@ -45,9 +46,9 @@ public record BoundFlow(
             .sum();
     boolean isReplay = mode == RunMode.REPLAY;
     long scanNanos = recordCount * (isReplay ? REPLAY_NANOS_PER_RECORD : BATCH_NANOS_PER_RECORD);
-    // A replay task scans its own lookback. Other tasks share those bars, and compute no outputs
-    // for them.
-    long warmUpNanos = isReplay ? evaluationNanos + scanNanos : evaluationNanos / 3;
+    // No task computes outputs for its lookback, and only a replay task scans it by itself.
+    long warmUpNanos =
+        evaluationNanos / 3 + (isReplay ? recordCount * REPLAY_LOOKBACK_NANOS_PER_RECORD : 0);
     long setupNanos =
         (long)
             ((double) warmUpNanos

@@ -128,6 +128,13 @@ final class RunPlanner {
             : WindowResolver.resolveSealedWindows(
                 schedule, flow.listInputDatasets(), request.from(), request.to());
     RunMode mode = request.mode() == null ? RunMode.BATCH : RunMode.valueOf(request.mode().name());
+    if (mode != RunMode.BATCH && !windows.isEmpty()) {
+      long window =
+          snapshot == null
+              ? Math.max(windows.start(), schedule.findWindowAtOrBefore(cluster.getWallNanos()))
+              : windows.end() - 1;
+      LookbackLimit.checkLookback(flow, window, cluster.gate()::getClusterLoad);
+    }
     ContentHash requestHash =
         ContentHash.of(
             Codec.toJson(

@@ -1,5 +1,6 @@
 package io.fenceline.testing.generator;
 
+import io.fenceline.core.record.StringDictionary;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -79,12 +80,7 @@ public final class SyntheticBars implements BarSource {
   }
 
   @Override
-  public double internString(String string) {
-    throw new UnsupportedOperationException("Synthetic bars have no strings");
-  }
-
-  @Override
-  public String getString(double code) {
+  public StringDictionary getStrings() {
     throw new UnsupportedOperationException("Synthetic bars have no strings");
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.testing.language;
 
+import io.fenceline.core.record.StringDictionary;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Node;
@@ -147,13 +148,10 @@ final class RandomBars {
     }
 
     @Override
-    public double internString(String string) {
-      return STRINGS.indexOf(string);
-    }
-
-    @Override
-    public String getString(double code) {
-      return STRINGS.get((int) code);
+    public StringDictionary getStrings() {
+      var strings = new StringDictionary();
+      STRINGS.forEach(strings::intern);
+      return strings;
     }
 
     @Override

@@ -195,7 +195,7 @@ class PublicationIT {
   }
 
   private static WorkerSession startScriptedWorker(CompletableFuture<TaskAttempt> assignedAttempt) {
-    var capacity = new WorkerCapacity(1, 1L << 30, Set.of(Plan.KERNEL_VERSION));
+    var capacity = new WorkerCapacity(1, 1L << 30, Set.of(Plan.KERNEL_VERSION), 0);
     return WorkerSession.start(cluster.getContext(), capacity, null, assignedAttempt::complete);
   }
 

@@ -17,15 +17,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Gives each live stream a folder, shared with the streams that have its datasets, its bar duration
  * and a similar lookback. So a long lookback neither delays short ones nor fails them by its size.
- * A folder lives as long as it has a stream. Thread-safe.
+ * A folder lives a little longer than its last stream. Thread-safe.
  */
 public final class LiveInputs {
   private static final long SHORT_RETENTION = 4 * Times.MINUTE;
   private static final int RETENTION_CLASS_FACTOR = 8;
+
+  /** A worker that loses its streams during a pause gets their standbys soon after it. */
+  private static final Executor AFTER_LINGER_TIME =
+      CompletableFuture.delayedExecutor(15, TimeUnit.SECONDS, Thread::startVirtualThread);
 
   private record FolderKey(Map<ContentHash, Integer> retentionClasses, long barDuration) {}
 
@@ -87,12 +93,20 @@ public final class LiveInputs {
                     : current);
     memberCounts.merge(folder, 1, Integer::sum);
     CompletableFuture<Subscription> subscription = folder.subscribe(plan, firstWindow);
-    return new Membership(
-        subscription,
+    Runnable release =
         () -> {
           subscription.thenAccept(folder::unsubscribe);
           leaveFolder(key, folder);
-        });
+        };
+    return new Membership(subscription, () -> scheduleRelease(folder, release));
+  }
+
+  private synchronized void scheduleRelease(SharedFolder folder, Runnable release) {
+    if (memberCounts.getOrDefault(folder, 0) == 1) {
+      AFTER_LINGER_TIME.execute(release);
+    } else {
+      release.run();
+    }
   }
 
   private static FolderKey createKey(Plan plan, long window) {

@@ -48,13 +48,18 @@ final class SharedFolder {
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("live-folder").factory());
+  private CompletableFuture<?> lastSubscription = CompletableFuture.allOf();
   private volatile @Nullable FencelineException failure;
 
   private SharedFolder(InputServices inputs, ViewMemory memory, List<Manifest> manifests) {
     this.inputs = inputs;
     manifests.forEach(manifest -> lastAdvances.put(manifest.dataset().name(), manifest));
     folder =
-        new LiveFolder(findFrontier(), inputs.segments(), memory.createAllocator(Arena::ofAuto));
+        new LiveFolder(
+            findFrontier(),
+            inputs.segments(),
+            memory.createAllocator(Arena::ofAuto),
+            SharedFolder::runInParallel);
     lastAdvances.forEach(
         (name, manifest) -> manifest.segments().forEach(segment -> folder.append(name, segment)));
   }
@@ -76,8 +81,12 @@ final class SharedFolder {
         () -> !isClosed() && folder.hasLookback(plan, firstWindow), thread);
   }
 
-  CompletableFuture<Subscription> subscribe(Plan plan, long firstWindow) {
-    return CompletableFuture.supplyAsync(() -> addSubscription(plan, firstWindow), thread);
+  /** Queues one subscription at a time, so that many of them do not delay an advance. */
+  synchronized CompletableFuture<Subscription> subscribe(Plan plan, long firstWindow) {
+    CompletableFuture<Subscription> subscription =
+        lastSubscription.handleAsync((_, _) -> addSubscription(plan, firstWindow), thread);
+    lastSubscription = subscription.thenRun(() -> {});
+    return subscription;
   }
 
   void unsubscribe(Subscription subscription) {
@@ -179,6 +188,11 @@ final class SharedFolder {
       subscriptions.keySet().forEach(subscription -> subscription.fail(cause));
       subscriptions.clear();
     }
+  }
+
+  /** Nothing else in a worker uses the common pool, so batch work cannot queue ahead in it. */
+  private static void runInParallel(List<Runnable> tasks) {
+    tasks.parallelStream().forEach(Runnable::run);
   }
 
   private InputState describeInputs() {

@@ -77,13 +77,8 @@ public final class BlockBarSource implements BarSource {
   }
 
   @Override
-  public double internString(String string) {
-    return strings.intern(string);
-  }
-
-  @Override
-  public String getString(double code) {
-    return strings.getString((int) code);
+  public StringDictionary getStrings() {
+    return strings;
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.fenceline.engine.bars.live;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * One aggregate's output at one step: the non-null cells of the new bar, and the revised cells of
@@ -9,7 +11,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  */
 final class BarUpdate {
   final long step;
+
+  /** Ascending. */
   final IntArrayList slots;
+
   final DoubleArrayList values;
   final IntArrayList revisedSlots = new IntArrayList();
   final DoubleArrayList revisedValues = new DoubleArrayList();
@@ -30,15 +35,18 @@ final class BarUpdate {
 
   /** Returns the cells and revisions of {@code selection}. */
   BarUpdate selectKeys(KeySelection selection) {
-    if (selection.isAll()) {
+    BitSet selectedSlots = selection.slots();
+    if (selectedSlots == null) {
       return this;
     }
-    var selected = new BarUpdate(step, 0);
-    for (int index = 0; index < slots.size(); index++) {
-      if (selection.contains(slots.getInt(index))) {
-        selected.addCell(slots.getInt(index), values.getDouble(index));
-      }
-    }
+    var selected = new BarUpdate(step, selectedSlots.cardinality());
+    selectedSlots.stream()
+        .forEach(slot -> {
+          int index = Arrays.binarySearch(slots.elements(), 0, slots.size(), slot);
+          if (index >= 0) {
+            selected.addCell(slot, values.getDouble(index));
+          }
+        });
     for (int index = 0; index < revisedSlots.size(); index++) {
       int slot = revisedSlots.getInt(index);
       if (selection.contains(slot)) {

@@ -12,10 +12,6 @@ record KeySelection(@Nullable BitSet slots) {
   static final KeySelection ALL = new KeySelection(null);
   static final KeySelection NONE = new KeySelection(new BitSet());
 
-  boolean isAll() {
-    return slots == null;
-  }
-
   boolean contains(int slot) {
     return slots == null || slots.get(slot);
   }

@@ -93,13 +93,8 @@ public final class LiveBarSource implements BarSource {
   }
 
   @Override
-  public double internString(String string) {
-    return strings.intern(string);
-  }
-
-  @Override
-  public String getString(double code) {
-    return strings.getString((int) code);
+  public StringDictionary getStrings() {
+    return strings;
   }
 
   @Override

@@ -51,8 +51,12 @@ final class LiveDataset {
 
   /** Rebuilds the view as of {@code time}, so that it also covers {@code required}. Atomic. */
   void extendView(Coverage required, long time, List<SegmentRef> manifest, SegmentLoader loader) {
+    // A view that never had a second subscriber, such as a replay's, needs no margin.
     Coverage coverage =
-        view.getCoverage().extend(required.withExpiryTime(subtractMargin(required.expiryTime())));
+        readers.isEmpty()
+            ? required
+            : view.getCoverage()
+                .extend(required.withExpiryTime(subtractMargin(required.expiryTime())));
     var newView = new DatasetView(coverage, keys, allocator);
     manifest.stream()
         .filter(segment -> segment.statistics().minKnownTime() <= time)

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -35,8 +36,7 @@ public final class LiveFolder {
   private final FolderKeys keys = new FolderKeys();
   private final StringDictionary strings = new StringDictionary();
   private final Map<String, LiveDataset> datasets = new HashMap<>();
-  private final ScanRoutes scans =
-      new ScanRoutes(new FolderViews(input -> getDataset(input.name()), keys, strings));
+  private final ScanRoutes scans;
   private final PriorityQueue<QueuedSegment> queue =
       new PriorityQueue<>(Comparator.comparingLong(QueuedSegment::minKnownTime));
   private long time;
@@ -45,12 +45,29 @@ public final class LiveFolder {
    * Creates a folder as of {@code startTime}.
    *
    * @param allocator provides the views' memory a few megabytes at a time, which must stay valid
-   *     while it is reachable. A version in a lookback takes 32 bytes, and 8 for each column read
+   *     while it is reachable
+   * @param taskRunner runs independent tasks, possibly in parallel, and returns when all have ended
    */
-  public LiveFolder(long startTime, SegmentLoader loader, SegmentAllocator allocator) {
+  public LiveFolder(
+      long startTime,
+      SegmentLoader loader,
+      SegmentAllocator allocator,
+      Consumer<List<Runnable>> taskRunner) {
     this.time = startTime;
     this.loader = loader;
     this.allocator = allocator;
+    var views = new FolderViews(input -> getDataset(input.name()), keys, strings);
+    scans = new ScanRoutes(views, taskRunner);
+  }
+
+  /** Creates a folder that uses only the calling thread. */
+  public LiveFolder(long startTime, SegmentLoader loader, SegmentAllocator allocator) {
+    this(startTime, loader, allocator, tasks -> tasks.forEach(Runnable::run));
+  }
+
+  /** Returns the memory of a version in a lookback that reads {@code columnCount} columns. */
+  public static int getVersionByteCount(int columnCount) {
+    return Long.BYTES * (PagePool.FIRST_VALUE + columnCount);
   }
 
   /** Returns the start time from which a folder's first step is the last that a window reads. */

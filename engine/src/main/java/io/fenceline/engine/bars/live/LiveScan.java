@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Computes aggregates that read the same rows, step by step from the current views. A step folds
@@ -116,12 +117,18 @@ final class LiveScan {
     }
   }
 
-  /** Works ahead on the next step, after the views moved from {@code oldTime} to {@code time}. */
-  void prepareStep(long oldTime, long time) {
-    if (isLeadTimeReached(REVISION_LEAD_DIVISOR, oldTime, time)) {
-      reviser.reviseChangedCells(nextStep - lookbackBars, nextStep);
-    }
-    if (isLeadTimeReached(NEW_BAR_LEAD_DIVISOR, oldTime, time)) {
+  /** Tells whether a lead time is in (oldTime, time]. */
+  boolean isPreparationDue(long oldTime, long time) {
+    return nextStep <= schedule.getLastBar()
+        && IntStream.of(REVISION_LEAD_DIVISOR, NEW_BAR_LEAD_DIVISOR)
+            .mapToLong(this::getLeadTime)
+            .anyMatch(leadTime -> oldTime < leadTime && leadTime <= time);
+  }
+
+  /** Works ahead on the next step. The views are as of {@code time}. */
+  void prepareStep(long time) {
+    reviser.reviseChangedCells(nextStep - lookbackBars, nextStep);
+    if (time >= getLeadTime(NEW_BAR_LEAD_DIVISOR)) {
       foldNewBar();
     }
   }
@@ -137,10 +144,8 @@ final class LiveScan {
     return updates;
   }
 
-  private boolean isLeadTimeReached(int divisor, long oldTime, long time) {
-    long leadTime =
-        Schedule.subtractSaturating(getNextAsOfTime(), schedule.getBarDuration() / divisor);
-    return nextStep <= schedule.getLastBar() && oldTime < leadTime && leadTime <= time;
+  private long getLeadTime(int divisor) {
+    return Schedule.subtractSaturating(getNextAsOfTime(), schedule.getBarDuration() / divisor);
   }
 
   private void foldNewBar() {

@@ -33,12 +33,8 @@ final class PendingRows {
 
   static PendingRows of(Segment segment) {
     int[] rows = new int[segment.getStatistics().rowCount()];
-    long[] knownTimes = new long[rows.length];
-    for (int row = 0; row < rows.length; row++) {
-      rows[row] = row;
-      knownTimes[row] = segment.getKnownTime(row);
-    }
-    return new PendingRows(rows, knownTimes, segment.getStatistics().minKnownTime());
+    Arrays.setAll(rows, row -> row);
+    return new PendingRows(rows, segment.readKnownTimes(), segment.getStatistics().minKnownTime());
   }
 
   int getRowCount() {

@@ -10,9 +10,12 @@ import static io.fenceline.engine.bars.live.PagePool.RECORD_ID;
 import static io.fenceline.engine.bars.live.PendingRows.MAX_CHUNK_ROW_COUNT;
 
 import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.segment.Bitmap;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentColumn;
+import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.StringCodes;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,7 @@ final class RowDecoder implements PendingRows.RowSink {
     void accept(int[] slots, long[] fields, int versionCount);
   }
 
-  private record BoundColumn(SegmentColumn values, StringCodes codes) {}
+  private record BoundColumn(SegmentColumn values, @Nullable StringCodes codes) {}
 
   private final Segment segment;
   private final int[] slotsByKeyIndex;
@@ -36,9 +39,11 @@ final class RowDecoder implements PendingRows.RowSink {
   private final @Nullable BoundColumn[] columns;
   private final int fieldCount;
   private final int[] slots = new int[MAX_CHUNK_ROW_COUNT];
+  private final long[] column = new long[MAX_CHUNK_ROW_COUNT];
   private final long[] fields;
   private int keyIndex = -1;
   private int keyEndRow;
+  private boolean isKeyCovered;
 
   RowDecoder(
       Segment segment,
@@ -55,9 +60,11 @@ final class RowDecoder implements PendingRows.RowSink {
     List<String> names = view.getCoverage().columnNames();
     columns = new BoundColumn[names.size()];
     for (int index = 0; index < columns.length; index++) {
-      SegmentColumn column = segment.findColumn(names.get(index));
-      if (column != null) {
-        columns[index] = new BoundColumn(column, new StringCodes(column.getDictionary(), strings));
+      SegmentColumn values = segment.findColumn(names.get(index));
+      if (values != null) {
+        StringTable table = values.getDictionary();
+        columns[index] =
+            new BoundColumn(values, table.size() == 0 ? null : new StringCodes(table, strings));
       }
     }
   }
@@ -65,30 +72,33 @@ final class RowDecoder implements PendingRows.RowSink {
   @Override
   public void accept(int[] rows, long[] knownTimes, int rowCount) {
     int count = selectCoveredRows(rows, knownTimes, rowCount);
-    readIdentities(rows, count);
+    setField(EVENT_TIME, column, count);
+    setField(KNOWN_TIME, knownTimes, count);
+    segment.getRecordIds().gather(rows, count, column);
+    setField(RECORD_ID, column, count);
+    gatherOrdinalsAndFlags(rows, count);
+    setField(ORDINAL_AND_FLAGS, column, count);
     for (int index = 0; index < columns.length; index++) {
-      readValues(columns[index], FIRST_VALUE + index, rows, count);
+      gatherValues(columns[index], rows, count);
+      setField(FIRST_VALUE + index, column, count);
     }
     sink.accept(slots, fields, count);
   }
 
-  /** Moves the covered rows to the front, sets their slots and times, and returns their count. */
+  /** Moves the covered rows to the front, with their slots and times, and returns their count. */
   private int selectCoveredRows(int[] rows, long[] knownTimes, int rowCount) {
+    segment.getEventTimes().gather(rows, rowCount, column);
     long expiryTime = view.getCoverage().expiryTime();
     int count = 0;
     for (int index = 0; index < rowCount; index++) {
-      int row = rows[index];
-      if (row >= keyEndRow) {
-        advanceToKeyOf(row);
+      if (rows[index] >= keyEndRow) {
+        advanceToKeyOf(rows[index]);
       }
-      int slot = slotsByKeyIndex[keyIndex];
-      if (view.includesSlot(slot)) {
-        long eventTime = segment.getEventTimes().get(row);
-        rows[count] = row;
-        slots[count] = slot;
-        fields[count * fieldCount + EVENT_TIME] = eventTime;
-        fields[count * fieldCount + KNOWN_TIME] = knownTimes[index];
-        count += eventTime > expiryTime ? 1 : 0;
+      if (isKeyCovered && column[index] > expiryTime) {
+        rows[count] = rows[index];
+        column[count] = column[index];
+        knownTimes[count] = knownTimes[index];
+        slots[count++] = slotsByKeyIndex[keyIndex];
       }
     }
     return count;
@@ -100,25 +110,34 @@ final class RowDecoder implements PendingRows.RowSink {
       keyIndex = segment.findKeyIndex(row, keyIndex + 1);
       keyEndRow = segment.getKeyStart(keyIndex + 1);
     }
+    isKeyCovered = view.includesSlot(slotsByKeyIndex[keyIndex]);
   }
 
-  private void readIdentities(int[] rows, int count) {
+  private void gatherOrdinalsAndFlags(int[] rows, int count) {
+    segment.gatherOrdinals(rows, count, column);
+    Bitmap deletedRows = segment.getDeletedRows();
     for (int index = 0; index < count; index++) {
-      int row = rows[index];
-      fields[index * fieldCount + RECORD_ID] = segment.getRecordIds().get(row);
-      fields[index * fieldCount + ORDINAL_AND_FLAGS] =
-          (segment.getOrdinal(row) << ORDINAL_SHIFT)
-              | (segment.getDeletedRows().contains(row) ? DELETED : 0);
+      column[index] =
+          (column[index] << ORDINAL_SHIFT) | (deletedRows.contains(rows[index]) ? DELETED : 0);
     }
   }
 
-  private void readValues(@Nullable BoundColumn column, int field, int[] rows, int count) {
+  private void gatherValues(@Nullable BoundColumn source, int[] rows, int count) {
+    if (source == null) {
+      Arrays.fill(column, Double.doubleToRawLongBits(Double.NaN));
+      return;
+    }
+    source.values.gatherNumberBits(rows, count, column);
+    StringCodes codes = source.codes;
+    for (int index = 0; codes != null && index < count; index++) {
+      column[index] =
+          Double.doubleToRawLongBits(codes.translate(Double.longBitsToDouble(column[index])));
+    }
+  }
+
+  private void setField(int field, long[] values, int count) {
     for (int index = 0; index < count; index++) {
-      double value =
-          column == null
-              ? Double.NaN
-              : column.codes.translate(column.values.getNumber(rows[index]));
-      fields[index * fieldCount + field] = Double.doubleToRawLongBits(value);
+      fields[index * fieldCount + field] = values[index];
     }
   }
 }

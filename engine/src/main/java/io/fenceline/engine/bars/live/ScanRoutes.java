@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The scans of a {@link LiveFolder}, and the subscribers of their aggregates. Not thread-safe. */
 final class ScanRoutes {
@@ -20,11 +21,13 @@ final class ScanRoutes {
   }
 
   private final FolderViews views;
+  private final Consumer<List<Runnable>> taskRunner;
   private final Map<LiveScan, List<Route>> routesByScan = new LinkedHashMap<>();
   private String[] publishedKeys = {};
   private String[] publishedStrings = {};
 
-  ScanRoutes(FolderViews views) {
+  ScanRoutes(FolderViews views, Consumer<List<Runnable>> taskRunner) {
+    this.taskRunner = taskRunner;
     this.views = views;
   }
 
@@ -38,6 +41,7 @@ final class ScanRoutes {
       List<List<BarUpdate>> updates =
           pastSteps.computeSteps(
               group, schedule, Math.max(schedule.getFirstBar(), firstBar), source.getFirstStep());
+      updatePublishedCodes();
       for (int index = 0; index < group.size(); index++) {
         int aggregateIndex = plan.getAggregates().indexOf(group.get(index));
         updates.get(index).forEach(update -> publishUpdate(source, aggregateIndex, update));
@@ -80,24 +84,35 @@ final class ScanRoutes {
 
   /** Does the work that became due while the views moved from {@code oldTime} to {@code time}. */
   void runDueScans(long oldTime, long time) {
+    updatePublishedCodes();
+    List<Runnable> tasks = new ArrayList<>();
     routesByScan.forEach((scan, routes) -> {
       if (scan.getNextAsOfTime() <= time) {
-        List<BarUpdate> updates = scan.computeStep();
-        routes.forEach(route ->
-            publishUpdate(route.source, route.aggregateIndex, updates.get(route.scanIndex)));
-      } else {
-        scan.prepareStep(oldTime, time);
+        tasks.add(() -> publishStep(scan, routes));
+      } else if (scan.isPreparationDue(oldTime, time)) {
+        tasks.add(() -> scan.prepareStep(time));
       }
     });
+    taskRunner.accept(tasks);
   }
 
-  private void publishUpdate(LiveBarSource source, int aggregateIndex, BarUpdate update) {
+  private void publishStep(LiveScan scan, List<Route> routes) {
+    List<BarUpdate> updates = scan.computeStep();
+    for (Route route : routes) {
+      publishUpdate(route.source, route.aggregateIndex, updates.get(route.scanIndex));
+    }
+  }
+
+  private void updatePublishedCodes() {
     if (publishedKeys.length != views.keys().getSlotCount()) {
       publishedKeys = views.keys().listKeys();
     }
     if (publishedStrings.length != views.strings().size()) {
       publishedStrings = views.strings().toArray();
     }
+  }
+
+  private void publishUpdate(LiveBarSource source, int aggregateIndex, BarUpdate update) {
     source.publish(
         new LiveBarSource.Publication(aggregateIndex, update, publishedKeys, publishedStrings));
   }
