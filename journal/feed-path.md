@@ -20,7 +20,11 @@ The first client skipped a batch if, after resuming, `next_sequence` had passed 
 ## Compaction
 Small runs merge only with their neighbors in the append order, eight or more at a time. Merging by size alone would chain overlapping ordinal ranges, and replay and export would have to hold them all. `CompactionPolicyTest` bounds the rewrites at 4 a row, and the small segments at 40, from 1 to 3 million rows a pass.
 
-Compaction reuses the importer's partitioner on one thread, which took 13% of a core at 150,000 events/s. It leaves the last 2 seconds alone, because live workers are fetching them. Before the commit, an order-independent checksum of the decoded new segments must equal that of the originals.
+Compaction first reused the importer's partitioner, which sorted and packed every row once more and built its input row by row: 0.21 cores at 150,000 events/s on a saturated host. Decoding the segments straight into each partition's columns, with one request for all small inputs, took it to 0.10 to 0.14. The segment writer became faster at the same time, so that is not this change's gain alone; reading and partitioning, which it replaced, were 62% of the old profile.
+
+The old policy called a run final only from a million rows, but partitions are smaller. Partitions of a feed without late rows share no ordinals, so each counted as a small run again and would have been merged for ever. I found that by reading; the market's late rows had hidden it. A run is final from 3/8 of a partition.
+
+Compaction leaves the last 2 seconds alone, because live workers are fetching them. Before the commit, an order-independent checksum of the decoded new segments must equal that of the originals.
 
 The property `fenceline.compaction.manual` exists because a test cannot otherwise know that it has read a recording before its compaction.
 
@@ -41,5 +45,24 @@ Median milliseconds after the as-of time, from temporary timestamps in `LiveBenc
 
 The expected gain of sharding did not show, but the host's load doubled between the two runs. A cluster that young took about 6.5 of its 8 cores, and 2.1 after six minutes, so a short run probably measures the JIT compiler. In the warm profile, closing a step is 31% flushing buffered rows, 28% revisions and 41% new cells; only the last has to wait for the as-of time.
 
-## Thirty minutes
-The blobs on a store stayed between 491 and 1,124, but its files grew from 31 to 387, because each compacted segment is a file: one for every 15 MB of recording. A flat count would need ever larger segments, which stage 1 does not want.
+## Where the CPU time goes
+Cores at 150,000 events/s in 100 batches a second, with one stream, without the JIT compilers. 16 vCPUs shared with other work, one sample of 15 to 20 s each.
+
+| Process | c918ec4 | 5683890 |
+|---|---|---|
+| Generator | 0.17 | 0.17 |
+| Producers | 0.13 | 0.14 |
+| Gateway, of which compaction | 0.75, 0.22 | 0.51, 0.11 |
+| Three stores | 0.81 | 0.47 |
+| Three coordinators | 1.13 | 0.63 |
+| All | 3.0 | 1.9 |
+
+I expected rows to be the cost. They are not: ten times the rate takes only twice the CPU time (3.9 cores), so a row costs about 1.5 µs, or 0.23 cores, and that is the roofline of this design. The rest is about 15 round trips and six fsyncs for each batch, each on a thread that has slept and finds its caches cold. The generator shows it most clearly: 1.2 µs an event when it wakes every 2 ms for 300 events, and 0.47 µs for 3,000. A guide table instead of its binary search, and copying batches by column in the producer, gained nothing measurable.
+
+Most of the gain is the [transport's](transport.md) and the log's. The profiles are flat now: no step above 0.05 cores is left except socket and file writes.
+
+| Option | Outcome |
+|---|---|
+| A batch every 40 ms, aligned so that one commits just before each second (267b250) | 1.84 instead of 2.28 cores, but acknowledgement p50 37.6 instead of 24.3 ms, and no better window lag. One pair of runs on 8 reserved vCPUs. Removed |
+| No token check at the stores for feed batches, whose commit checks the token anyway | About 0.3 cores by the profile. Not built: it is documented that a stale producer gets no receipt |
+| Fixed-width columns instead of CBOR integers | 0.04 cores by the profile, for a second public format. Not built |

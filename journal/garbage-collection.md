@@ -30,9 +30,7 @@ were staged in 47 s, at less than half the load average, so its own gain is not 
 | 3 rounds of 6.9 GB on disk | new | 3.4, 3.4, 3.6 s | 77 | 184, 133, 165 | 88, 45, 38 | 23 |
 
 The first baseline comes after only 10 s of warm-up. Against it, the new collector stays within
-double; against the last one, which is the fair comparison, p99 is 1.6 to 3.8 times as high. The
-collector sends its batches back to back, so the next step is to pace them, within the 30 s or more
-that the limit leaves. That has not been tried.
+double; against the last one, which is the fair comparison, p99 is 1.6 to 3.8 times as high.
 
 Two further runs on unpinned cores were starved: 100,000 blobs took 206 s to stage and 34 s to reclaim
 while commits fell more than a minute behind, and a run of a million was abandoned.

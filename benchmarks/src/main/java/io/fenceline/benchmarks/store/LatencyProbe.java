@@ -10,12 +10,13 @@ import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
-/** Stages a blob and reads it back at fixed intervals, open-loop, each on its own thread. */
+/** Stages a new blob and reads an old one at fixed intervals, open-loop, each on its own thread. */
 final class LatencyProbe {
   private static final long INTERVAL_NANOS = 10 * Times.MILLISECOND;
 
   private final StreamWriter writer;
   private final int blobByteCount;
+  private final BlobRef oldBlob;
   private final Recorder stagingLatencies = new Recorder(3);
   private final Recorder readLatencies = new Recorder(3);
   private final CompletableFuture<Void> completion;
@@ -24,6 +25,7 @@ final class LatencyProbe {
   LatencyProbe(StreamWriter writer, int blobByteCount) {
     this.writer = writer;
     this.blobByteCount = blobByteCount;
+    oldBlob = writer.stageBlob(blobByteCount).toBlobRef();
     completion = CompletableFuture.runAsync(this::sendProbes, Thread.ofPlatform().daemon()::start);
   }
 
@@ -46,20 +48,17 @@ final class LatencyProbe {
 
   private void sendProbes() {
     List<CompletableFuture<Void>> probes = new ArrayList<>();
-    long startNanos = System.nanoTime();
-    while (!isStopped) {
-      long dueNanos = startNanos + probes.size() * INTERVAL_NANOS;
+    for (long dueNanos = System.nanoTime(); !isStopped; dueNanos += INTERVAL_NANOS) {
       Futures.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
-      probes.add(CompletableFuture.runAsync(() -> sendProbe(dueNanos), Thread::startVirtualThread));
+      probes.add(startProbe(() -> writer.stageBlob(blobByteCount), dueNanos, stagingLatencies));
+      probes.add(startProbe(() -> writer.verifyBlob(oldBlob), dueNanos, readLatencies));
     }
     probes.forEach(Futures::await);
   }
 
-  private void sendProbe(long dueNanos) {
-    BlobRef blob = writer.stageBlob(blobByteCount).toBlobRef();
-    long stagedNanos = System.nanoTime();
-    stagingLatencies.recordValue(stagedNanos - dueNanos);
-    writer.verifyBlob(blob);
-    readLatencies.recordValue(System.nanoTime() - stagedNanos);
+  private static CompletableFuture<Void> startProbe(
+      Runnable call, long dueNanos, Recorder latencies) {
+    return CompletableFuture.runAsync(call, Thread::startVirtualThread)
+        .thenRun(() -> latencies.recordValue(System.nanoTime() - dueNanos));
   }
 }
