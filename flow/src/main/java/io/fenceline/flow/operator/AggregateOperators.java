@@ -46,11 +46,11 @@ final class AggregateOperators {
               .anyValues("e")
               .parameters(Parameter.MAX_AGE)
               .keepArgumentType()
-              .kernel(_ -> (Latest) (value, _) -> value),
+              .kernel(_ -> Latest.VALUE),
           define("latest_age", "The seconds from the record that `latest` selects to the bar end.")
               .anyValues("e")
               .parameters(Parameter.MAX_AGE)
-              .kernel(_ -> (Latest) (_, ageNanos) -> ageNanos / 1e9),
+              .kernel(_ -> Latest.AGE),
           defineJoin("previous", "e of the last record before this one in the same dataset."),
           defineJoin(
               "asof",

@@ -49,7 +49,7 @@ final class AggregateBlocks {
       System.arraycopy(currentRow, 0, row, 0, keyCount);
       return;
     }
-    if (!mapped.block.hasCellCount(bar, keyCount)) {
+    if (!mapped.block.isDense(bar) || mapped.slots.length < keyCount) {
       Arrays.fill(row, 0, keyCount, Double.NaN);
     }
     mapped.readCells(bar, row);

@@ -30,6 +30,7 @@ public final class BarBlock {
   private final long lastBar;
   private final boolean isCumulative;
   private final BlockKeys keys;
+  private final int keyCount;
   private final StringTable strings;
   private final BlockSection rowStarts;
   private final BlockSection steps;
@@ -49,6 +50,7 @@ public final class BarBlock {
         new BlockKeys(
             new StringTable(sections.next()),
             ContentHash.fromBytes(sections.next().toArray(JAVA_BYTE)));
+    keyCount = keys.table().size();
     strings = new StringTable(sections.next());
     rowStarts = new BlockSection(bytes, sections.next());
     steps = new BlockSection(bytes, sections.next());
@@ -95,34 +97,24 @@ public final class BarBlock {
     return strings;
   }
 
-  /** Tells whether the block stores a cell of {@code bar} for {@code keyCount} keys. */
-  boolean hasCellCount(long bar, int keyCount) {
-    int index = (int) (bar - firstBar);
-    int bitmapLength = Math.ceilDiv(keys.table().size(), Long.SIZE);
-    return rowStarts.getInt(index + 1) - rowStarts.getInt(index) - bitmapLength == keyCount;
+  /** Tells whether {@code bar} stores one value for each of the block's keys, and no bitmap. */
+  boolean isDense(long bar) {
+    return !isCumulative && getRowLength(bar) == keyCount;
   }
 
   /** Writes the stored cell of each key {@code k}, if it has one, to {@code row[slots[k]]}. */
   void readCells(long bar, int[] slots, StringCodes codes, double[] row) {
-    int start = rowStarts.getInt((int) (bar - firstBar));
-    if (start == rowStarts.getInt((int) (bar - firstBar) + 1)) {
+    if (getRowLength(bar) == 0) {
       return;
     }
-    boolean isNumeric = strings.size() == 0;
-    int wordCount = Math.ceilDiv(slots.length, Long.SIZE);
-    int valueIndex = start + wordCount;
-    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-      long word = rows.getLong(start + wordIndex);
-      int firstKey = wordIndex * Long.SIZE;
-      if (word == -1 && slots[firstKey + 63] == slots[firstKey] + 63 && isNumeric) {
-        rows.readDoubles(valueIndex, row, slots[firstKey], Long.SIZE);
-        valueIndex += Long.SIZE;
-        continue;
-      }
-      for (; word != 0; word &= word - 1) {
-        double value = rows.getDouble(valueIndex++);
-        row[slots[firstKey + Long.numberOfTrailingZeros(word)]] =
-            isNumeric ? value : codes.translate(value);
+    int start = rowStarts.getInt((int) (bar - firstBar));
+    if (!isDense(bar)) {
+      readSparseCells(start, slots, codes, row);
+    } else if (slots[keyCount - 1] - slots[0] == keyCount - 1 && strings.size() == 0) {
+      rows.readDoubles(start, row, slots[0], keyCount);
+    } else {
+      for (int key = 0; key < keyCount; key++) {
+        row[slots[key]] = codes.translate(rows.getDouble(start + key));
       }
     }
   }
@@ -145,6 +137,22 @@ public final class BarBlock {
       if (bar >= minBar) {
         sink.accept(
             bar, slots[position >>> BAR_BITS], codes.translate(revisedValues.getDouble(index)));
+      }
+    }
+  }
+
+  private int getRowLength(long bar) {
+    int index = (int) (bar - firstBar);
+    return rowStarts.getInt(index + 1) - rowStarts.getInt(index);
+  }
+
+  private void readSparseCells(int start, int[] slots, StringCodes codes, double[] row) {
+    int wordCount = Math.ceilDiv(keyCount, Long.SIZE);
+    int valueIndex = start + wordCount;
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      for (long word = rows.getLong(start + wordIndex); word != 0; word &= word - 1) {
+        int key = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+        row[slots[key]] = codes.translate(rows.getDouble(valueIndex++));
       }
     }
   }

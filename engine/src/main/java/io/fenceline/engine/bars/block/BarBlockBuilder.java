@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects cells in order of key and bar, and encodes them as a {@link BarBlock}. */
 final class BarBlockBuilder implements CellSink {
+  private static final int DENSE_ROW = -1;
+
   private final long firstBar;
   private final BlockKeys keys;
   private final boolean isCumulative;
   private final @Nullable StringDictionary sourceStrings;
   private final StringDictionary usedStrings = new StringDictionary();
+  private final int keyCount;
   private final int bitmapLength;
   private final CellLog cells = new CellLog();
   private final int[] cellCountByBar;
@@ -46,25 +49,27 @@ final class BarBlockBuilder implements CellSink {
     // An aggregate with a max_age keeps its value over bars without records.
     isCumulative = aggregate.maxAge() > 0;
     sourceStrings = aggregate.getResultType() == ValueType.STRING ? strings : null;
-    bitmapLength = Math.ceilDiv(keys.table().size(), Long.SIZE);
+    keyCount = keys.table().size();
+    bitmapLength = Math.ceilDiv(keyCount, Long.SIZE);
     cellCountByBar = new int[range.getBarCount()];
   }
 
   @Override
   public void addCell(int slot, int bar, double value) {
-    if (!isCumulative) {
-      storeCell(slot, bar, value);
-      return;
-    }
-    if (slot != lastSlot || bar != lastBar + 1) {
-      storeNullAfterLastCell();
-      storeCell(slot, bar, value);
-    } else if (value != lastValue) {
+    if (isCumulative) {
+      addCumulativeCells(slot, bar, bar + 1, value);
+    } else {
       storeCell(slot, bar, value);
     }
-    lastSlot = slot;
-    lastBar = bar;
-    lastValue = value;
+  }
+
+  @Override
+  public void addCells(int slot, int fromBar, int toBar, double value) {
+    if (isCumulative) {
+      addCumulativeCells(slot, fromBar, toBar, value);
+    } else {
+      CellSink.super.addCells(slot, fromBar, toBar, value);
+    }
   }
 
   @Override
@@ -80,10 +85,7 @@ final class BarBlockBuilder implements CellSink {
   BarBlock build() {
     storeNullAfterLastCell();
     int[] rowStarts =
-        computeStarts(
-            Arrays.stream(cellCountByBar)
-                .map(count -> count == 0 ? 0 : bitmapLength + count)
-                .toArray());
+        computeStarts(Arrays.stream(cellCountByBar).map(this::chooseRowLength).toArray());
     int[] steps =
         IntStream.range(0, revisionCountByStep.length)
             .filter(step -> revisionCountByStep[step] > 0)
@@ -111,15 +113,24 @@ final class BarBlockBuilder implements CellSink {
             .skip(smallSections.size())
             .map(section -> new BlockSection(bytes, section))
             .toList();
-    int[] valueIndexes = Arrays.stream(rowStarts).map(start -> start + bitmapLength).toArray();
-    for (long[] chunk : cells.removeChunks()) {
-      writeCells(chunk, rowStarts, valueIndexes, largeSections.get(0));
-    }
+    writeRows(rowStarts, largeSections.get(0));
     int[] revisionIndexes = computeStarts(revisionCountByStep);
     for (long[] chunk : revisions.removeChunks()) {
       writeRevisions(chunk, revisionIndexes, largeSections.get(1), largeSections.get(2));
     }
     return BarBlock.fromBytes(bytes);
+  }
+
+  private void addCumulativeCells(int slot, int fromBar, int toBar, double value) {
+    if (slot != lastSlot || fromBar != lastBar + 1) {
+      storeNullAfterLastCell();
+      storeCell(slot, fromBar, value);
+    } else if (value != lastValue) {
+      storeCell(slot, fromBar, value);
+    }
+    lastSlot = slot;
+    lastBar = toBar - 1;
+    lastValue = value;
   }
 
   private void storeNullAfterLastCell() {
@@ -148,14 +159,41 @@ final class BarBlockBuilder implements CellSink {
     return starts;
   }
 
+  /**
+   * Returns the key count for a dense row, which is read twice as fast as a sparse one and may be a
+   * seventh longer.
+   */
+  private int chooseRowLength(int cellCount) {
+    int sparseLength = cellCount == 0 ? 0 : bitmapLength + cellCount;
+    return !isCumulative && sparseLength >= keyCount - keyCount / 8 ? keyCount : sparseLength;
+  }
+
+  private void writeRows(int[] rowStarts, BlockSection rows) {
+    int[] valueIndexes = new int[cellCountByBar.length];
+    for (int bar = 0; bar < valueIndexes.length; bar++) {
+      boolean isDense = !isCumulative && rowStarts[bar + 1] - rowStarts[bar] == keyCount;
+      valueIndexes[bar] = isDense ? DENSE_ROW : rowStarts[bar] + bitmapLength;
+      if (isDense && cellCountByBar[bar] < keyCount) {
+        rows.fillWithNulls(rowStarts[bar], rowStarts[bar + 1]);
+      }
+    }
+    for (long[] chunk : cells.removeChunks()) {
+      writeCells(chunk, rowStarts, valueIndexes, rows);
+    }
+  }
+
   private static void writeCells(
       long[] chunk, int[] rowStarts, int[] valueIndexes, BlockSection rows) {
     for (int index = 0; index < chunk.length; index += 2) {
       int bar = (int) chunk[index] & (MAX_BAR_COUNT - 1);
       int slot = (int) chunk[index] >>> BAR_BITS;
-      int wordIndex = rowStarts[bar] + slot / Long.SIZE;
-      rows.setLong(wordIndex, rows.getLong(wordIndex) | (1L << slot));
-      rows.setLong(valueIndexes[bar]++, chunk[index + 1]);
+      if (valueIndexes[bar] == DENSE_ROW) {
+        rows.setLong(rowStarts[bar] + slot, chunk[index + 1]);
+      } else {
+        int wordIndex = rowStarts[bar] + slot / Long.SIZE;
+        rows.setLong(wordIndex, rows.getLong(wordIndex) | (1L << slot));
+        rows.setLong(valueIndexes[bar]++, chunk[index + 1]);
+      }
     }
   }
 

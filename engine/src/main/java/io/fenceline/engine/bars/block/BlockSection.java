@@ -52,6 +52,12 @@ final class BlockSection {
     return Double.longBitsToDouble(getLong(index));
   }
 
+  void fillWithNulls(int fromIndex, int toIndex) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      setLong(index, Double.doubleToRawLongBits(Double.NaN));
+    }
+  }
+
   void readDoubles(int index, double[] target, int targetIndex, int count) {
     MemorySegment.copy(
         MemorySegment.ofArray(bytes),

@@ -5,6 +5,7 @@ import io.fenceline.core.segment.DecodeBuffer;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordReader;
 import io.fenceline.engine.bars.fold.RecordTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,8 +32,9 @@ final class SegmentReader extends RecordReader {
   private final int[] cursorSlots;
 
   private final List<Run> runs = new ArrayList<>();
+  private final IntArrayList runCursorIndexes = new IntArrayList();
   private final RunMerger merger;
-  private final Map<String, Map<SegmentCursor, ColumnWindow>> windowsByColumn = new HashMap<>();
+  private final Map<String, ColumnWindow[]> windowsByColumn = new HashMap<>();
   private final DecodeBuffer decodeBuffer = new DecodeBuffer();
   private int rowCount;
   private long[] eventTimes = {};
@@ -91,15 +93,15 @@ final class SegmentReader extends RecordReader {
 
   @Override
   protected void readColumn(String name, double[] values) {
-    Map<SegmentCursor, ColumnWindow> windows =
-        windowsByColumn.computeIfAbsent(name, _ -> new HashMap<>());
-    for (Run run : runs) {
-      ColumnWindow window = windows.get(run.cursor());
-      if (window == null) {
-        window = new ColumnWindow(run.getSegment(), name, strings, decodeBuffer);
-        windows.put(run.cursor(), window);
+    ColumnWindow[] windows =
+        windowsByColumn.computeIfAbsent(name, _ -> new ColumnWindow[cursors.length]);
+    for (int index = 0; index < runs.size(); index++) {
+      Run run = runs.get(index);
+      int cursorIndex = runCursorIndexes.getInt(index);
+      if (windows[cursorIndex] == null) {
+        windows[cursorIndex] = new ColumnWindow(run.getSegment(), name, strings, decodeBuffer);
       }
-      window.read(run.fromRow(), run.toRow(), values, run.offset());
+      windows[cursorIndex].read(run.fromRow(), run.toRow(), values, run.offset());
     }
     merger.reorderValues(values);
   }
@@ -107,6 +109,7 @@ final class SegmentReader extends RecordReader {
   private void clearRows() {
     rowCount = 0;
     runs.clear();
+    runCursorIndexes.clear();
     merger.clear();
     getTable().clear();
   }
@@ -120,6 +123,7 @@ final class SegmentReader extends RecordReader {
       if (run != null) {
         hasOverlap = hasOverlap || (runs.size() > firstRun && !runs.getLast().precedes(run));
         runs.add(run);
+        runCursorIndexes.add(index);
         rowCount = firstRow + RecordTable.checkRowCount(run.getEndOffset() - firstRow);
       }
     }

@@ -5,6 +5,13 @@ public interface CellSink {
   /** Receives a first release that is not null. */
   void addCell(int slot, int bar, double value);
 
+  /** Receives one first release for each of the bars [fromBar, toBar), at least one. */
+  default void addCells(int slot, int fromBar, int toBar, double value) {
+    for (int bar = fromBar; bar < toBar; bar++) {
+      addCell(slot, bar, value);
+    }
+  }
+
   /** Receives a value, NaN for null, that differs from the cell's value at the step before. */
   void addRevision(int slot, int bar, int step, double value);
 }

@@ -3,6 +3,7 @@ package io.fenceline.engine.bars.fold;
 import static io.fenceline.engine.bars.fold.BarRange.NEVER;
 
 import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 
 /** Computes an aggregate of the last record at or before each bar end. Not thread-safe. */
@@ -28,18 +29,21 @@ final class LatestFolder implements AggregateFolder {
         return false;
       }
     } while (timeline.getEndStep(interval++) < NEVER);
-    for (int bar = 0; bar < range.getBarCount(); bar++) {
-      emitBar(slot, bar, range.getBarEnd(bar));
+    for (int bar = 0; bar < range.getBarCount(); ) {
+      bar = emitBars(slot, bar, range);
     }
     return true;
   }
 
-  private void emitBar(int slot, int bar, long barEnd) {
+  /** Emits {@code bar} and the following bars that must equal it, and returns the next bar. */
+  private int emitBars(int slot, int bar, BarRange range) {
+    long barEnd = range.getBarEnd(bar);
     timeline.sweepThroughTime(barEnd);
     timeline.discardBefore(bar);
     double previousValue = computeValue(0, barEnd);
+    int endBar = findEndOfEqualBars(bar, range);
     if (!Double.isNaN(previousValue)) {
-      sink.addCell(slot, bar, previousValue);
+      sink.addCells(slot, bar, endBar, previousValue);
     }
     for (int interval = 0; timeline.getEndStep(interval) < NEVER; interval++) {
       double value = computeValue(interval + 1, barEnd);
@@ -48,6 +52,16 @@ final class LatestFolder implements AggregateFolder {
         previousValue = value;
       }
     }
+    return endBar;
+  }
+
+  private int findEndOfEqualBars(int bar, BarRange range) {
+    if (kernel == AggregateKernel.Latest.AGE || timeline.getEndStep(0) < NEVER) {
+      return bar + 1;
+    }
+    long changeTime = timeline.findNextChangeTime(range.getBarEnd(bar));
+    return BinarySearch.findFirstNear(
+        bar + 1, range.getBarCount(), bar + 1, each -> range.getBarEnd(each) >= changeTime);
   }
 
   private double computeValue(int interval, long barEnd) {

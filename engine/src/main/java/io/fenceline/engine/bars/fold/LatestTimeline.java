@@ -75,6 +75,17 @@ final class LatestTimeline {
     return isFound ? values[row] : Double.NaN;
   }
 
+  /**
+   * After a sweep through {@code time}, returns the earliest later time at which the first
+   * interval's value can differ, because a row arrives or its row expires.
+   */
+  long findNextChangeTime(long time) {
+    long arrivalTime = nextRow < table.rowCount ? table.eventTimes[nextRow] : Long.MAX_VALUE;
+    return Double.isNaN(getValue(0, time))
+        ? arrivalTime
+        : Math.min(arrivalTime, BarRange.addSaturating(getEventTime(0), maxAge));
+  }
+
   /** Returns the event time of an interval that has a value. */
   long getEventTime(int interval) {
     return table.eventTimes[intervalRows[interval]];

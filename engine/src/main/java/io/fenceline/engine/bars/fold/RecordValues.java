@@ -104,7 +104,8 @@ final class RecordValues {
       double[] values = value.get();
       double[] conditions = where.get();
       for (int row = 0; row < count; row++) {
-        result[row] = Math.abs(conditions[row]) > 0 ? values[row] : Double.NaN;
+        // The quotient is NaN for a condition of 0 or null, and otherwise 0. It needs no branch.
+        result[row] = values[row] + 0.0 / conditions[row];
       }
     });
   }

@@ -54,7 +54,12 @@ public sealed interface AggregateKernel extends Kernel {
   }
 
   /** Derives a value from the last record that is less than {@code max_age} before the bar end. */
-  non-sealed interface Latest extends AggregateKernel {
-    double computeValue(double recordValue, long ageNanos);
+  enum Latest implements AggregateKernel {
+    VALUE,
+    AGE;
+
+    public double computeValue(double recordValue, long ageNanos) {
+      return this == VALUE ? recordValue : ageNanos / 1e9;
+    }
   }
 }

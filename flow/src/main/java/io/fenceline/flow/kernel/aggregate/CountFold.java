@@ -1,15 +1,18 @@
 package io.fenceline.flow.kernel.aggregate;
 
+import io.fenceline.flow.kernel.Nulls;
+
 /** Counts the records. */
 public final class CountFold extends IncrementalFold {
   private int count;
 
   @Override
   public double fold(double[] values, int from, int to) {
-    count = 0;
+    int valueCount = 0;
     for (int index = from; index < to; index++) {
-      replace(Double.NaN, values[index]);
+      valueCount += Nulls.countValueAsInt(values[index]);
     }
+    count = valueCount;
     return getResult();
   }
 
