@@ -108,7 +108,7 @@ record DeskHistory(int instrumentCount, long tradeCount) {
     return parts;
   }
 
-  private RecordBatch generateTrades(int session) {
+  RecordBatch generateTrades(int session) {
     long open = CALENDAR.opens()[session];
     long length = CALENDAR.closes()[session] - open;
     double rate = (double) tradeCount / YEAR_SESSION_COUNT * Times.SECOND / length;

@@ -81,10 +81,12 @@ public final class EvaluatorBenchmark {
       for (int taskCount : TASK_COUNTS) {
         var run = new EvaluatorBenchmark();
         for (int task = 0; task < taskCount; task++) {
-          run.runTask(
-              new Evaluator(plan, sources.get()),
-              firstWindow + windowCount * task / taskCount,
-              firstWindow + windowCount * (task + 1) / taskCount);
+          try (var evaluator = new Evaluator(plan, sources.get())) {
+            run.runTask(
+                evaluator,
+                firstWindow + windowCount * task / taskCount,
+                firstWindow + windowCount * (task + 1) / taskCount);
+          }
         }
         if (!expected.isEmpty() && !expected.equals(run.hashes)) {
           throw new IllegalStateException("The window hashes differ with taskCount=" + taskCount);

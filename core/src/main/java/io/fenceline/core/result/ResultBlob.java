@@ -3,7 +3,6 @@ package io.fenceline.core.result;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.DoubleBuffer;
@@ -123,11 +122,15 @@ public final class ResultBlob {
 
   private ResultKeys readKeys(Entry entry) {
     ByteBuffer ranges = wrapBytes(entry.keysOffset());
-    var encoded = new ByteArrayOutputStream();
+    int byteCount = 0;
     for (int index = 0; index < entry.keyRangeCount(); index++) {
-      encoded.write(bytes, ranges.getInt(), ranges.getInt());
+      byteCount += ranges.getInt(entry.keysOffset() + (2 * index + 1) * Integer.BYTES);
     }
-    return new ResultKeys(encoded.toByteArray(), entry.rowCount());
+    ByteBuffer encoded = ByteBuffer.allocate(byteCount);
+    for (int index = 0; index < entry.keyRangeCount(); index++) {
+      encoded.put(bytes, ranges.getInt(), ranges.getInt());
+    }
+    return new ResultKeys(encoded.array(), entry.rowCount());
   }
 
   private ByteBuffer wrapBytes(int offset) {

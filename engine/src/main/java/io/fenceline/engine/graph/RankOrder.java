@@ -69,6 +69,11 @@ final class RankOrder {
     return values[position];
   }
 
+  /** Loads the values into the cache, which costs less than the misses of many long searches. */
+  void prefetchValues(double[] scratch) {
+    System.arraycopy(values, 0, scratch, 0, groupEnds.topInt());
+  }
+
   /** Returns the position of one of the members of {@code group} that have {@code rank}. */
   int findPositionOfRank(int group, double rank) {
     return getStart(group) + kernel.findPosition(rank, getEnd(group) - getStart(group));

@@ -25,6 +25,7 @@ final class RankState extends GroupedState {
   private int partitionGeneration;
   private long newestBar = Long.MIN_VALUE;
   private long maxRevisedAge;
+  private boolean wasLastRevisionDense;
 
   // For each selected slot: its group, and its positions before and after its move.
   private int[] groups = {};
@@ -101,6 +102,9 @@ final class RankState extends GroupedState {
 
   /** Returns false, with the ranks unchanged, as soon as sorting again would be faster. */
   private boolean reviseOrder(RankOrder order, long bar) {
+    if (wasLastRevisionDense) {
+      order.prefetchValues(allocateScratchRow());
+    }
     double[] oldRanks = selection.gatherRow(getRow(bar));
     double[] values = selection.gatherRow(arguments[0].getRow(bar));
     findGroups(bar);
@@ -120,7 +124,9 @@ final class RankState extends GroupedState {
         return false;
       }
     }
-    if (isResized || shiftCount > selection.getMaxSparseCount() || !writePassedRanks(order, bar)) {
+    wasLastRevisionDense =
+        isResized || shiftCount > selection.getMaxSparseCount() || !writePassedRanks(order, bar);
+    if (wasLastRevisionDense) {
       writeAllRanks(order, getRow(bar));
       changes.openBar(bar).addAllSlots();
     }

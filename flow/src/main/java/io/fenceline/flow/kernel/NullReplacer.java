@@ -1,30 +1,20 @@
 package io.fenceline.flow.kernel;
 
-import java.lang.foreign.MemorySegment;
-
-/**
- * Replaces the nulls of a row in a {@code long[]} copy. Two copies and a vectorized loop are faster
- * than the scalar loop that the JIT makes of any conversion to bits. Not thread-safe.
- */
+/** Replaces the nulls of a row in vectorized loops over its bits. Not thread-safe. */
 public final class NullReplacer {
   private static final int MIN_COPIED_COUNT = 128;
   private static final long ONE_BITS = Double.doubleToRawLongBits(1);
 
-  /** The chunks of a row stay in the level 1 cache. */
-  private static final int CHUNK_LENGTH = 2048;
-
-  private final long[] bits = new long[CHUNK_LENGTH];
-  private final long[] countBits = new long[CHUNK_LENGTH];
-  private final MemorySegment bitsSegment = MemorySegment.ofArray(bits);
-  private final MemorySegment countBitsSegment = MemorySegment.ofArray(countBits);
+  private final BitChunk valueChunk = new BitChunk();
+  private final BitChunk countChunk = new BitChunk();
 
   /** {@code result} may be {@code x}. */
   public void replaceNulls(double[] x, double replacement, double[] result, int count) {
-    for (int start = 0; start < count; start += CHUNK_LENGTH) {
-      int length = Math.min(CHUNK_LENGTH, count - start);
-      loadChunk(x, start, length);
-      replaceNullBits(bits, Double.doubleToRawLongBits(replacement), length);
-      storeChunk(bitsSegment, result, start, length);
+    for (int start = 0; start < count; start += BitChunk.LENGTH) {
+      int length = Math.min(BitChunk.LENGTH, count - start);
+      valueChunk.loadValues(x, start, length);
+      replaceNullBits(valueChunk.bits, Double.doubleToRawLongBits(replacement), length);
+      valueChunk.storeValues(result, start, length);
     }
   }
 
@@ -38,24 +28,14 @@ public final class NullReplacer {
       }
       return;
     }
-    for (int start = 0; start < count; start += CHUNK_LENGTH) {
-      int length = Math.min(CHUNK_LENGTH, count - start);
-      loadChunk(x, start, length);
-      countValueBits(bits, countBits, length);
-      storeChunk(countBitsSegment, counts, start, length);
-      replaceNullBits(bits, Double.doubleToRawLongBits(replacement), length);
-      storeChunk(bitsSegment, result, start, length);
+    for (int start = 0; start < count; start += BitChunk.LENGTH) {
+      int length = Math.min(BitChunk.LENGTH, count - start);
+      valueChunk.loadValues(x, start, length);
+      countValueBits(valueChunk.bits, countChunk.bits, length);
+      countChunk.storeValues(counts, start, length);
+      replaceNullBits(valueChunk.bits, Double.doubleToRawLongBits(replacement), length);
+      valueChunk.storeValues(result, start, length);
     }
-  }
-
-  private void loadChunk(double[] row, long start, long length) {
-    MemorySegment.copy(
-        MemorySegment.ofArray(row), start * Long.BYTES, bitsSegment, 0, length * Long.BYTES);
-  }
-
-  private static void storeChunk(MemorySegment chunk, double[] row, long start, long length) {
-    MemorySegment.copy(
-        chunk, 0, MemorySegment.ofArray(row), start * Long.BYTES, length * Long.BYTES);
   }
 
   private static void countValueBits(long[] bits, long[] countBits, int count) {

@@ -18,7 +18,13 @@ import java.util.stream.IntStream;
  */
 final class PlanEstimates {
   /** Assembling, encoding and hashing. */
-  private static final int OUTPUT_VALUE_NANOS = 14;
+  private static final int OUTPUT_VALUE_NANOS = 12;
+
+  /** Reading or writing one cell of a row that is not in the cache. */
+  private static final double CELL_NANOS = 0.6;
+
+  /** Merging one component of a reduction's state, for each level of its blocks. */
+  private static final double MERGE_NANOS = 0.35;
 
   /** The bars that a typical window revises. After a cross-section, all their keys change. */
   private static final int REVISED_BAR_COUNT = 4;
@@ -35,18 +41,25 @@ final class PlanEstimates {
   /**
    * What a node needs for each key, besides a row for each retained bar. Nodes share scratch rows.
    */
-  private record Demand(long cachedRowCount, long scratchRowCount, long barNanos) {}
+  private record Demand(
+      long cachedRowCount, long scratchRowCount, double barNanos, double revisedBarNanos) {
+    Demand(long cachedRowCount, long scratchRowCount, double barNanos) {
+      this(cachedRowCount, scratchRowCount, barNanos, barNanos);
+    }
+  }
 
   private PlanEstimates() {}
 
   static long estimateMemoryBytes(Plan plan, long keyCount) {
     int[] retentions = Retentions.computeRetentions(plan);
     long byteCount = (FIXED_ROW_COUNT + 2L * plan.getOutputs().size()) * getRowBytes(keyCount);
+    RowStorage[] storage = RowStorage.chooseStorage(plan);
     long scratchByteCount = 0;
     for (int id = 0; id < retentions.length; id++) {
       Demand demand = estimateDemand(plan.getNodes().get(id), retentions[id]);
       long rowBytes = getRowBytes(plan.getTyping(id).global() ? 1 : keyCount);
-      byteCount += (retentions[id] + 1L + demand.cachedRowCount) * rowBytes;
+      long storedRowCount = storage[id] == RowStorage.STORED ? retentions[id] + 1L : 1;
+      byteCount += (storedRowCount + demand.cachedRowCount) * rowBytes;
       scratchByteCount = Math.max(scratchByteCount, demand.scratchRowCount * rowBytes);
     }
     return byteCount + scratchByteCount;
@@ -54,22 +67,30 @@ final class PlanEstimates {
 
   static long estimateWindowCost(Plan plan, long keyCount) {
     long barsPerWindow = getBarsPerWindow(plan.getSchedule());
-    long nanos = (plan.isSummary() ? 1 : keyCount) * plan.getOutputs().size() * OUTPUT_VALUE_NANOS;
+    double nanos =
+        (plan.isSummary() ? 1.0 : (double) keyCount)
+            * plan.getOutputs().size()
+            * OUTPUT_VALUE_NANOS;
     int[] retentions = Retentions.computeRetentions(plan);
     var mixesKeys = new BitSet();
     for (int id = 0; id < plan.getNodes().size(); id++) {
       Node node = plan.getNodes().get(id);
       boolean readsAllKeys = node instanceof Node.CrossSection || node instanceof Node.Panel;
-      mixesKeys.set(id, readsAllKeys || node.arguments().stream().anyMatch(mixesKeys::get));
-      long rowCount =
-          Math.min(barsPerWindow, plan.getHistory(id) + 1L)
-              + (mixesKeys.get(id)
-                  ? Math.clamp(retentions[id] + 1L - barsPerWindow, 0, REVISED_BAR_COUNT)
-                  : 0);
+      boolean readsMixedKeys =
+          !(node instanceof Node.FirstRelease)
+              && node.arguments().stream().anyMatch(mixesKeys::get);
+      mixesKeys.set(id, readsAllKeys || readsMixedKeys);
+      long newBarCount = Math.min(barsPerWindow, plan.getHistory(id) + 1L);
+      long revisedBarCount =
+          mixesKeys.get(id)
+              ? Math.clamp(retentions[id] + 1L - barsPerWindow, 0, REVISED_BAR_COUNT)
+              : 0;
       long width = plan.getTyping(id).global() && !readsAllKeys ? 1 : keyCount;
-      nanos += estimateDemand(node, 0).barNanos * width * rowCount;
+      Demand demand = estimateDemand(node, 0);
+      double revisedBarNanos = readsMixedKeys ? demand.barNanos : demand.revisedBarNanos;
+      nanos += width * (newBarCount * demand.barNanos + revisedBarCount * revisedBarNanos);
     }
-    return nanos;
+    return (long) nanos;
   }
 
   private static Demand estimateDemand(Node node, int retention) {
@@ -77,22 +98,22 @@ final class PlanEstimates {
     return switch (node) {
       case Node.TimeSeries call -> estimateTimeSeries(call, retention);
       case Node.CrossSection call -> estimateCrossSection(call, retention);
-      case Node.Panel _ -> new Demand(0, argumentCount, 4L * argumentCount);
-      default -> new Demand(0, argumentCount, 1);
+      case Node.Panel _ -> new Demand(2, argumentCount, 4 * CELL_NANOS * argumentCount);
+      case Node.Aggregate _ -> new Demand(0, 0, 3 * CELL_NANOS);
+      default -> new Demand(0, argumentCount, CELL_NANOS);
     };
   }
 
   private static Demand estimateCrossSection(Node.CrossSection call, int retention) {
-    boolean isSorted =
-        call.operator().createKernel(call.options(), Kernel.class) instanceof RankKernel;
-    long cachedBytes =
-        (isSorted ? Double.BYTES + Integer.BYTES : 0)
-            + (call.by().isPresent() ? Integer.BYTES : 0L);
     int argumentCount = call.arguments().size();
-    return new Demand(
-        2 + (retention + 1) * cachedBytes / Double.BYTES,
-        argumentCount,
-        (isSorted ? 6 : 2) + 2L * argumentCount);
+    long memberRowCount = call.by().isPresent() ? 4 : 2;
+    double passNanos = 4 * CELL_NANOS;
+    if (call.operator().createKernel(call.options(), Kernel.class) instanceof RankKernel) {
+      // An order holds a value and a slot for each key. A revision needs no sort.
+      return new Demand(
+          memberRowCount + 3 + retention * 3L / 2, argumentCount, 5 * passNanos, passNanos);
+    }
+    return new Demand(memberRowCount, 2L * argumentCount, argumentCount * passNanos);
   }
 
   private static Demand estimateTimeSeries(Node.TimeSeries call, int retention) {
@@ -109,14 +130,19 @@ final class PlanEstimates {
         long mergeCount = isConsecutive ? lookback.getBlockLevelCount() : n;
         yield new Demand(
             blockCount * (lookback.skipsNulls() ? componentCount : componentCount - 1),
-            3 * componentCount,
-            mergeCount * componentCount / 2);
+            5 * componentCount,
+            CELL_NANOS
+                + MERGE_NANOS * mergeCount * componentCount * (lookback.skipsNulls() ? 2 : 1));
       }
-      case QuantileKernel _ -> new Demand(2 * n + 2, 2, 5 + (isConsecutive ? n : 20 * n));
+      case QuantileKernel _ ->
+          new Demand(
+              n + QuantileKernel.getSortedValueCount(n) + 4,
+              2,
+              isConsecutive ? Math.min(15.0 + n, 60) : 20.0 * n);
       case WindowKernel kernel -> {
         long readRowCount = kernel.getAges().length > 0 ? 1 : n * call.arguments().size();
         // Only a revision copies rows, and at most an eighth of each.
-        yield new Demand(0, retention == 0 ? 0 : readRowCount / 8, readRowCount);
+        yield new Demand(0, retention == 0 ? 0 : readRowCount / 8, CELL_NANOS * readRowCount);
       }
     };
   }

@@ -92,7 +92,7 @@ public final class FlowGenerator {
     String name = chooseName();
     return switch (random.nextInt(8)) {
       case 0 -> "abs(%s) / lag(%s, %s) - 1".formatted(generateOperand(), name, random.nextInt(3));
-      case 1 -> "cs_rank(%s%s)".formatted(name, choose("", ", by = " + generateString()));
+      case 1 -> generateNestedRank(name);
       case 2 -> "ts_sum(%s, %s, min_count = 1)".formatted(name, random.nextInt(2, 12));
       case 3 ->
           "%s(%s, %s%s)"
@@ -104,6 +104,13 @@ public final class FlowGenerator {
                   choose("", ", min_count = 2"));
       default -> generateBarExpression();
     };
+  }
+
+  /** The groups of the last choice change their values with every bar. */
+  private String generateNestedRank(String name) {
+    String by =
+        choose("", ", by = " + generateString(), ", by = bar_index() + sign(last(quotes.bid))");
+    return "ts_sum(cs_rank(%s%s), %s, min_count = 1)".formatted(name, by, random.nextInt(1, 12));
   }
 
   private void addHeader() {

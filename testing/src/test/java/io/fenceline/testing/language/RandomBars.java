@@ -75,7 +75,7 @@ final class RandomBars {
         release[key] = isListed && step < delistingSteps[key] ? current[key] : Double.NaN;
         int bar = step - 1 - random.nextInt(maxAge);
         if (isListed && bar >= 0 && random.nextDouble() < revisedFraction) {
-          revisions.add(new Revision(bar, key, reviseValue(steps.get(bar).release[key], values)));
+          revisions.add(new Revision(bar, key, reviseValue(steps.get(bar).release, key, values)));
         }
       }
       steps.add(new Step(release, revisions));
@@ -83,8 +83,14 @@ final class RandomBars {
     return steps;
   }
 
-  /** Small corrections move a value past few others. Integers stay integers. */
-  private double reviseValue(double value, DoubleSupplier values) {
+  /**
+   * Small corrections move a value past few others. Integers stay integers, and a copy makes a tie.
+   */
+  private double reviseValue(double[] release, int key, DoubleSupplier values) {
+    if (random.nextInt(40) == 0) {
+      return choose(release);
+    }
+    double value = release[key];
     return Math.abs(value - Math.rint(value)) > 0 && random.nextInt(8) > 0
         ? value * random.nextDouble(0.99, 1.01)
         : values.getAsDouble();

@@ -27,12 +27,11 @@ final class BandedSamples implements QuantileSamples {
   private double[] minima = {};
   private double[] maxima = {};
 
-  BandedSamples(Quantile quantile, double[][] sampledRows) {
+  BandedSamples(Quantile quantile, double[][] sampledRows, int capacity) {
     this.quantile = quantile;
     this.sampledRows = sampledRows;
     buffer = new double[sampledRows.length];
-    // A wider band is touched more often, and a narrower one is selected more often.
-    capacity = (int) (2.5 * Math.sqrt(sampledRows.length));
+    this.capacity = capacity;
   }
 
   @Override
