@@ -124,7 +124,7 @@ Random bit flips had found two defects by luck, so each kind of file was then co
 | snapshot metadata and manifest | [not covered by a checksum](vote-gate.md#damaged-snapshots) |
 | pack files | none |
 | a worker's cached segments, a gateway's mapped copies | [verified only at download](mapped-files.md) |
-| an import's upload and sorted runs | read back without a checksum |
+| an import's upload and sorted runs | read back without a checksum. They now have the same check |
 | `cluster.json` | One bit turns 8 gate shards into 9. Most flows then map to a shard that lacks their results, and would be published again. Found by reading. Coordinators now store the count, and the handshake signs it |
 
 The harness itself counted a slow disk or a partition whether or not the node had written or sent anything.

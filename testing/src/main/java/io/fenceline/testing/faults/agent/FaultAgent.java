@@ -30,7 +30,7 @@ public final class FaultAgent {
   private static final String DATABASE_WRITE = "org.rocksdb.RocksDB.write";
   private static final String FREE_SPACE_CHECK = "io.fenceline.store.disk.BlobDisk.checkFreeSpace";
   private static final String CACHE_WRITE = "io.fenceline.core.segment.ScratchMemory.fillFile";
-  private static final String IMPORT_WRITE = "io.fenceline.ingest.sort.Workspace.writeBytes";
+  private static final String IMPORT_WRITE = "io.fenceline.ingest.sort.ScratchSpace.writeBytes";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_WRITE_DELAY_MILLIS = 1_500;
 
@@ -113,7 +113,7 @@ public final class FaultAgent {
       Futures.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_WRITE_DELAY_MILLIS)));
     } else if (methodId.equals(DATABASE_WRITE)) {
       throw new RocksDBException(message);
-    } else if (methodId.equals(FREE_SPACE_CHECK) || methodId.equals(IMPORT_WRITE)) {
+    } else if (methodId.equals(FREE_SPACE_CHECK)) {
       throw new FencelineException(ErrorCode.DISK_FULL, message);
     } else {
       throw new IOException(message);

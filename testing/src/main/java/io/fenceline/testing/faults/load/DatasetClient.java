@@ -20,13 +20,20 @@ import tools.jackson.databind.JsonNode;
 record DatasetClient(HttpApi api, HistoryWriter history, String name) {
   private static final long IMPORT_ROW_INTERVAL_NANOS = 100 * Times.MILLISECOND;
 
+  /** Makes every second import so large that the gateway writes it to its disk. */
+  private static final int PADDING_BYTE_COUNT = 9 << 20;
+
   /** Imports versions that became known in (startTime, endTime]. */
   void importPeriod(VersionGenerator generator, long startTime, long endTime) {
     List<Version> versions = new ArrayList<>();
     for (long time = startTime; time < endTime; time += IMPORT_ROW_INTERVAL_NANOS) {
       versions.add(generator.createVersion(time + IMPORT_ROW_INTERVAL_NANOS));
     }
-    Response response = api.upload(getPath("import"), VersionGenerator.formatCsv(versions));
+    String text = VersionGenerator.formatCsv(versions);
+    if (startTime / Times.MINUTE % 2 == 1) {
+      text = text.replace("\n", " ".repeat(PADDING_BYTE_COUNT / versions.size()) + "\n");
+    }
+    Response response = api.upload(getPath("import"), text);
     response.requireBody();
     history.writeEvent(new Import(response.span(), name, versions));
   }
