@@ -19,12 +19,14 @@ import java.util.function.Function;
 final class BarCache {
   /**
    * How a missing block is obtained. A computation never joins a fetch, because two workers that
-   * each take the other for a block's owner would then wait for each other.
+   * each take the other for a block's owner would then wait for each other. An urgent load never
+   * joins one that is queued.
    */
   enum Origin {
     COMPUTATION,
-    LIVE_COMPUTATION,
-    FETCH
+    URGENT_COMPUTATION,
+    FETCH,
+    URGENT_FETCH
   }
 
   private record LoadKey(ContentHash blockId, Origin origin) {}

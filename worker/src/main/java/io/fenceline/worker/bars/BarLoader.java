@@ -52,11 +52,11 @@ public final class BarLoader {
     Plan plan = task.getPlan();
     List<BarBlockGroup> groups =
         BarBlockPlanner.planGroups(plan, segments, firstWindow, maxLastWindow);
-    boolean isUrgent =
+    boolean isNearPresent =
         task.getRun().mode() == RunMode.LIVE
             && maxLastWindow - firstWindow < MAX_URGENT_WINDOW_COUNT;
     List<List<BarBlock>> blocks =
-        loadPrefix(task, groups, plan.getSchedule().getLastBarOfWindow(firstWindow), isUrgent);
+        loadPrefix(task, groups, plan.getSchedule().getLastBarOfWindow(firstWindow), isNearPresent);
     long lastWindow = maxLastWindow;
     if (blocks.size() < groups.size()) {
       long firstMissingBar = groups.get(blocks.size()).extent().firstBar();
@@ -68,7 +68,7 @@ public final class BarLoader {
   }
 
   private List<List<BarBlock>> loadPrefix(
-      TaskContext task, List<BarBlockGroup> groups, long lastRequiredBar, boolean isUrgent) {
+      TaskContext task, List<BarBlockGroup> groups, long lastRequiredBar, boolean isNearPresent) {
     List<List<BarBlock>> blocks = new ArrayList<>();
     Queue<List<CompletableFuture<BarBlock>>> pendingGroups = new ArrayDeque<>();
     long byteCount = 0;
@@ -79,11 +79,13 @@ public final class BarLoader {
           && pendingGroups.size() < MAX_PENDING_GROUP_COUNT
           && byteCount < maxByteCount) {
         BarBlockGroup group = groups.get(nextIndex);
+        boolean isRequired = group.extent().firstBar() <= lastRequiredBar;
         pendingGroups.add(
-            isUrgent
-                ? service.getLiveBlocks(task.getRun().flow(), group)
-                : service.getBlocks(task.getRun().flow(), group));
-        byteCount += group.extent().firstBar() > lastRequiredBar ? estimateByteCount(group) : 0;
+            isNearPresent
+                ? service.getLocalBlocks(task.getRun().flow(), group, true)
+                : service.getBlocks(
+                    task.getRun().flow(), group, isRequired && task.isRecovering()));
+        byteCount += isRequired ? 0 : estimateByteCount(group);
       } else if (pendingGroups.isEmpty()
           || (System.nanoTime() - startNanos > MAX_LOAD_NANOS
               && groups.get(blocks.size()).extent().firstBar() > lastRequiredBar

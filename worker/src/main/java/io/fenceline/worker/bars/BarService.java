@@ -45,7 +45,7 @@ public final class BarService implements AutoCloseable {
   private final BarCache cache;
   private final BlockOwners owners;
   private final ScanPool batchScans;
-  private final ScanPool liveScans;
+  private final ScanPool urgentScans;
 
   private final LongAdder fetchedBlockCount;
 
@@ -68,11 +68,11 @@ public final class BarService implements AutoCloseable {
     batchScans =
         new ScanPool(
             segments, threadCount, BatchThreads.createFactory("scan-"), computedBlockCount);
-    liveScans =
+    urgentScans =
         new ScanPool(
             segments,
             Math.ceilDiv(threadCount, 2),
-            Thread.ofPlatform().daemon().name("live-scan-", 0).factory(),
+            Thread.ofPlatform().daemon().name("urgent-scan-", 0).factory(),
             computedBlockCount);
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
     context.getMetrics().registerGauge("bar_cache_bytes", cache::getByteCount);
@@ -80,21 +80,32 @@ public final class BarService implements AutoCloseable {
     context.getRouter().register(DropBarCache.class, _ -> dropCache());
   }
 
-  /** Returns a future for each of the group's blocks. Never blocks. */
-  List<CompletableFuture<BarBlock>> getBlocks(FlowDescriptor flow, BarBlockGroup group) {
+  /**
+   * Returns a future for each of the group's blocks. Urgent ones wait behind no batch scans. Never
+   * blocks.
+   */
+  List<CompletableFuture<BarBlock>> getBlocks(
+      FlowDescriptor flow, BarBlockGroup group, boolean isUrgent) {
     long rowCount =
         ScanPool.listSegments(group).stream()
             .mapToLong(segment -> segment.statistics().rowCount())
             .sum();
     return rowCount < MIN_SHARED_ROW_COUNT
-        ? getLocalBlocks(flow, group)
-        : cache.getBlocks(group, Origin.FETCH, missing -> fetchOrComputeBlocks(flow, missing));
+        ? getLocalBlocks(flow, group, isUrgent)
+        : cache.getBlocks(
+            group,
+            isUrgent ? Origin.URGENT_FETCH : Origin.FETCH,
+            missing -> fetchOrComputeBlocks(flow, missing, isUrgent));
   }
 
-  /** Like {@link #getBlocks}, but computes here, and waits behind no batch work. */
-  List<CompletableFuture<BarBlock>> getLiveBlocks(FlowDescriptor flow, BarBlockGroup group) {
+  /** Like {@link #getBlocks}, but computes here. */
+  List<CompletableFuture<BarBlock>> getLocalBlocks(
+      FlowDescriptor flow, BarBlockGroup group, boolean isUrgent) {
+    ScanPool scans = isUrgent ? urgentScans : batchScans;
     return cache.getBlocks(
-        group, Origin.LIVE_COMPUTATION, missing -> liveScans.computeBlocks(flow.flowId(), missing));
+        group,
+        isUrgent ? Origin.URGENT_COMPUTATION : Origin.COMPUTATION,
+        missing -> scans.computeBlocks(flow.flowId(), missing));
   }
 
   /** Returns a count that grows while this worker's stage 1 advances for any task. */
@@ -105,29 +116,24 @@ public final class BarService implements AutoCloseable {
   @Override
   public void close() {
     batchScans.close();
-    liveScans.close();
+    urgentScans.close();
   }
 
   private long getLocalProgressCount() {
-    return batchScans.getCpuMillis() + liveScans.getCpuMillis() + segments.getDownloadCount();
+    return batchScans.getCpuMillis() + urgentScans.getCpuMillis() + segments.getDownloadCount();
   }
 
-  private List<CompletableFuture<BarBlock>> getLocalBlocks(
-      FlowDescriptor flow, BarBlockGroup group) {
-    return cache.getBlocks(
-        group, Origin.COMPUTATION, missing -> batchScans.computeBlocks(flow.flowId(), missing));
-  }
-
-  private List<BarBlock> fetchOrComputeBlocks(FlowDescriptor flow, BarBlockGroup group) {
+  private List<BarBlock> fetchOrComputeBlocks(
+      FlowDescriptor flow, BarBlockGroup group, boolean isUrgent) {
     List<Node.Aggregate> aggregates = plans.getPlan(flow).getAggregates();
     List<Integer> indexes = group.aggregates().stream().map(aggregates::indexOf).toList();
     Optional<List<Payload>> payloads =
         owners.fetchBlocks(
             group.getPlacementKey(),
             listBlockIds(group),
-            new GroupDefinition(flow, indexes, group.extent()));
+            new GroupDefinition(flow, indexes, group.extent(), isUrgent));
     if (payloads.isEmpty()) {
-      return getLocalBlocks(flow, group).stream().map(Futures::await).toList();
+      return getLocalBlocks(flow, group, isUrgent).stream().map(Futures::await).toList();
     }
     fetchedBlockCount.add(payloads.get().size());
     return payloads.get().stream().map(payload -> BarBlock.fromBytes(payload.getBytes())).toList();
@@ -148,7 +154,8 @@ public final class BarService implements AutoCloseable {
       return List.of();
     }
     List<CompletableFuture<BarBlock>> blocks =
-        getLocalBlocks(definition.flow(), rebuildGroup(definition, request.blockIds()));
+        getLocalBlocks(
+            definition.flow(), rebuildGroup(definition, request.blockIds()), definition.isUrgent());
     return Futures.await(
         CompletableFuture.allOf(blocks.toArray(CompletableFuture<?>[]::new))
             .thenApply(_ -> blocks.stream().map(CompletableFuture::resultNow).toList())

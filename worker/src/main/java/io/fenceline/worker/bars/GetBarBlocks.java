@@ -28,7 +28,10 @@ record GetBarBlocks(
 
   /** All that a worker needs to compute a group. */
   record GroupDefinition(
-      FlowDescriptor flow, List<Integer> aggregateIndexes, BarBlockGroup.Extent extent) {}
+      FlowDescriptor flow,
+      List<Integer> aggregateIndexes,
+      BarBlockGroup.Extent extent,
+      boolean isUrgent) {}
 
   /**
    * An owner that has accepted a computation is costly to replace, and several silent owners

@@ -3,6 +3,7 @@ package io.fenceline.worker.task;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.session.TaskAttempt;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,12 @@ public final class TaskContext {
 
   public TaskOutput getOutput() {
     return output;
+  }
+
+  /** Returns whether it is a retry without a finished window, which the gate gives a deadline. */
+  public boolean isRecovering() {
+    Assignment assignment = attempt.getAssignment();
+    return assignment.attemptIndex() > 0 && output.getNextWindow() == assignment.windows().start();
   }
 
   public void addProgress(long byteCount) {

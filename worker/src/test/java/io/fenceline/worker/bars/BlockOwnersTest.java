@@ -80,7 +80,7 @@ class BlockOwnersTest {
 
   private static Optional<List<Payload>> fetchBlocks(BlockOwners owners) {
     return owners.fetchBlocks(
-        PLACEMENT_KEY, List.of(), new GetBarBlocks.GroupDefinition(null, List.of(), null));
+        PLACEMENT_KEY, List.of(), new GetBarBlocks.GroupDefinition(null, List.of(), null, false));
   }
 
   private BlockOwners createFailingOwners(int localRank, ErrorCode errorCode) {
