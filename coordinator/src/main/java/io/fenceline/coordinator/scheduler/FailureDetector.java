@@ -20,8 +20,7 @@ final class FailureDetector {
   private static final long STALL_TIMEOUT_NANOS = 10 * Times.SECOND;
   private static final long STRAGGLER_MIN_NANOS = 4 * Times.SECOND;
   private static final double STRAGGLER_RATE_RATIO = 20;
-  private static final long COLD_GRACE_NANOS = 300 * Times.MILLISECOND;
-  private static final double COLD_DURATION_RATIO = 2;
+
   private static final int MAX_BACKOFF_EXPONENT = 3;
   private static final long SESSION_TIMEOUT_NANOS =
       SchedulerRequest.POLL_WAIT.toNanos() + 3 * Times.SECOND;
@@ -44,20 +43,17 @@ final class FailureDetector {
     refillBudget(nowNanos);
     int suspectedCount = 0;
     int availableCount = 0;
-    boolean hasWarmWorker = false;
+
     for (WorkerState worker : workers.listWorkers()) {
       worker.isSuspected |= isSilent(worker, nowNanos);
       suspectedCount += worker.isSuspected && !worker.listAttempts().isEmpty() ? 1 : 0;
       availableCount += worker.isAvailable() ? 1 : 0;
-      hasWarmWorker |= worker.isAvailable() && worker.isWarm();
     }
     boolean isSuspicionCredible =
         availableCount > 0 && suspectedCount <= Math.max(2, availableCount);
     for (WorkerState worker : workers.listWorkers()) {
       revokeAttempts(worker, attempt -> findCertainFailure(attempt, nowNanos));
-      if (hasWarmWorker && !worker.isWarm()) {
-        revokeAttempts(worker, FailureDetector::findColdStraggler);
-      }
+
       if (isSuspicionCredible
           && (worker.isPresumedFailed || revocationBudget >= 1)
           && revokeAttempts(worker, attempt -> findSuspectedFailure(attempt, nowNanos))) {
@@ -101,28 +97,11 @@ final class FailureDetector {
       return silenceNanos > SESSION_TIMEOUT_NANOS;
     }
     long oldestAttemptNanos = nowNanos - worker.listAttempts().iterator().next().startNanos;
-    return Math.min(silenceNanos, oldestAttemptNanos)
-        > getReportTimeoutNanos(worker, nowNanos) * 2 / 3;
+    return Math.min(silenceNanos, oldestAttemptNanos) > getReportTimeoutNanos(worker) * 2 / 3;
   }
 
-  private long getReportTimeoutNanos(WorkerState worker, long nowNanos) {
-    return worker.reportTiming.computeTimeoutNanos(workers.listWorkers().size(), nowNanos);
-  }
-
-  /**
-   * A worker that is still compiling its code must not hold up a run that is otherwise finished.
-   */
-  private static Optional<String> findColdStraggler(Placement attempt) {
-    boolean isStraggler =
-        attempt.kind == TaskKind.RANGE
-            && attempt.attemptIndex == 0
-            && attempt.run.isMostlyFinished()
-            && attempt.lastReportNanos - attempt.startNanos
-                > COLD_GRACE_NANOS
-                    + COLD_DURATION_RATIO * attempt.run.predictDurationNanos(attempt.windows);
-    return isStraggler
-        ? Optional.of("the worker started recently, and is far slower than its peers")
-        : Optional.empty();
+  private long getReportTimeoutNanos(WorkerState worker) {
+    return worker.reportTiming.computeTimeoutNanos(workers.listWorkers().size());
   }
 
   private static Optional<String> findCertainFailure(Placement attempt, long nowNanos) {
@@ -144,7 +123,7 @@ final class FailureDetector {
     boolean isEstablished = attempt.lastReportNanos - attempt.startNanos > Lease.DURATION.toNanos();
     long reportTimeoutNanos =
         isEstablished || attempt.attemptIndex == 0
-            ? getReportTimeoutNanos(attempt.worker, nowNanos)
+            ? getReportTimeoutNanos(attempt.worker)
             : ReportTiming.MAX_TIMEOUT_NANOS * backoffFactor / 2;
     // A successor without a standby must rebuild the lookback, which can take longer than a lease.
     if (attempt.run.spec.mode() == RunMode.LIVE
@@ -164,14 +143,25 @@ final class FailureDetector {
       return Optional.of(
           "the task made no progress for %d ms".formatted(stallNanos / Times.MILLISECOND));
     }
-    boolean isStraggler =
-        attempt.kind == TaskKind.RANGE
-            && attempt.attemptIndex == 0
-            && attempt.lastReportNanos - attempt.startNanos > STRAGGLER_MIN_NANOS
-            && attempt.getProgressRate() * STRAGGLER_RATE_RATIO
-                < attempt.run.getMedianProgressRate();
-    return isStraggler
+    return isStraggler(attempt)
         ? Optional.of("the task's progress rate is far below its peers'")
         : Optional.empty();
+  }
+
+  /**
+   * Tasks that are slow on several workers wait for the same scans, so moving one gains nothing.
+   */
+  private static boolean isStraggler(Placement attempt) {
+    return attempt.kind == TaskKind.RANGE
+        && attempt.attemptIndex == 0
+        && isSlow(attempt, STRAGGLER_MIN_NANOS)
+        && attempt.run.listPlacements().stream()
+            .noneMatch(other ->
+                !other.worker.equals(attempt.worker) && isSlow(other, STRAGGLER_MIN_NANOS / 2));
+  }
+
+  private static boolean isSlow(Placement attempt, long minAgeNanos) {
+    return attempt.lastReportNanos - attempt.startNanos > minAgeNanos
+        && attempt.getProgressRate() * STRAGGLER_RATE_RATIO < attempt.run.getMedianProgressRate();
   }
 }

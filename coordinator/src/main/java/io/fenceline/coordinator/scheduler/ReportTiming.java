@@ -19,12 +19,7 @@ final class ReportTiming {
   private static final double GAP_RATIO = 2.5;
   private static final double GAP_HALF_LIFE_NANOS = 5e9;
 
-  private double longestGapNanos;
-  private long updateNanos;
-
-  ReportTiming(long nowNanos) {
-    resetTimeout(nowNanos);
-  }
+  private double longestGapNanos = MAX_TIMEOUT_NANOS;
 
   /** Many workers report less often, which bounds the scheduler's load. */
   static long computeIntervalNanos(int workerCount) {
@@ -34,25 +29,22 @@ final class ReportTiming {
         MAX_INTERVAL_NANOS);
   }
 
-  void resetTimeout(long nowNanos) {
+  void resetTimeout() {
     longestGapNanos = MAX_TIMEOUT_NANOS;
-    updateNanos = nowNanos;
   }
 
-  void recordGap(long gapNanos, long nowNanos) {
+  /** Only time that is covered by reports lowers the timeout, so an idle worker keeps its own. */
+  void recordGap(long gapNanos) {
     longestGapNanos =
-        Math.max(getLongestGapNanos(nowNanos), (double) Math.min(gapNanos, MAX_TIMEOUT_NANOS));
-    updateNanos = nowNanos;
+        Math.max(
+            longestGapNanos * Math.pow(0.5, gapNanos / GAP_HALF_LIFE_NANOS),
+            (double) Math.min(gapNanos, MAX_TIMEOUT_NANOS));
   }
 
-  long computeTimeoutNanos(int workerCount, long nowNanos) {
+  long computeTimeoutNanos(int workerCount) {
     return Math.clamp(
-        (long) (GAP_RATIO * getLongestGapNanos(nowNanos)),
+        (long) (GAP_RATIO * longestGapNanos),
         MIN_SLACK_NANOS + 2 * computeIntervalNanos(workerCount),
         MAX_TIMEOUT_NANOS);
-  }
-
-  private double getLongestGapNanos(long nowNanos) {
-    return longestGapNanos * Math.pow(0.5, (nowNanos - updateNanos) / GAP_HALF_LIFE_NANOS);
   }
 }

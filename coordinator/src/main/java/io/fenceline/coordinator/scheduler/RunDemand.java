@@ -4,6 +4,8 @@ import io.fenceline.coordinator.gate.WindowSet;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A running run as the scheduler sees it: the windows that need a task, and what they cost. */
 final class RunDemand {
+  private static final int MAX_RATE_SAMPLE_COUNT = 16;
 
   /** The weight of the newest task in the moving average of measured over estimated time. */
   private static final double CALIBRATION_WEIGHT = 0.25;
@@ -24,8 +27,7 @@ final class RunDemand {
   private final long startNanos;
   private final Set<Placement> placements = new LinkedHashSet<>();
   private final Set<Placement> reservations = new LinkedHashSet<>();
-  private final RecentMedian progressRates = new RecentMedian();
-  private final RecentMedian durationRatios = new RecentMedian();
+  private final Deque<Double> completedRates = new ArrayDeque<>();
   private List<WindowRange> pendingWindows = List.of();
   private @Nullable WindowSet unreservedWindows;
   private long unreservedWindowCount;
@@ -57,8 +59,8 @@ final class RunDemand {
     return getUnreservedWindows().isEmpty() ? 0 : unreservedWindowCount;
   }
 
-  int getPlacementCount() {
-    return placements.size();
+  Set<Placement> listPlacements() {
+    return placements;
   }
 
   double getWindowNanos() {
@@ -105,28 +107,17 @@ final class RunDemand {
         2 * grantNanos + getSetupNanos() + placement.windows.getWindowCount() * getWindowNanos();
     double ratio = Math.max(1, nowNanos - placement.startNanos) / expectedNanos;
     costScale *= Math.pow(ratio, CALIBRATION_WEIGHT);
-    durationRatios.addSample((nowNanos - placement.startNanos) / estimateNanos(placement.windows));
     if (placement.workUnitCount > 0) {
-      progressRates.addSample(placement.getProgressRate());
+      completedRates.addLast(placement.getProgressRate());
+      if (completedRates.size() > MAX_RATE_SAMPLE_COUNT) {
+        completedRates.removeFirst();
+      }
     }
-  }
-
-  /** Returns whether every window has a task, and most of the recent tasks have completed. */
-  boolean isMostlyFinished() {
-    return countUnreservedWindows() == 0 && durationRatios.getSampleCount() >= placements.size();
-  }
-
-  /** Predicts a task's duration from those of the completed tasks, of which there must be one. */
-  double predictDurationNanos(WindowRange windows) {
-    return durationRatios.getMedian() * estimateNanos(windows);
   }
 
   /** Returns the median progress rate of recently completed tasks, or 0 with fewer than three. */
   double getMedianProgressRate() {
-    return progressRates.getSampleCount() < 3 ? 0 : progressRates.getMedian();
-  }
-
-  private double estimateNanos(WindowRange windows) {
-    return Math.max(1, spec.flow().cost().estimateTaskNanos(windows));
+    int sampleCount = completedRates.size();
+    return sampleCount < 3 ? 0 : completedRates.stream().sorted().toList().get(sampleCount / 2);
   }
 }

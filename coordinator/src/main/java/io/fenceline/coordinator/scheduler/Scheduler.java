@@ -169,7 +169,7 @@ public final class Scheduler {
   private void fillFreeSlots(long nowNanos) {
     var slots = new SlotCounts();
     for (WorkerState worker : workers.listWorkers()) {
-      if (worker.isAvailable()) {
+      if (workers.slowStart.isUsable(worker)) {
         slots.totalCount += worker.getCapacity().slotCount();
         slots.freeCount += Math.max(0, worker.getFreeSlotCount());
         slots.rollUpCount += worker.getRollUpCount();

@@ -10,6 +10,7 @@ import io.fenceline.core.Times;
 import io.fenceline.rpc.cluster.GroupClient;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.gate.SchedulerRequest;
+import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.GetClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
@@ -29,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +58,9 @@ final class SchedulerLoop implements AutoCloseable {
 
   /** Stands still while this process is paused, so that its pause is not taken for the workers'. */
   private long observedNanos;
+
+  /** Every submission asks for the load, so it is computed at most once a tick. */
+  private @Nullable ClusterLoad cachedLoad;
 
   SchedulerLoop(NodeContext context) {
     groupClient = context.getGroupClient();
@@ -111,6 +116,7 @@ final class SchedulerLoop implements AutoCloseable {
           nextTickNanos = observedNanos + TICK_NANOS;
           scheduler.detectFailures();
           expirePolls();
+          cachedLoad = null;
         }
         scheduler.deliverDirectives(pollsByDeadline::containsKey, this::answerPoll);
         scheduler.dispatchWork().forEach(this::sendDispatch);
@@ -132,7 +138,10 @@ final class SchedulerLoop implements AutoCloseable {
         watchConnection(poll.workerId(), caller);
       }
       case ReportProgress report -> reply.complete(scheduler.recordProgress(report));
-      case GetClusterLoad _ -> reply.complete(scheduler.getLoad());
+      case GetClusterLoad _ -> {
+        cachedLoad = cachedLoad == null ? scheduler.getLoad() : cachedLoad;
+        reply.complete(cachedLoad);
+      }
     }
   }
 

@@ -213,6 +213,7 @@ final class ShardView {
     placement.worker.recordContact(nowNanos);
     if (placement.kind == TaskKind.RANGE) {
       placement.worker.completedTaskCount++;
+      workers.slowStart.offerWarmUp(placement, nowNanos, onDirective);
       placement.run.recordCompletion(placement, nowNanos, grantNanos);
     }
   }

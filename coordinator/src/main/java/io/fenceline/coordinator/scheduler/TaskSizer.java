@@ -34,7 +34,7 @@ final class TaskSizer {
 
   static WindowRange chooseWindows(
       RunDemand run, int slotShare, boolean isContended, double grantNanos) {
-    int unusedShare = slotShare - run.getPlacementCount();
+    int unusedShare = slotShare - run.listPlacements().size();
     double remainingNanos = run.countUnreservedWindows() * run.getWindowNanos();
     double setupRatio = selectSetupRatio(slotShare, isContended);
     double minNanos =

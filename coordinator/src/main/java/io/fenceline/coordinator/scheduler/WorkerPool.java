@@ -19,11 +19,6 @@ final class WorkerPool {
   /** In units of a worker's whole capacity, the load that cached inputs outweigh. */
   private static final double CACHE_WEIGHT = 0.4;
 
-  /** The load that a cold worker counts as having, for a first attempt and for a retry. */
-  private static final double COLD_WEIGHT = 0.2;
-
-  private static final double COLD_RETRY_WEIGHT = 4;
-
   /** A lookup for each of 1,000 workers would limit the scheduler to 1,200 tasks a second. */
   private static final int MAX_CACHE_LOOKUP_COUNT = 32;
 
@@ -138,11 +133,7 @@ final class WorkerPool {
         (worker.getUsedSlotCount() + 0.5) / Math.max(1, worker.getCapacity().slotCount());
     double streamLoad = worker.getStreamNanos() / FULL_STREAM_NANOS;
     return switch (task.kind()) {
-      case RANGE, ROLL_UP ->
-          slotLoad
-              + streamLoad
-              + worker.getColdFraction()
-                  * (task.recovery() == null ? COLD_WEIGHT : COLD_RETRY_WEIGHT);
+      case RANGE, ROLL_UP -> slotLoad + streamLoad;
       case STREAM -> computeStreamCost(worker, flow, task.runId(), sharingNanos);
     };
   }

@@ -42,7 +42,7 @@ final class WorkerState {
 
   final NodeId workerId;
   final WorkerStandbys standbys = new WorkerStandbys();
-  final ReportTiming reportTiming;
+  final ReportTiming reportTiming = new ReportTiming();
   long incarnation;
   long lastContactNanos;
   long completedTaskCount;
@@ -60,6 +60,7 @@ final class WorkerState {
   private final List<Lease> endedLeases = new ArrayList<>();
   private final SequencedMap<ContentHash, WindowSet> cachedWindowsByInput = new LinkedHashMap<>();
   private final Map<ContentHash, Integer> streamCountByInput = new HashMap<>();
+  private List<Assignment> warmUpTasks = List.of();
   private int usedSlotCount;
   private int rollUpCount;
   private int streamCount;
@@ -71,15 +72,15 @@ final class WorkerState {
   WorkerState(NodeId workerId, long nowNanos) {
     this.workerId = workerId;
     lastContactNanos = nowNanos;
-    reportTiming = new ReportTiming(nowNanos);
   }
 
   void recordPoll(PollDirectives poll, long nowNanos) {
     if (incarnation != poll.incarnation()) {
       cachedWindowsByInput.clear();
-      completedTaskCount = poll.endedAttemptCount();
-      reportTiming.resetTimeout(nowNanos);
+      completedTaskCount = 0;
+      reportTiming.resetTimeout();
     }
+    completedTaskCount = Math.max(completedTaskCount, poll.endedAttemptCount());
     incarnation = poll.incarnation();
     capacity = poll.capacity();
     isDraining = poll.isDraining();
@@ -92,13 +93,15 @@ final class WorkerState {
 
   void recordProgress(ReportProgress report, long nowNanos) {
     recordContact(nowNanos);
+    long gapNanos = 0;
     for (AttemptProgress progress : report.attempts()) {
       Placement placement = attempts.get(progress.lease());
       if (placement != null) {
-        reportTiming.recordGap(nowNanos - placement.lastReportNanos, nowNanos);
+        gapNanos = Math.max(gapNanos, nowNanos - placement.lastReportNanos);
         placement.recordProgress(progress.workUnitCount(), nowNanos);
       }
     }
+    reportTiming.recordGap(gapNanos);
   }
 
   /** Returns whether a poll has told this scheduler the worker's incarnation. */
@@ -109,11 +112,6 @@ final class WorkerState {
   /** Returns whether its process has completed enough tasks to have compiled their code. */
   boolean isWarm() {
     return completedTaskCount >= WARM_TASK_COUNT;
-  }
-
-  /** Returns 1 for a new process, falling to 0 for a warm one. */
-  double getColdFraction() {
-    return Math.max(0, 1 - (double) completedTaskCount / WARM_TASK_COUNT);
   }
 
   boolean isAvailable() {
@@ -218,13 +216,21 @@ final class WorkerState {
     }
   }
 
+  /** Replaces an offer that has not been delivered. */
+  void offerWarmUp(Assignment completed) {
+    warmUpTasks = List.of(completed);
+  }
+
   void addEndedLease(Lease lease) {
     endedLeases.add(lease);
   }
 
   /** Returns the next reply to a poll, or null if it would be empty. */
   @Nullable Directives takeDirectives() {
-    if (undeliveredAttempts.isEmpty() && endedLeases.isEmpty() && !standbys.differsFromPlan()) {
+    if (undeliveredAttempts.isEmpty()
+        && endedLeases.isEmpty()
+        && warmUpTasks.isEmpty()
+        && !standbys.differsFromPlan()) {
       return null;
     }
     List<Assignment> assignments =
@@ -238,8 +244,10 @@ final class WorkerState {
             assignments,
             List.copyOf(endedLeases),
             standbys.streamMissingStandbys().limit(MAX_ASSIGNMENTS_PER_REPLY).toList(),
-            standbys.listSurplusRunIds());
+            standbys.listSurplusRunIds(),
+            warmUpTasks);
     endedLeases.clear();
+    warmUpTasks = List.of();
     return directives.equals(Directives.NONE) ? null : directives;
   }
 

@@ -100,24 +100,21 @@ class PlacementTest {
   }
 
   @Test
-  void lastTaskOfRunMovesFromSlowColdWorkerToWarmOne() {
-    cluster.addWorkers(1, 1);
+  void restartedWorkerGetsOnlyCopiesUntilItIsWarm() {
+    cluster.addWorkers(4, 1);
+    cluster.workers.subList(0, 3).forEach(worker -> worker.warmUpCount = 30);
+    SchedulerFixture.Worker coldWorker = cluster.workers.getLast();
+    cluster.submitBatch("alice", 1_000_000);
+
     for (int index = 0; index < 30; index++) {
-      cluster.submitBatch("alice", 1);
-      cluster.listAssignments().forEach(cluster::finishTask);
+      cluster.advanceMillis(500);
+      assertThat(coldWorker.assignments).isEmpty();
+      cluster.finishTask(cluster.listAssignments().getFirst());
     }
-    cluster.addWorkers(1, 1);
-    cluster.submitBatch("alice", 200);
     cluster.advanceMillis(100);
-    cluster.finishTask(cluster.listAssignments().getFirst());
 
-    cluster.advanceMillis(300);
-    assertThat(cluster.countRevocations()).isZero();
-    cluster.advanceMillis(300);
-
-    assertThat(cluster.workers.getFirst().assignments.values())
-        .extracting(Assignment::attemptIndex)
-        .containsExactly(1);
+    assertThat(coldWorker.warmUpCount).isEqualTo(30);
+    assertThat(coldWorker.assignments).hasSize(1);
   }
 
   @Test

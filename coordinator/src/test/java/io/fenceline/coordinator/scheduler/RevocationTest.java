@@ -100,6 +100,17 @@ class RevocationTest {
   }
 
   @Test
+  void tasksThatAreSlowOnSeveralWorkersAreKept() {
+    victim.workUnitsPerTick = 1;
+    cluster.workers.getLast().workUnitsPerTick = 1;
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    cluster.advanceMillis(8_000);
+
+    assertThat(cluster.countRevocations()).isZero();
+  }
+
+  @Test
   void silenceOfMostWorkersRevokesNothing() {
     cluster.workers.subList(0, 8).forEach(worker -> worker.isPaused = true);
 

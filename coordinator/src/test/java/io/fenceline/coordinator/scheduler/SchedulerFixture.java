@@ -46,6 +46,7 @@ final class SchedulerFixture {
     final Map<Lease, Assignment> assignments = new LinkedHashMap<>();
     final Set<RunId> standbyRunIds = new HashSet<>();
     long incarnation;
+    int warmUpCount;
     boolean isPaused;
     long workUnitsPerTick = 1_000;
     private final Map<Lease, Long> workUnitCounts = new HashMap<>();
@@ -57,6 +58,7 @@ final class SchedulerFixture {
 
     private void applyDirectives(Directives directives) {
       directives.assignments().forEach(this::startAttempt);
+      warmUpCount += directives.warmUpTasks().size();
       directives.stoppedStandbys().forEach(standbyRunIds::remove);
       directives.startedStandbys().forEach(primary -> standbyRunIds.add(primary.run().runId()));
     }
@@ -197,7 +199,7 @@ final class SchedulerFixture {
             new PollDirectives(
                 worker.workerId,
                 worker.incarnation,
-                worker.workUnitCounts.size() - worker.assignments.size(),
+                worker.workUnitCounts.size() - worker.assignments.size() + worker.warmUpCount,
                 worker.capacity,
                 false,
                 List.copyOf(worker.assignments.keySet()),

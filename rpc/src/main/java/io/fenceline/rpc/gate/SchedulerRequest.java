@@ -55,14 +55,17 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    *
    * @param endedLeases a hint that these leases have ended, which their shards must confirm
    * @param startedStandbys other workers' live streams, which this one should compute too
+   * @param warmUpTasks tasks that other workers have completed, which this one may compute to warm
+   *     up
    */
   record Directives(
       List<Assignment> assignments,
       List<Lease> endedLeases,
       List<Assignment> startedStandbys,
-      List<RunId> stoppedStandbys) {
+      List<RunId> stoppedStandbys,
+      List<Assignment> warmUpTasks) {
     public static final Directives NONE =
-        new Directives(List.of(), List.of(), List.of(), List.of());
+        new Directives(List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   /** Shows that a worker is alive, and lists its attempts and the standbys that have caught up. */

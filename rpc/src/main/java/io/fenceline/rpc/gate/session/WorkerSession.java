@@ -42,6 +42,7 @@ public final class WorkerSession implements AutoCloseable {
   private final SessionServices services;
   private final LeaseKeeper leaseKeeper;
   private final StandbyStreams standbys;
+  private final WarmUpTasks warmUps;
   private final Map<Lease, AttemptLease> attempts = new ConcurrentHashMap<>();
   private final List<PeriodicTask> loops = new CopyOnWriteArrayList<>();
   private final Semaphore workSignal = new Semaphore(0);
@@ -61,6 +62,7 @@ public final class WorkerSession implements AutoCloseable {
     this.executor = executor;
     services = SessionServices.create(context, resultFormat);
     standbys = new StandbyStreams(services, executor);
+    warmUps = new WarmUpTasks(capacity, executor);
     leaseKeeper = new LeaseKeeper(context.getGroupClient());
   }
 
@@ -106,6 +108,7 @@ public final class WorkerSession implements AutoCloseable {
       directives.assignments().forEach(this::startAttempt);
       directives.stoppedStandbys().forEach(standbys::stopStandby);
       directives.startedStandbys().forEach(standbys::startStandby);
+      directives.warmUpTasks().forEach(warmUps::offerTask);
       workSignal.release();
       if (!directives.endedLeases().isEmpty()) {
         leaseKeeper.renewLeases(Set.copyOf(directives.endedLeases())::contains);
@@ -116,7 +119,7 @@ public final class WorkerSession implements AutoCloseable {
           new PollDirectives(
               node.nodeId(),
               node.incarnation(),
-              startedAttemptCount - attempts.size(),
+              startedAttemptCount - attempts.size() + warmUps.getEndedTaskCount(),
               capacity,
               context.isDraining(),
               receivedLeases,

@@ -1,0 +1,56 @@
+package io.fenceline.rpc.gate.session;
+
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a task that another worker has completed, and discards the output. That compiles this
+ * worker's code and fills its caches before a run waits for it. It holds no lease and writes
+ * nothing.
+ *
+ * @param completion completes when the computation has ended
+ */
+record WarmUpAttempt(Assignment assignment, CompletableFuture<@Nullable Void> completion)
+    implements TaskAttempt {
+  @Override
+  public Assignment getAssignment() {
+    return assignment;
+  }
+
+  @Override
+  public void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs) {
+    if (windows.end() == assignment.windows().end()) {
+      completion.complete(null);
+    }
+  }
+
+  @Override
+  public void commitParts() {}
+
+  @Override
+  public void reportCaughtUp() {}
+
+  @Override
+  public void addProgress(long workUnitCount) {}
+
+  @Override
+  public boolean isRevoked() {
+    return completion.isCompletedExceptionally();
+  }
+
+  @Override
+  public void onRevoked(Runnable callback) {
+    completion.exceptionally(_ -> {
+      callback.run();
+      return null;
+    });
+  }
+
+  @Override
+  public void reportFailure(Throwable cause) {
+    completion.completeExceptionally(cause);
+  }
+}
