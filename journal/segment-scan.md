@@ -4,7 +4,7 @@
 
 Stage 1 reads every record of a run, and 2% revisions reach most busy bars. The goal was well under
 1 CPU-second for 100 million rows. **It was missed:** about 1.0 s for daily bars and 1.5 to 2.3 s for
-minute bars.
+minute bars. [batched-folds](batched-folds.md) continues this entry.
 
 All figures are seconds on one thread from `BarBlockBenchmark`, as the range of five runs after a
 first one. The 32-vCPU machine had a load average of 8 to 65 from other work, and equal code varied by
