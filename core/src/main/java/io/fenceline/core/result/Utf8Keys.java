@@ -1,6 +1,7 @@
 package io.fenceline.core.result;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
@@ -10,17 +11,23 @@ import java.nio.ByteOrder;
  * @param endOffsets each key's end in {@code bytes}
  */
 public record Utf8Keys(byte[] bytes, int[] endOffsets) {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   public static Utf8Keys of(ResultKeys keys) {
     byte[] encoded = keys.getEncoded();
-    ByteBuffer lengths = ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN);
     byte[] bytes = new byte[encoded.length - Character.BYTES * keys.getCount()];
     int[] endOffsets = new int[keys.getCount()];
     int offset = 0;
     for (int row = 0; row < endOffsets.length; row++) {
-      int encodedOffset = offset + Character.BYTES * row;
-      int length = lengths.getChar(encodedOffset);
-      System.arraycopy(encoded, encodedOffset + Character.BYTES, bytes, offset, length);
+      int start = offset + Character.BYTES * (row + 1);
+      int length = (encoded[start - 2] & 0xFF) | (encoded[start - 1] & 0xFF) << Byte.SIZE;
+      if (length <= Long.BYTES && offset + Long.BYTES <= bytes.length) {
+        // The next keys overwrite the excess bytes.
+        WORDS.set(bytes, offset, (long) WORDS.get(encoded, start));
+      } else {
+        System.arraycopy(encoded, start, bytes, offset, length);
+      }
       offset += length;
       endOffsets[row] = offset;
     }

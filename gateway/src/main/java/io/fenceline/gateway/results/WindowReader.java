@@ -4,10 +4,13 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.CapacityLimit;
+import io.fenceline.rpc.blob.BlobBatches;
+import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.Provenance;
 import io.fenceline.rpc.gate.Publication;
@@ -19,9 +22,11 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +37,15 @@ import org.jspecify.annotations.Nullable;
  * first half of it, so stalled readers leave room for the others. Thread-safe.
  */
 final class WindowReader {
-  private static final int MAX_PREFETCH_COUNT = 16;
+  /** More fetches would only delay the first one, which the consumer waits for. */
+  private static final int MAX_PREFETCH_COUNT = 4;
+
+  private static final int MAX_FETCH_BLOB_COUNT = 64;
   private static final int MAX_PREFETCH_BYTES = 64 << 20;
   private static final int MAX_SHARED_BLOB_BYTES = 1 << 20;
 
   private final GateClient gate;
+  private final BlobClient blobClient;
   private final PublicationReader publicationReader;
   private final CapacityLimit memory;
 
@@ -54,15 +63,18 @@ final class WindowReader {
     void acceptWindow(ResultBlob blob, long window) throws IOException;
   }
 
-  private record Fetch(Publication publication, Future<byte[]> blob) {
+  /** One large blob or several small ones. {@code blobs} is empty if a roll-up has retired one. */
+  private record Fetch(
+      ContentHash flowId, List<Publication> publications, Future<List<byte[]>> blobs) {
     int getByteCount() {
-      return publication.blob().byteCount();
+      return countBytes(publications);
     }
   }
 
   WindowReader(ClusterClients cluster) {
     gate = cluster.gate();
-    publicationReader = new PublicationReader(gate, cluster.blobs());
+    blobClient = cluster.blobs();
+    publicationReader = new PublicationReader(gate, blobClient);
     memory =
         new CapacityLimit(
             "result downloads",
@@ -83,11 +95,15 @@ final class WindowReader {
   void readWindows(ResultSource source, Stream<Publication> publications, WindowConsumer consumer)
       throws IOException {
     var fetches = new ArrayDeque<Fetch>();
+    Iterator<List<Publication>> pages =
+        publications.gather(Gatherers.windowFixed(MAX_FETCH_BLOB_COUNT)).iterator();
     try {
-      for (Iterator<Publication> remaining = publications.iterator(); remaining.hasNext(); ) {
-        Publication publication = remaining.next();
-        reserveMemory(publication.blob().byteCount(), fetches, consumer);
-        fetches.add(new Fetch(publication, fetchBlob(source.run().flowId(), publication)));
+      while (pages.hasNext()) {
+        for (List<Publication> batch :
+            BlobBatches.splitBlobs(pages.next(), publication -> publication.blob().byteCount())) {
+          reserveMemory(countBytes(batch), fetches, consumer);
+          fetches.add(startFetch(source.run().flowId(), batch));
+        }
       }
       while (!fetches.isEmpty()) {
         consumeFirstFetch(fetches, consumer);
@@ -112,19 +128,51 @@ final class WindowReader {
   }
 
   private void consumeFirstFetch(Deque<Fetch> fetches, WindowConsumer consumer) throws IOException {
-    ResultBlob blob = ResultBlob.open(Futures.await(fetches.getFirst().blob()));
-    WindowRange windows = fetches.getFirst().publication().windows();
-    for (long window = windows.start(); window < windows.end(); window++) {
-      consumer.acceptWindow(blob, window);
+    Fetch fetch = fetches.getFirst();
+    Iterator<byte[]> blobs = Futures.await(fetch.blobs()).iterator();
+    for (Publication publication : fetch.publications()) {
+      ResultBlob blob =
+          ResultBlob.open(
+              blobs.hasNext()
+                  ? blobs.next()
+                  : publicationReader.readResultBlob(fetch.flowId(), publication));
+      WindowRange windows = publication.windows();
+      for (long window = windows.start(); window < windows.end(); window++) {
+        consumer.acceptWindow(blob, window);
+      }
     }
     memory.releaseCapacity(fetches.removeFirst().getByteCount());
   }
 
-  private Future<byte[]> fetchBlob(ContentHash flowId, Publication publication) {
-    Supplier<byte[]> read = () -> publicationReader.readResultBlob(flowId, publication);
-    return publication.windows().getWindowCount() == 1
-            && publication.blob().byteCount() <= MAX_SHARED_BLOB_BYTES
-        ? recentBlobs.get(publication, _ -> read.get())
-        : CompletableFuture.supplyAsync(read, Thread::startVirtualThread);
+  private Fetch startFetch(ContentHash flowId, List<Publication> publications) {
+    Publication first = publications.getFirst();
+    Supplier<byte[]> readFirst = () -> publicationReader.readResultBlob(flowId, first);
+    CompletableFuture<List<byte[]>> blobs;
+    if (publications.size() > 1) {
+      blobs =
+          CompletableFuture.supplyAsync(() -> readBlobs(publications), Thread::startVirtualThread);
+    } else if (first.windows().getWindowCount() == 1
+        && first.blob().byteCount() <= MAX_SHARED_BLOB_BYTES) {
+      blobs = recentBlobs.get(first, _ -> readFirst.get()).thenApply(List::of);
+    } else {
+      blobs =
+          CompletableFuture.supplyAsync(readFirst, Thread::startVirtualThread).thenApply(List::of);
+    }
+    return new Fetch(flowId, publications, blobs);
+  }
+
+  private List<byte[]> readBlobs(List<Publication> publications) {
+    try {
+      return blobClient.readAll(publications.stream().map(Publication::blob).toList());
+    } catch (FencelineException e) {
+      if (e.getErrorCode().isMissingBlob()) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  private static int countBytes(List<Publication> publications) {
+    return publications.stream().mapToInt(publication -> publication.blob().byteCount()).sum();
   }
 }
