@@ -4,6 +4,15 @@ package io.fenceline.core.segment;
 public final class CountingSort {
   private CountingSort() {}
 
+  /** Returns 0, 1, ..., {@code count} - 1. */
+  public static int[] listIndexes(int count) {
+    int[] indexes = new int[count];
+    for (int index = 0; index < count; index++) {
+      indexes[index] = index;
+    }
+    return indexes;
+  }
+
   /** Returns how often each code below {@code codeCount} occurs in the first {@code rowCount}. */
   public static int[] countCodes(int[] codes, int rowCount, int codeCount) {
     int[] counts = new int[codeCount];

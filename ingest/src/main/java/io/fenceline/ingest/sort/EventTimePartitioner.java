@@ -5,7 +5,6 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +40,7 @@ public final class EventTimePartitioner {
 
   /** Adds a non-empty batch that has this partitioner's schema. Ordinals are unique. */
   public void addBatch(RecordBatch batch) {
-    MemorySegment memory = space.storeBlock(SortedRun.encode(batch, sharedKeys));
-    runsByFirstOrdinal.put(batch.ordinals()[0], new SortedRun(memory, batch.rowCount()));
+    runsByFirstOrdinal.put(batch.ordinals()[0], new SortedRun(batch, sharedKeys, space));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.fenceline.ingest.sort;
 
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.ValueColumn;
+import io.fenceline.core.segment.CountingSort;
 import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.PackedLongsEncoder;
 import io.fenceline.core.segment.RowSorter;
@@ -9,7 +10,6 @@ import io.fenceline.core.segment.SectionFormat;
 import io.fenceline.core.segment.StringTable;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,26 +37,10 @@ final class SortedRun {
   private final int rowCount;
   private final long minEventTime;
   private final long maxEventTime;
-  private final List<Field> fields = new ArrayList<>();
+  private final List<Field> fields;
 
-  SortedRun(MemorySegment memory, int rowCount) {
-    this.rowCount = rowCount;
-    Iterator<MemorySegment> sections = FORMAT.splitSections(memory).iterator();
-    while (sections.hasNext()) {
-      var values = new PackedLongs(sections.next());
-      MemorySegment nulls = sections.next();
-      fields.add(
-          new Field(
-              values,
-              nulls.byteSize() == 0 ? null : new PackedLongs(nulls),
-              new StringTable(sections.next())));
-    }
-    minEventTime = getEventTime(0);
-    maxEventTime = getEventTime(rowCount - 1);
-  }
-
-  static byte[] encode(RecordBatch batch, SharedKeys sharedKeys) {
-    var encoder = new Encoder(batch);
+  SortedRun(RecordBatch batch, SharedKeys sharedKeys, ScratchSpace space) {
+    var encoder = new Encoder(batch, space);
     encoder.addKeys(batch.keys(), batch.keyCodes(), sharedKeys);
     for (long[] values :
         List.of(batch.eventTimes(), batch.recordIds(), batch.knownTimes(), batch.ordinals())) {
@@ -66,7 +50,10 @@ final class SortedRun {
     for (ValueColumn column : batch.columns()) {
       encoder.addField(encoder.packValues(column.values()), column.nulls(), column.dictionary());
     }
-    return FORMAT.joinSections(encoder.sections);
+    fields = encoder.fields;
+    rowCount = batch.rowCount();
+    minEventTime = getEventTime(0);
+    maxEventTime = getEventTime(rowCount - 1);
   }
 
   int getRowCount() {
@@ -96,26 +83,35 @@ final class SortedRun {
   }
 
   private static final class Encoder {
-    private final List<MemorySegment> sections = new ArrayList<>();
+    private final List<Field> fields = new ArrayList<>();
+    private final ScratchSpace space;
     private final int[] sortedRows;
     private final long[] buffer;
 
-    Encoder(RecordBatch batch) {
+    Encoder(RecordBatch batch, ScratchSpace space) {
+      this.space = space;
       buffer = new long[batch.rowCount()];
-      sortedRows = listIndexes(batch.rowCount());
+      sortedRows = CountingSort.listIndexes(batch.rowCount());
       new RowSorter(batch.eventTimes(), sortedRows).sortSlice(0, batch.rowCount());
     }
 
+    /** Stores the field at once, while its bytes are in the CPU's cache. */
     void addField(MemorySegment values, boolean @Nullable [] nulls, String[] dictionary) {
-      sections.add(values);
-      sections.add(nulls == null ? MemorySegment.NULL : packFlags(nulls));
-      sections.add(StringTable.encode(dictionary).memory());
+      MemorySegment nullFlags = nulls == null ? MemorySegment.NULL : packFlags(nulls);
+      byte[] bytes =
+          FORMAT.joinSections(List.of(values, nullFlags, StringTable.encode(dictionary).memory()));
+      List<MemorySegment> stored = FORMAT.splitSections(space.storeBlock(bytes));
+      fields.add(
+          new Field(
+              new PackedLongs(stored.get(0)),
+              nulls == null ? null : new PackedLongs(stored.get(1)),
+              new StringTable(stored.get(2))));
     }
 
     void addKeys(String[] keys, int[] codes, SharedKeys sharedKeys) {
       int[] sharedCodes = sharedKeys.internKeys(keys);
       if (sharedCodes == null) {
-        addField(packCodes(codes, listIndexes(keys.length)), null, keys);
+        addField(packCodes(codes, CountingSort.listIndexes(keys.length)), null, keys);
       } else {
         addField(packCodes(codes, sharedCodes), null, NO_STRINGS);
       }
@@ -137,14 +133,6 @@ final class SortedRun {
         buffer[row] = newCodes[codes[row]];
       }
       return packValues(buffer);
-    }
-
-    private static int[] listIndexes(int count) {
-      int[] indexes = new int[count];
-      for (int index = 0; index < count; index++) {
-        indexes[index] = index;
-      }
-      return indexes;
     }
   }
 }

@@ -17,7 +17,7 @@ public final class Workspace {
     Directories.deleteRecursively(root);
     Runtime runtime = Runtime.getRuntime();
     // More tasks than cores, because some wait for the stores.
-    int maxTaskCount = runtime.availableProcessors() + 4;
+    int maxTaskCount = runtime.availableProcessors() + 2;
     permits =
         new Semaphore(Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_TASK, 1, maxTaskCount), true);
   }

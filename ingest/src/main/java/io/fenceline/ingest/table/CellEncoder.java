@@ -58,6 +58,11 @@ record CellEncoder(
 
   /** Builds a string column from each row's index into {@code values}. Overwrites the indexes. */
   SourceColumn encodeIndexedStrings(long[] indexes, byte[][] values) {
+    // Few values come from the file's dictionaries, and finding their repeats would gain little.
+    String[] strings = values.length <= rowCount / 4 ? Utf8Dictionary.decodeValues(values) : null;
+    if (strings != null) {
+      return new SourceColumn.Typed(new ValueColumn(ColumnType.STRING, indexes, nulls, strings));
+    }
     var dictionary = new Utf8Dictionary();
     // A null row has the index 0, even if there are no values.
     int[] codes = new int[Math.max(1, values.length)];

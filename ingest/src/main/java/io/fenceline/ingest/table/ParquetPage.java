@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
-/** A page of a flat column, which the first thread that needs it reads and decodes. Thread-safe. */
+/** A page of a flat column, which is read when its values are needed. Thread-safe. */
 final class ParquetPage {
   /** Bounds what a corrupt header can allocate. */
   private static final int MAX_BYTE_COUNT = 512 << 20;
@@ -50,18 +50,24 @@ final class ParquetPage {
     return rowCount;
   }
 
+  /** Decodes a page that several chunks share once, and keeps its values. */
   synchronized ParquetValues getValues() throws IOException {
     if (values == null) {
-      if (dictionary != null) {
-        // Decoding it later would overwrite this page's decompressed bytes.
-        dictionary.getValues();
-      }
-      // The native decompressors read only from native memory.
-      try (Arena arena = Arena.ofConfined()) {
-        values = decodeBody(readBody(arena));
-      }
+      values = readValues(new long[rowCount]);
     }
     return values;
+  }
+
+  /** Decodes the page into {@code words}, which has an element for each row. */
+  ParquetValues readValues(long[] words) throws IOException {
+    if (dictionary != null) {
+      // Decoding it later would overwrite this page's decompressed bytes.
+      dictionary.getValues();
+    }
+    // The native decompressors read only from native memory.
+    try (Arena arena = Arena.ofConfined()) {
+      return decodeBody(readBody(arena), words);
+    }
   }
 
   private static void checkByteCount(long byteCount) throws IOException {
@@ -84,13 +90,13 @@ final class ParquetPage {
     return body;
   }
 
-  private ParquetValues decodeBody(ByteBuffer body) throws IOException {
+  private ParquetValues decodeBody(ByteBuffer body, long[] words) throws IOException {
     if (header.type() == PageHeader.PageType.DATA_PAGE_V2) {
-      return decodeVersion2(body, header.dataPageHeaderV2());
+      return decodeVersion2(body, header.dataPageHeaderV2(), words);
     }
     ByteBuffer input = decompressBytes(body, header.uncompressedPageSize());
     if (header.type() == PageHeader.PageType.DICTIONARY_PAGE) {
-      return ParquetValues.decode(source.column(), Encoding.PLAIN, input, rowCount);
+      return ParquetValues.decode(source.column(), Encoding.PLAIN, input, words, rowCount);
     }
     if (isNullable() && header.dataPageHeader().definitionLevelEncoding() != Encoding.RLE) {
       throw new IOException("definition levels must have the encoding RLE");
@@ -98,10 +104,11 @@ final class ParquetPage {
     int levelByteCount = isNullable() ? input.getInt() : 0;
     ByteBuffer levels = input.slice(input.position(), levelByteCount);
     input.position(input.position() + levelByteCount);
-    return decodeRows(levels, header.dataPageHeader().encoding(), input);
+    return decodeRows(levels, header.dataPageHeader().encoding(), input, words);
   }
 
-  private ParquetValues decodeVersion2(ByteBuffer body, DataPageHeaderV2 page) throws IOException {
+  private ParquetValues decodeVersion2(ByteBuffer body, DataPageHeaderV2 page, long[] words)
+      throws IOException {
     ByteBuffer levels =
         body.slice(page.repetitionLevelsByteLength(), page.definitionLevelsByteLength());
     int valuesOffset = page.repetitionLevelsByteLength() + page.definitionLevelsByteLength();
@@ -109,7 +116,7 @@ final class ParquetPage {
     if (page.isCompressed() && input.hasRemaining()) {
       input = decompressBytes(input, header.uncompressedPageSize() - valuesOffset);
     }
-    return decodeRows(levels, page.encoding(), input);
+    return decodeRows(levels, page.encoding(), input, words);
   }
 
   /** The result is valid until this thread decompresses again. */
@@ -118,29 +125,30 @@ final class ParquetPage {
         .order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private ParquetValues decodeRows(ByteBuffer levelRuns, Encoding encoding, ByteBuffer input)
-      throws IOException {
+  private ParquetValues decodeRows(
+      ByteBuffer levelRuns, Encoding encoding, ByteBuffer input, long[] words) throws IOException {
     if (!isNullable() || ParquetRuns.startsWithOnes(levelRuns, rowCount)) {
-      return decodeValues(encoding, input, rowCount);
+      return decodeValues(encoding, input, words, rowCount);
     }
-    long[] levels = ParquetRuns.decodeRuns(levelRuns, 1, rowCount);
+    long[] levels = new long[rowCount];
+    ParquetRuns.decodeRuns(levelRuns, 1, levels, rowCount);
     int valueCount = (int) Arrays.stream(levels).sum();
-    ParquetValues present = decodeValues(encoding, input, valueCount);
-    return valueCount == rowCount ? present : present.insertNulls(levels);
+    ParquetValues present = decodeValues(encoding, input, words, valueCount);
+    return valueCount == rowCount ? present : present.insertNulls(levels, valueCount);
   }
 
-  private ParquetValues decodeValues(Encoding encoding, ByteBuffer input, int count)
+  private ParquetValues decodeValues(Encoding encoding, ByteBuffer input, long[] words, int count)
       throws IOException {
     if (count == 0) {
-      return ParquetValues.ofWords(new long[0]);
+      return ParquetValues.ofWords(words);
     }
     if (encoding != Encoding.RLE_DICTIONARY && encoding != Encoding.PLAIN_DICTIONARY) {
-      return ParquetValues.decode(source.column(), encoding, input, count);
+      return ParquetValues.decode(source.column(), encoding, input, words, count);
     }
     if (dictionary == null) {
       throw new IOException("the dictionary page is missing");
     }
-    return dictionary.getValues().decodeIndexes(input, count);
+    return dictionary.getValues().decodeIndexes(input, words, count);
   }
 
   private boolean isNullable() {

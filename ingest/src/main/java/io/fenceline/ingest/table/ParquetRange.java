@@ -6,16 +6,22 @@ import java.util.List;
 
 /** Consecutive rows of one Parquet column, as slices of its pages. Thread-safe. */
 record ParquetRange(int rowCount, List<Slice> slices) {
-  record Slice(ParquetPage page, int fromRow, int rowCount) {}
+  record Slice(ParquetPage page, int fromRow, int rowCount) {
+    boolean isWholePage() {
+      return rowCount == page.getRowCount();
+    }
+  }
 
   /** Returns the values in new arrays, with only the binaries that the rows use. */
   ParquetValues readValues() throws IOException {
     long[] words = new long[rowCount];
+    long[] pageBuffer = new long[findMaxWholePageRowCount()];
     boolean[] nulls = null;
     var binaries = new UsedBinaries();
     int offset = 0;
     for (Slice slice : slices) {
-      ParquetValues page = slice.page().getValues();
+      ParquetValues page =
+          slice.isWholePage() ? slice.page().readValues(pageBuffer) : slice.page().getValues();
       if (page.nulls() != null) {
         nulls = nulls == null ? new boolean[rowCount] : nulls;
         System.arraycopy(page.nulls(), slice.fromRow(), nulls, offset, slice.rowCount());
@@ -28,6 +34,10 @@ record ParquetRange(int rowCount, List<Slice> slices) {
       offset += slice.rowCount();
     }
     return new ParquetValues(words, binaries.values.toArray(byte[][]::new), nulls);
+  }
+
+  private int findMaxWholePageRowCount() {
+    return slices.stream().filter(Slice::isWholePage).mapToInt(Slice::rowCount).max().orElse(0);
   }
 
   /** Numbers binaries in order of first use. The pages of one dictionary share their numbers. */

@@ -17,9 +17,8 @@ final class ParquetRuns {
 
   private ParquetRuns() {}
 
-  static long[] decodeRuns(ByteBuffer input, int bitWidth, int count) {
+  static void decodeRuns(ByteBuffer input, int bitWidth, long[] values, int count) {
     Objects.checkIndex(bitWidth, Integer.SIZE + 1);
-    long[] values = new long[count];
     int index = 0;
     while (index < count) {
       long header = readHeader(input);
@@ -32,7 +31,6 @@ final class ParquetRuns {
       }
       index = endIndex;
     }
-    return values;
   }
 
   /**

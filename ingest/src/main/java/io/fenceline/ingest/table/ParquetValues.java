@@ -9,95 +9,94 @@ import dev.hardwood.internal.encoding.ValueDecoder;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
+import io.fenceline.core.segment.CountingSort;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive physical values of a Parquet column.
  *
  * @param words by type: 0 or 1, the signed integer, the IEEE 754 bits, or an index into {@code
- *     binaries}; arbitrary in a null row
+ *     binaries}; arbitrary in a null row and after the last row
  */
 record ParquetValues(long[] words, byte[][] binaries, boolean @Nullable [] nulls) {
   private static final byte[][] NO_BINARIES = {};
 
-  /** Decodes {@code count} values that are neither null nor dictionary indexes. */
-  static ParquetValues decode(ColumnSchema column, Encoding encoding, ByteBuffer input, int count)
+  /** Decodes {@code count} values, neither null nor dictionary indexes, into {@code words}. */
+  static ParquetValues decode(
+      ColumnSchema column, Encoding encoding, ByteBuffer input, long[] words, int count)
       throws IOException {
-    return switch (column.type()) {
-      case BOOLEAN -> ofWords(decodeBooleans(encoding, input, count));
+    byte[][] binaries = NO_BINARIES;
+    switch (column.type()) {
+      case BOOLEAN -> decodeBooleans(encoding, input, words, count);
       case INT32, FLOAT -> {
         int[] ints = new int[count];
         openDecoder(column, encoding, input, count).readInts(ints, null, 0);
-        yield ofWords(widenInts(ints));
+        widenInts(ints, words);
       }
       case INT64, DOUBLE -> {
-        long[] words = new long[count];
         if (encoding == Encoding.PLAIN) {
-          input.asLongBuffer().get(words);
+          input.asLongBuffer().get(words, 0, count);
         } else {
-          openDecoder(column, encoding, input, count).readLongs(words, null, 0);
+          long[] longs = new long[count];
+          openDecoder(column, encoding, input, count).readLongs(longs, null, 0);
+          System.arraycopy(longs, 0, words, 0, count);
         }
-        yield ofWords(words);
       }
       case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
-        byte[][] binaries = new byte[count][];
+        binaries = new byte[count][];
         openDecoder(column, encoding, input, count).readByteArrays(binaries, null, 0);
-        yield new ParquetValues(LongStream.range(0, count).toArray(), binaries, null);
+        widenInts(CountingSort.listIndexes(count), words);
       }
-    };
+    }
+    return new ParquetValues(words, binaries, null);
   }
 
   static ParquetValues ofWords(long[] words) {
     return new ParquetValues(words, NO_BINARIES, null);
   }
 
-  /** Decodes {@code count} indexes into this dictionary, and returns their values. */
-  ParquetValues decodeIndexes(ByteBuffer input, int count) {
-    long[] values = ParquetRuns.decodeRuns(input, input.get(), count);
-    lookUpIndexes(values);
-    return new ParquetValues(values, binaries, null);
+  /**
+   * Decodes {@code count} indexes into this dictionary, and puts their values in {@code target}.
+   */
+  ParquetValues decodeIndexes(ByteBuffer input, long[] target, int count) {
+    ParquetRuns.decodeRuns(input, input.get(), target, count);
+    lookUpIndexes(target, count);
+    return new ParquetValues(target, binaries, null);
   }
 
-  /** Spreads these values over the rows whose definition level is 1. */
-  ParquetValues insertNulls(long[] levels) {
-    long[] rowWords = new long[levels.length];
+  /** Spreads the first {@code count} words in place over the rows whose definition level is 1. */
+  ParquetValues insertNulls(long[] levels, int count) {
     boolean[] rowNulls = new boolean[levels.length];
-    int index = 0;
-    for (int row = 0; row < levels.length; row++) {
+    int index = count;
+    for (int row = levels.length - 1; row >= 0; row--) {
       rowNulls[row] = levels[row] == 0;
-      rowWords[row] = rowNulls[row] ? 0 : words[index++];
+      words[row] = rowNulls[row] ? 0 : words[--index];
     }
-    return new ParquetValues(rowWords, binaries, rowNulls);
+    return new ParquetValues(words, binaries, rowNulls);
   }
 
-  private void lookUpIndexes(long[] indexes) {
-    for (int row = 0; row < indexes.length; row++) {
+  private void lookUpIndexes(long[] indexes, int count) {
+    for (int row = 0; row < count; row++) {
       indexes[row] = words[(int) indexes[row]];
     }
   }
 
-  private static long[] widenInts(int[] ints) {
-    long[] words = new long[ints.length];
+  private static void widenInts(int[] ints, long[] words) {
     for (int index = 0; index < ints.length; index++) {
       words[index] = ints[index];
     }
-    return words;
   }
 
-  private static long[] decodeBooleans(Encoding encoding, ByteBuffer input, int count)
+  private static void decodeBooleans(Encoding encoding, ByteBuffer input, long[] words, int count)
       throws IOException {
-    if (encoding == Encoding.RLE) {
-      return ParquetRuns.decodeRuns(input.position(input.position() + Integer.BYTES), 1, count);
+    switch (encoding) {
+      case PLAIN -> ParquetRuns.unpackBits(input, 1, words, 0, count);
+      case RLE ->
+          ParquetRuns.decodeRuns(input.position(input.position() + Integer.BYTES), 1, words, count);
+      default -> throw createEncodingError(encoding, PhysicalType.BOOLEAN);
     }
-    if (encoding != Encoding.PLAIN) {
-      throw createEncodingError(encoding, PhysicalType.BOOLEAN);
-    }
-    long[] words = new long[count];
-    ParquetRuns.unpackBits(input, 1, words, 0, count);
-    return words;
   }
 
   /** The library's decoders know no limit but their array's end, so each gets a copy. */

@@ -35,6 +35,19 @@ final class Utf8Dictionary {
     return code;
   }
 
+  /** Returns null if any of {@code values} is not valid UTF-8. */
+  static String @Nullable [] decodeValues(byte[][] values) {
+    String[] strings = new String[values.length];
+    for (int index = 0; index < values.length; index++) {
+      String text = decodeValue(values[index], 0, values[index].length);
+      if (text == null) {
+        return null;
+      }
+      strings[index] = text;
+    }
+    return strings;
+  }
+
   String[] toArray() {
     return strings.toArray(String[]::new);
   }
