@@ -1,5 +1,10 @@
 package io.fenceline.core.segment;
 
+import io.fenceline.core.record.KeyOrder;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.stream.IntStream;
+
 /** The steps that precede the moves of a counting sort. */
 public final class CountingSort {
   private CountingSort() {}
@@ -20,6 +25,21 @@ public final class CountingSort {
       counts[codes[row]]++;
     }
     return counts;
+  }
+
+  /** Returns the codes that have rows, in the order of their keys. */
+  public static int[] sortUsedCodes(String[] dictionary, int[] rowCounts) {
+    int[] codes =
+        IntStream.range(0, rowCounts.length).filter(code -> rowCounts[code] > 0).toArray();
+    long[] prefixes = new long[dictionary.length];
+    for (int code : codes) {
+      prefixes[code] = KeyOrder.computePrefix(dictionary[code]);
+    }
+    IntComparator comparator =
+        (left, right) -> KeyOrder.compare(dictionary[left], dictionary[right]);
+    new RowSorter(prefixes, codes)
+        .sortSlice(0, codes.length, (from, to) -> IntArrays.quickSort(codes, from, to, comparator));
+    return codes;
   }
 
   /** Replaces each of {@code counts} by the sum of those before it. */

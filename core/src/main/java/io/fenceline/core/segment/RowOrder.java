@@ -1,14 +1,11 @@
 package io.fenceline.core.segment;
 
-import io.fenceline.core.record.KeyOrder;
 import io.fenceline.core.record.RecordBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * A batch's rows in the order (key, event time, record id, known time, ordinal).
@@ -31,7 +28,7 @@ record RowOrder(String[] keys, int[] keyStarts, int[] rows, BitSet superseded) {
     var keyStarts = new IntArrayList();
     int[] ranks = new int[dictionary.length];
     int position = 0;
-    for (int code : sortUsedCodes(dictionary, rowCounts)) {
+    for (int code : CountingSort.sortUsedCodes(dictionary, rowCounts)) {
       if (keys.isEmpty() || !keys.getLast().equals(dictionary[code])) {
         keys.add(dictionary[code]);
         keyStarts.add(position);
@@ -46,20 +43,6 @@ record RowOrder(String[] keys, int[] keyStarts, int[] rows, BitSet superseded) {
     order.groupByKey(batch.keyCodes(), ranks);
     order.sortWithinKeys(batch);
     return order;
-  }
-
-  private static int[] sortUsedCodes(String[] dictionary, int[] rowCounts) {
-    int[] codes =
-        IntStream.range(0, rowCounts.length).filter(code -> rowCounts[code] > 0).toArray();
-    long[] prefixes = new long[dictionary.length];
-    for (int code : codes) {
-      prefixes[code] = KeyOrder.computePrefix(dictionary[code]);
-    }
-    IntComparator comparator =
-        (left, right) -> KeyOrder.compare(dictionary[left], dictionary[right]);
-    new RowSorter(prefixes, codes)
-        .sortSlice(0, codes.length, (from, to) -> IntArrays.quickSort(codes, from, to, comparator));
-    return codes;
   }
 
   private void groupByKey(int[] keyCodes, int[] ranks) {

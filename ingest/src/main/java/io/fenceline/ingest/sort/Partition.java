@@ -53,9 +53,10 @@ final class Partition {
   }
 
   RecordBatch readBatch(Schema schema, SharedKeys sharedKeys) {
-    StringDictionary keys = sharedKeys.copyDictionary();
-    int[] keyCodes = readKeyCodes(new CodeTranslator(keys));
-    groupByKey(keyCodes, keys.size());
+    StringDictionary dictionary = sharedKeys.copyDictionary();
+    int[] keyCodes = readKeyCodes(new CodeTranslator(dictionary));
+    String[] keys = dictionary.toArray();
+    groupByKey(keyCodes, keys);
     List<ValueColumn> columns = new ArrayList<>();
     for (Schema.Column column : schema.columns()) {
       columns.add(readField(SortedRun.FIRST_VALUE + columns.size(), column.type()));
@@ -63,7 +64,7 @@ final class Partition {
     return new RecordBatch(
         schema,
         positions.length,
-        keys.toArray(),
+        keys,
         keyCodes,
         readField(SortedRun.EVENT_TIME, ColumnType.INT64).values(),
         readField(SortedRun.RECORD_ID, ColumnType.INT64).values(),
@@ -83,12 +84,18 @@ final class Partition {
   }
 
   /** Computes {@code positions} by a counting sort, and sorts {@code keyCodes}. */
-  private void groupByKey(int[] keyCodes, int keyCount) {
-    int[] offsets = CountingSort.countCodes(keyCodes, keyCodes.length, keyCount);
-    CountingSort.convertToStarts(offsets);
+  private void groupByKey(int[] keyCodes, String[] keys) {
+    int[] rowCounts = CountingSort.countCodes(keyCodes, keyCodes.length, keys.length);
+    int[] usedCodes = CountingSort.sortUsedCodes(keys, rowCounts);
+    int[] offsets = new int[keys.length];
+    int start = 0;
+    for (int code : usedCodes) {
+      offsets[code] = start;
+      start += rowCounts[code];
+    }
     assignPositions(keyCodes, offsets);
-    for (int code = 0; code < keyCount; code++) {
-      Arrays.fill(keyCodes, code == 0 ? 0 : offsets[code - 1], offsets[code], code);
+    for (int code : usedCodes) {
+      Arrays.fill(keyCodes, offsets[code] - rowCounts[code], offsets[code], code);
     }
   }
 

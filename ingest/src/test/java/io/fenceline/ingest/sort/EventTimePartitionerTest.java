@@ -56,7 +56,8 @@ class EventTimePartitionerTest {
           seenOrdinals.set(
               (int) batch.ordinals()[row], previous == null || previous < batch.ordinals()[row]);
         }
-        assertThat(batch.keyCodes()).isSorted();
+        assertThat(IntStream.range(0, batch.rowCount()).mapToObj(batch::getKey).toList())
+            .isSorted();
         previousMaxTime = times.getMax();
         partitioner.releaseBatch(batch);
       }
