@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -24,13 +26,14 @@ import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
-/** Measures fenced commits through coordinator processes, and then a coordinator's restart. */
+/**
+ * Measures fenced commits through coordinator processes, and then a leader's failover and restart.
+ */
 @CommandLine.Command(
     name = "GateCommitBenchmark",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class GateCommitBenchmark implements Runnable {
-  private static final int WARM_UP_SECONDS = 20;
 
   @Option(names = "--coordinators", description = "The number of replicas of each shard.")
   private int coordinatorCount = 3;
@@ -49,6 +52,9 @@ public final class GateCommitBenchmark implements Runnable {
 
   @Option(names = "--intervals", description = "The number of equal parts that are reported.")
   private int intervalCount = 5;
+
+  @Option(names = "--warm-up", description = "The seconds of untimed commits.")
+  private int warmUpSeconds = 20;
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new GateCommitBenchmark()).execute(arguments));
@@ -70,7 +76,7 @@ public final class GateCommitBenchmark implements Runnable {
           LeasedStream.openStreams(cluster.getContext(), keeper, shardCount, streamCount).stream()
               .map(stream -> new CommitStream(cluster.getContext(), stream))
               .toList();
-      long warmUpEndNanos = System.nanoTime() + WARM_UP_SECONDS * Times.SECOND;
+      long warmUpEndNanos = System.nanoTime() + warmUpSeconds * Times.SECOND;
       forEachStream(
           streams,
           stream -> {
@@ -83,7 +89,7 @@ public final class GateCommitBenchmark implements Runnable {
       for (int index = 0; index < intervalCount; index++) {
         measureInterval(cluster, streams);
       }
-      measureRestart(cluster);
+      measureRestart(cluster, measureFailover(cluster, streams));
       forEachStream(streams, CommitStream::verifyPublications);
       System.out.println("Every cursor and sampled hash is correct");
     }
@@ -144,10 +150,33 @@ public final class GateCommitBenchmark implements Runnable {
         .map(NodeStatus::node);
   }
 
-  private static void measureRestart(TestCluster cluster) {
+  /** Kills the first shard's leader while every stream commits, and returns it. */
+  private static NodeProcess measureFailover(TestCluster cluster, List<CommitStream> streams) {
     NodeProcess leader = cluster.awaitLeader(GroupId.ofGateShard(0));
+    CompletableFuture<?> kill =
+        CompletableFuture.runAsync(
+            leader::kill, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+    var maxLatencyNanos = new LongAccumulator(Math::max, 0);
+    forEachStream(
+        streams,
+        stream -> {
+          boolean isKilled;
+          do {
+            isKilled = kill.isDone();
+            long startNanos = System.nanoTime();
+            stream.commitWindow();
+            maxLatencyNanos.accumulate(System.nanoTime() - startNanos);
+          } while (!isKilled);
+        });
+    Futures.await(kill);
+    System.out.printf(
+        "The slowest commit around its leader's SIGKILL took %.0f ms%n",
+        maxLatencyNanos.get() / 1e6);
+    return leader;
+  }
+
+  private static void measureRestart(TestCluster cluster, NodeProcess leader) {
     long startNanos = System.nanoTime();
-    leader.kill();
     cluster.startNode(leader);
     while (cluster.readMetric(leader, "recovering_group_count") > 0) {
       Futures.sleep(Duration.ofMillis(50));
