@@ -9,12 +9,15 @@ import io.fenceline.rpc.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the leaders of Raft groups, across elections. Thread-safe. */
 public final class GroupClient {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(15);
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 500;
+
+  private record Attempt<R>(Address leader, CompletableFuture<R> reply) {}
 
   private final Transport transport;
   private final LeaderLocator leaderLocator;
@@ -35,6 +38,29 @@ public final class GroupClient {
    * or {@code OVERLOADED}.
    */
   public <R> R call(GroupRequest<R> request, Duration retryTimeout) {
+    return repeatUntilAnswered(request, retryTimeout, null);
+  }
+
+  /**
+   * As {@link #call(GroupRequest)}, without blocking. Only retries take a thread. The future can
+   * complete on an I/O thread, so its callbacks must not block.
+   */
+  public <R> CompletableFuture<R> send(GroupRequest<R> request) {
+    Address leader = leaderLocator.findLeader(request.groupId()).orElse(null);
+    if (leader == null) {
+      return CompletableFuture.supplyAsync(() -> call(request), Thread::startVirtualThread);
+    }
+    var attempt = new Attempt<>(leader, transport.send(leader, request));
+    return attempt
+        .reply()
+        .exceptionallyCompose(_ ->
+            CompletableFuture.supplyAsync(
+                () -> repeatUntilAnswered(request, DEFAULT_RETRY_TIMEOUT, attempt),
+                Thread::startVirtualThread));
+  }
+
+  private <R> R repeatUntilAnswered(
+      GroupRequest<R> request, Duration retryTimeout, @Nullable Attempt<R> firstAttempt) {
     long firstFailureNanos = 0;
     long retryNanos = 0;
     boolean isOutcomeUnknown = false;
@@ -46,6 +72,10 @@ public final class GroupClient {
                   retryNanos / Times.MILLISECOND / 8, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS));
       Address leader = null;
       try {
+        if (attemptIndex == 0 && firstAttempt != null) {
+          leader = firstAttempt.leader();
+          return Futures.await(firstAttempt.reply());
+        }
         leader = leaderLocator.awaitLeader(request.groupId(), backoff);
         return transport.call(leader, request);
       } catch (FencelineException e) {
@@ -66,11 +96,6 @@ public final class GroupClient {
         Futures.sleep(backoff);
       }
     }
-  }
-
-  /** Runs {@link #call(GroupRequest)} on a virtual thread. */
-  public <R> CompletableFuture<R> send(GroupRequest<R> request) {
-    return CompletableFuture.supplyAsync(() -> call(request), Thread::startVirtualThread);
   }
 
   /** Returns the configured coordinators and those learned since, including removed ones. */

@@ -12,6 +12,7 @@ import io.fenceline.rpc.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,6 +52,12 @@ final class LeaderLocator {
     } catch (InterruptedException e) {
       throw Futures.toCancellation(e);
     }
+  }
+
+  /** Returns the cached leader, without a query. */
+  Optional<Address> findLeader(GroupId groupId) {
+    CompletableFuture<Address> leader = getLeaderFuture(groupId);
+    return leader.isDone() ? Optional.of(leader.join()) : Optional.empty();
   }
 
   void invalidateLeader(GroupId groupId, Address address) {
