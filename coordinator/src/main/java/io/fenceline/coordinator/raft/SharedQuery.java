@@ -1,6 +1,8 @@
 package io.fenceline.coordinator.raft;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * is in flight. Thread-safe.
  */
 final class SharedQuery<R> {
+  /** Keeps each read from trying to connect to a peer that is down. */
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+
   private final Supplier<CompletableFuture<R>> sender;
   private @Nullable CompletableFuture<R> nextAnswer;
   private boolean isInFlight;
@@ -48,10 +54,11 @@ final class SharedQuery<R> {
     sender
         .get()
         .whenComplete((value, failure) -> {
-          startNextQuery();
           if (failure == null) {
+            startNextQuery();
             answer.complete(value);
           } else {
+            RETRY_EXECUTOR.execute(this::startNextQuery);
             answer.completeExceptionally(failure);
           }
         });
