@@ -84,11 +84,10 @@ public final class WindowSet {
 
   private List<WindowRange> listIntersecting(long start, long end) {
     List<WindowRange> members = new ArrayList<>();
-    for (WindowRange member : rangesByEnd.tailMap(start, false).values()) {
-      if (member.start() >= end || start == end) {
-        break;
-      }
-      members.add(member);
+    for (var entry = rangesByEnd.higherEntry(start);
+        entry != null && entry.getValue().start() < end && start != end;
+        entry = rangesByEnd.higherEntry(entry.getKey())) {
+      members.add(entry.getValue());
     }
     return members;
   }

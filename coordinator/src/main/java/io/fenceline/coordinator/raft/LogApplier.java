@@ -19,11 +19,13 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -40,6 +42,9 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   private static final Logger LOGGER = LoggerFactory.getLogger(LogApplier.class);
   private static final int MAX_BATCH_COMMAND_COUNT = 256;
   private static final int HALT_EXIT_CODE = 70;
+
+  /** No client waits for a follower's state, so it collects entries and applies them together. */
+  private static final long FOLLOWER_APPLY_INTERVAL_NANOS = 25 * Times.MILLISECOND;
 
   /** {@code reply} is null unless this replica proposed the command. */
   private record Committed<C>(
@@ -145,6 +150,9 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
       applyBatch(batch);
     } catch (RuntimeException | Error e) {
       haltProcess(e);
+    }
+    if (leaderTerm == 0) {
+      LockSupport.parkNanos(FOLLOWER_APPLY_INTERVAL_NANOS);
     }
   }
 

@@ -3,13 +3,17 @@ package io.fenceline.rpc.blob;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.NodeId;
 import java.util.List;
 
 /** A blob that is durable but not yet committed, with the receipts that its commit presents. */
 public record StagedBlob(
     BlobId blobId, ContentHash contentHash, int byteCount, List<Receipt> receipts) {
   public BlobRef toBlobRef() {
-    return new BlobRef(
-        blobId, contentHash, byteCount, receipts.stream().map(Receipt::storeId).toList());
+    var storeIds = new NodeId[receipts.size()];
+    for (int index = 0; index < storeIds.length; index++) {
+      storeIds[index] = receipts.get(index).storeId();
+    }
+    return new BlobRef(blobId, contentHash, byteCount, List.of(storeIds));
   }
 }

@@ -10,59 +10,50 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.type.TypeFactory;
 
 /** Derives each type's {@link CompactCodec} once. Thread-safe. */
 final class CodecRegistry {
   private static final TypeFactory TYPES = TypeFactory.createDefaultInstance();
-  private static final Map<Type, CompactCodec> CODECS = new ConcurrentHashMap<>();
+  private static final Map<Type, CompactCodec> CODECS =
+      new ConcurrentHashMap<>(
+          Map.ofEntries(
+              Map.entry(long.class, ScalarCodec.LONG),
+              Map.entry(Long.class, ScalarCodec.LONG),
+              Map.entry(int.class, ScalarCodec.INTEGER),
+              Map.entry(Integer.class, ScalarCodec.INTEGER),
+              Map.entry(boolean.class, ScalarCodec.BOOLEAN),
+              Map.entry(Boolean.class, ScalarCodec.BOOLEAN),
+              Map.entry(double.class, ScalarCodec.DOUBLE),
+              Map.entry(Double.class, ScalarCodec.DOUBLE),
+              Map.entry(String.class, ScalarCodec.STRING),
+              Map.entry(byte[].class, ScalarCodec.BYTES),
+              Map.entry(ContentHash.class, ScalarCodec.HASH)));
 
-  private record ScalarCodec(
-      BiConsumer<CompactWriter, Object> encoder, Function<CompactReader, Object> decoder)
-      implements CompactCodec {
+  private record EnumCodec(Map<String, Object> constantsByName) implements CompactCodec {
     @Override
-    public void writeValue(CompactWriter writer, Object value) {
-      encoder.accept(writer, value);
+    public void writeValue(CompactWriter writer, Object constant) {
+      writer.writeString(((Enum<?>) constant).name());
     }
 
     @Override
     public Object readValue(CompactReader reader) {
-      return decoder.apply(reader);
-    }
-
-    void registerFor(Class<?>... types) {
-      for (Class<?> type : types) {
-        CODECS.put(type, this);
-      }
+      return reader.readNamedValue(constantsByName);
     }
   }
 
-  static {
-    new ScalarCodec((writer, value) -> writer.writeSigned((Long) value), CompactReader::readSigned)
-        .registerFor(long.class, Long.class);
-    new ScalarCodec(
-            (writer, value) -> writer.writeSigned((Integer) value),
-            reader -> (int) reader.readSigned())
-        .registerFor(int.class, Integer.class);
-    new ScalarCodec(
-            (writer, value) -> writer.writeUnsigned((Boolean) value ? 1 : 0),
-            reader -> reader.readUnsigned() != 0)
-        .registerFor(boolean.class, Boolean.class);
-    new ScalarCodec(
-            (writer, value) -> writer.writeUnsigned(Double.doubleToRawLongBits((Double) value)),
-            reader -> Double.longBitsToDouble(reader.readUnsigned()))
-        .registerFor(double.class, Double.class);
-    new ScalarCodec((writer, text) -> writer.writeString((String) text), CompactReader::readString)
-        .registerFor(String.class);
-    new ScalarCodec((writer, bytes) -> writer.writeBytes((byte[]) bytes), CompactReader::readBytes)
-        .registerFor(byte[].class);
-    new ScalarCodec(
-            (writer, hash) -> writer.writeBytes(((ContentHash) hash).toBytes()),
-            reader -> ContentHash.fromBytes(reader.readBytes()))
-        .registerFor(ContentHash.class);
+  /** For all other types, such as those of {@code java.time}, which are rare in messages. */
+  private record CborCodec(JavaType type) implements CompactCodec {
+    @Override
+    public void writeValue(CompactWriter writer, Object value) {
+      writer.writeBytes(Codec.getBinaryMapper().writerFor(type).writeValueAsBytes(value));
+    }
+
+    @Override
+    public Object readValue(CompactReader reader) {
+      return Codec.getBinaryMapper().readValue(reader.readBytes(), type);
+    }
   }
 
   private CodecRegistry() {}
@@ -89,15 +80,13 @@ final class CodecRegistry {
       return new MapCodec(getCodec(type.getKeyType()), getCodec(type.getContentType()));
     }
     return type.hasGenericTypes()
-        ? createCborCodec(type)
+        ? new CborCodec(type)
         : CODECS.computeIfAbsent(rawType, _ -> createClassCodec(rawType));
   }
 
   private static CompactCodec createClassCodec(Class<?> type) {
     if (Attachment.class.isAssignableFrom(type)) {
-      return new ScalarCodec(
-          (writer, value) -> writer.writeAttachment((Attachment) value),
-          CompactReader::readAttachment);
+      return ScalarCodec.ATTACHMENT;
     }
     if (type.isRecord()) {
       return new RecordCodec(type);
@@ -105,7 +94,7 @@ final class CodecRegistry {
     if (type.isEnum()) {
       return createEnumCodec(type);
     }
-    return type.isSealed() ? new SealedCodec(type) : createCborCodec(TYPES.constructType(type));
+    return type.isSealed() ? new SealedCodec(type) : new CborCodec(TYPES.constructType(type));
   }
 
   private static CompactCodec createEnumCodec(Class<?> type) {
@@ -113,16 +102,6 @@ final class CodecRegistry {
     for (Object constant : type.getEnumConstants()) {
       constants.put(((Enum<?>) constant).name(), constant);
     }
-    return new ScalarCodec(
-        (writer, constant) -> writer.writeString(((Enum<?>) constant).name()),
-        reader -> reader.readNamedValue(constants));
-  }
-
-  /** Other types, such as those of {@code java.time}, are rare in messages. */
-  private static CompactCodec createCborCodec(JavaType type) {
-    return new ScalarCodec(
-        (writer, value) ->
-            writer.writeBytes(Codec.getBinaryMapper().writerFor(type).writeValueAsBytes(value)),
-        reader -> Codec.getBinaryMapper().readValue(reader.readBytes(), type));
+    return new EnumCodec(constants);
   }
 }

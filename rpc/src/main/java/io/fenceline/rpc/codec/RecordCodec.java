@@ -59,7 +59,7 @@ final class RecordCodec implements CompactCodec {
     for (int index = 0; index < values.length; index++) {
       Object value = values[index];
       if (value != null) {
-        codecs[index].writeValue(writer, value);
+        writeComponent(writer, codecs[index], value);
       }
     }
   }
@@ -74,10 +74,25 @@ final class RecordCodec implements CompactCodec {
     CompactCodec[] codecs = getComponentCodecs();
     for (int index = 0; index < values.length; index++) {
       if ((mask & (1L << index)) != 0) {
-        values[index] = codecs[index].readValue(reader);
+        values[index] = readComponent(reader, codecs[index]);
       }
     }
     return createRecord(values);
+  }
+
+  /** Most components are scalars, and the type test costs less than a megamorphic call. */
+  private static void writeComponent(CompactWriter writer, CompactCodec codec, Object value) {
+    if (codec instanceof ScalarCodec scalarCodec) {
+      scalarCodec.writeValue(writer, value);
+    } else {
+      codec.writeValue(writer, value);
+    }
+  }
+
+  private static Object readComponent(CompactReader reader, CompactCodec codec) {
+    return codec instanceof ScalarCodec scalarCodec
+        ? scalarCodec.readValue(reader)
+        : codec.readValue(reader);
   }
 
   private Object createRecord(@Nullable Object[] values) {

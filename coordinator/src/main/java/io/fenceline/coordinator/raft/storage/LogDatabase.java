@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.rocksdb.CompressionType;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -35,7 +36,10 @@ public final class LogDatabase implements AutoCloseable {
   }
 
   private final Path directory;
-  private final Options options = RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT);
+  // Entries are deleted soon after they reach a table file, so they are not worth compressing.
+  private final Options options =
+      RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT)
+          .setCompressionType(CompressionType.NO_COMPRESSION);
   private final WriteOptions writeOptions = new WriteOptions().setSync(true);
   private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final RocksDB database;

@@ -40,6 +40,8 @@ final class RocksDatabases {
         .setMaxWriteBufferNumber(4)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setAllowFAllocate(false)
+        // One large write-back of a table file would delay the log's fsyncs.
+        .setBytesPerSync(1 << 20)
         // Writers that share an fsync sleep until it ends, instead of spinning.
         .setEnableWriteThreadAdaptiveYield(false)
         .setAllowConcurrentMemtableWrite(false)
