@@ -101,6 +101,7 @@ public final class RaftMember {
   }
 
   void startNode() {
+    logStorage.verifyEntryCount();
     RaftSnapshots.verifyNewestSnapshot(host.directory().getSnapshotDirectory(groupId));
     options.setFsm(applier);
     if (host.founders().contains(host.address())) {

@@ -25,6 +25,7 @@ public final class GroupLogStorage implements LogStorage {
   private static final int MAX_RECENT_ENTRY_BYTE_COUNT = 256 << 10;
 
   private final LogDatabase database;
+  private final GroupId groupId;
   private final Key entries;
   private final Key configurations;
   private final Key firstIndexKey;
@@ -38,6 +39,7 @@ public final class GroupLogStorage implements LogStorage {
 
   public GroupLogStorage(LogDatabase database, GroupId groupId) {
     this.database = database;
+    this.groupId = groupId;
     entries = Key.of(1).add(groupId.index());
     configurations = Key.of(2).add(groupId.index());
     firstIndexKey = Key.of(3).add(groupId.index());
@@ -135,6 +137,18 @@ public final class GroupLogStorage implements LogStorage {
   public boolean reset(long nextLogIndex) {
     deleteEntries(0, Long.MAX_VALUE, nextLogIndex);
     return true;
+  }
+
+  /** RocksDB takes a truncated manifest for an earlier one, and then omits tables silently. */
+  public void verifyEntryCount() {
+    long entryCount = database.countKeys(entries);
+    if (entryCount > 0 && entryCount != lastPosition.index() - firstIndex + 1) {
+      throw new StorageException(
+          "The log of %s has %d entries from index %d to %d"
+              .formatted(groupId, entryCount, firstIndex, lastPosition.index()),
+          true,
+          null);
+    }
   }
 
   private void cacheEntry(LogEntry entry) {

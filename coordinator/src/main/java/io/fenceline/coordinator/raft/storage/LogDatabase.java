@@ -79,6 +79,18 @@ public final class LogDatabase implements AutoCloseable {
         });
   }
 
+  long countKeys(Key prefix) {
+    return iteratePrefix(
+        prefix,
+        iterator -> {
+          long keyCount = 0;
+          for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+            keyCount++;
+          }
+          return keyCount;
+        });
+  }
+
   List<byte[]> listPrefix(Key prefix) {
     return iteratePrefix(
         prefix,
