@@ -28,6 +28,7 @@ import org.rocksdb.WriteOptions;
  */
 public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private static final long WRITE_BUFFER_BYTE_COUNT = 24L << 20;
+  private static final long MAX_SMALL_STORE_BYTE_COUNT = 8L << 20;
 
   private final Path directory;
 
@@ -67,6 +68,10 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     return pipeline.runAfterWrites(() -> {
       try (Checkpoint writer = Checkpoint.create(getDatabase())) {
         writer.createCheckpoint(checkpoint.toString());
+        // Each checkpoint flushes a file. Merging a small store's files bounds their number.
+        if (database.getLongProperty("rocksdb.live-sst-files-size") < MAX_SMALL_STORE_BYTE_COUNT) {
+          database.compactRange();
+        }
       } catch (RocksDBException e) {
         throw RocksDatabases.describeFailure(directory, e);
       }
