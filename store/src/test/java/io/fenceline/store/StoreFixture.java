@@ -98,6 +98,10 @@ final class StoreFixture implements AutoCloseable {
         openContext(
             name, NodeRole.STORE, failureDomain, Files.createTempDirectory(directory, name));
     stores.put(name, new Store(context, StoreNode.start(context, StoreOptions.DEFAULT)));
+    registerStore(context);
+  }
+
+  void registerStore(NodeContext context) {
     context.startHeartbeats();
     await()
         .until(() ->
@@ -137,8 +141,7 @@ final class StoreFixture implements AutoCloseable {
     return drainingNames.contains(heartbeat.node().nodeId().name());
   }
 
-  private NodeContext openContext(
-      String name, NodeRole role, String failureDomain, Path dataDirectory) {
+  NodeContext openContext(String name, NodeRole role, String failureDomain, Path dataDirectory) {
     var credentials = new NodeCredentials(new NodeId(name), secret, 1, null);
     RpcServer server = RpcServer.start(new Address("localhost", 0), credentials);
     var address = new Address("localhost", server.getPort());

@@ -59,14 +59,18 @@ public final class BlobClient {
    *     CORRUPT_DATA} or {@code UNAVAILABLE}
    */
   public byte[] read(BlobRef blobRef) {
-    return callStores(stores -> new BlobReader(context.getTransport(), stores).readBlob(blobRef));
+    return callStores(stores -> createReader(stores).readBlob(blobRef));
   }
 
   /** Returns what {@link #read} does for each blob, with one request for many small ones. */
   public List<byte[]> readAll(List<BlobRef> blobRefs) {
     Map<BlobRef, byte[]> contents =
-        callStores(stores -> new BlobReader(context.getTransport(), stores).readBatches(blobRefs));
+        callStores(stores -> createReader(stores).readBatches(blobRefs));
     return blobRefs.stream().map(blobRef -> contents.computeIfAbsent(blobRef, this::read)).toList();
+  }
+
+  private BlobReader createReader(List<NodeStatus> stores) {
+    return new BlobReader(context.getTransport(), context.getGroupClient(), stores);
   }
 
   /** Retries once on a reloaded store list, and for longer while stores are unavailable. */

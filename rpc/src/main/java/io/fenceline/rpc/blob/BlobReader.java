@@ -1,5 +1,6 @@
 package io.fenceline.rpc.blob;
 
+import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -7,6 +8,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
+import io.fenceline.rpc.cluster.GroupClient;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.transport.Payload;
@@ -18,13 +20,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** One attempt to read and verify blobs from {@code stores}. Confined to one thread. */
-record BlobReader(Transport transport, List<NodeStatus> stores) {
+record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus> stores) {
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
   private static final int MIN_BYTES_PER_SECOND = 8 << 20;
 
-  /** Tries the stores until one returns an intact copy. */
+  /**
+   * Tries the stores until one returns an intact copy. Once a holder lacks it, the blob's group is
+   * asked too: searching all stores for a retired blob can outlast its replacement.
+   */
   byte[] readBlob(BlobRef blob) {
     List<NodeInfo> ranked =
         BlobPlacement.rankStores(blob.blobId(), stores.stream().map(NodeStatus::node).toList());
@@ -32,7 +38,15 @@ record BlobReader(Transport transport, List<NodeStatus> stores) {
     // Many readers of one blob spread over its copies.
     Collections.shuffle(ranked.subList(0, Math.min(ranked.size(), blob.storeIds().size())));
     try (var call = createCall(new ReadBlob(blob.blobId(), blob.byteCount()), ranked)) {
-      while (!isProbablyRetired(blob, call) && ensurePendingRead(call)) {
+      CompletableFuture<Boolean> isRetired = null;
+      while (!isMissingAtUpStores(blob, call) && ensurePendingRead(call)) {
+        if (isRetired == null && isMissingAtHolder(blob, call)) {
+          isRetired = queryRetirement(blob.blobId());
+        }
+        if (isRetired != null && isRetired.getNow(false)) {
+          throw new FencelineException(
+              ErrorCode.BLOB_NOT_FOUND, "Blob %s is retired".formatted(blob.blobId()));
+        }
         var reply = call.pollReply().orElse(null);
         if (reply != null) {
           if (verifyCopy(blob, reply.store(), reply.value())) {
@@ -91,8 +105,15 @@ record BlobReader(Transport transport, List<NodeStatus> stores) {
     return new HedgedCall<>(transport, request, ranked, hedgeDelay);
   }
 
-  /** Spares the reader of an outdated manifest the connection timeouts of stores that are down. */
-  private boolean isProbablyRetired(BlobRef blob, HedgedCall<?> call) {
+  private CompletableFuture<Boolean> queryRetirement(BlobId blobId) {
+    return groupClient
+        .send(new FencingProtocol.GetVerdicts(blobId.groupId(), List.of(blobId)))
+        .thenApply(verdicts -> verdicts.contains(FencingProtocol.Verdict.DEAD))
+        .exceptionally(_ -> false);
+  }
+
+  /** Spares the reader the connection timeouts of stores that are down. */
+  private boolean isMissingAtUpStores(BlobRef blob, HedgedCall<?> call) {
     return isMissingAtHolder(blob, call)
         && stores.stream()
             .allMatch(store -> !store.isUp() || call.lacksCopy(store.node().nodeId()));
