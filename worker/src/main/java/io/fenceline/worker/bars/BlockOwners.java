@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,24 +49,40 @@ final class BlockOwners {
   Optional<List<Payload>> fetchBlocks(
       long placementKey, List<ContentHash> blockIds, GroupDefinition definition) {
     List<NodeInfo> owners = listOwners(placementKey);
-    int ownerCount = owners.size();
-    // A restarted owner has lost its blocks, but its substitute or another reader still has them.
-    for (NodeInfo owner : List.copyOf(owners)) {
-      if (!owner.nodeId().equals(localId)) {
-        var request = new GetBarBlocks(blockIds, null, ownerCount - owners.size());
+    return findCachedBlocks(owners, blockIds)
+        .or(() -> requestComputation(owners, blockIds, definition));
+  }
+
+  /** A restarted owner has lost its blocks, but its substitute or another reader still has them. */
+  private Optional<List<Payload>> findCachedBlocks(
+      List<NodeInfo> owners, List<ContentHash> blockIds) {
+    int failedOwnerCount = 0;
+    for (NodeInfo owner : owners) {
+      if (!isLocal(owner) && !isSuspected(owner)) {
+        var request = new GetBarBlocks(blockIds, null, failedOwnerCount);
         Optional<List<Payload>> blocks =
             callOwner(owner, () -> transport.call(owner.address(), request).blocks());
         if (blocks.isEmpty()) {
-          owners.remove(owner);
+          failedOwnerCount++;
         } else if (!blocks.get().isEmpty()) {
           return blocks;
         }
       }
     }
-    for (; !owners.isEmpty() && !owners.getFirst().nodeId().equals(localId); owners.removeFirst()) {
-      var request = new GetBarBlocks(blockIds, definition, ownerCount - owners.size());
-      Optional<List<Payload>> blocks =
-          callOwner(owners.getFirst(), () -> pollOwner(owners.getFirst(), request));
+    return Optional.empty();
+  }
+
+  /** Suspected owners go last but are still asked, because a slow requester suspects them all. */
+  private Optional<List<Payload>> requestComputation(
+      List<NodeInfo> owners, List<ContentHash> blockIds, GroupDefinition definition) {
+    List<NodeInfo> suspected = owners.stream().filter(this::isSuspected).toList();
+    List<NodeInfo> ordered = new ArrayList<>(owners);
+    ordered.removeAll(suspected);
+    ordered.addAll(suspected);
+    for (int index = 0; index < ordered.size() && !isLocal(ordered.get(index)); index++) {
+      NodeInfo owner = ordered.get(index);
+      var request = new GetBarBlocks(blockIds, definition, index + suspected.size());
+      Optional<List<Payload>> blocks = callOwner(owner, () -> pollOwner(owner, request));
       if (blocks.isPresent()) {
         return blocks;
       }
@@ -80,18 +95,22 @@ final class BlockOwners {
     return progressCount.sum();
   }
 
-  /** A late ping alone excludes no owner, because under load every owner is sometimes late. */
   private List<NodeInfo> listOwners(long placementKey) {
     List<NodeInfo> candidates =
         workers.get().stream()
             .filter(worker -> worker.isUp() && !worker.isDraining())
             .map(NodeStatus::node)
-            .filter(node ->
-                !failedOwners.contains(node.nodeId()) || transport.isResponsive(node.address()))
             .toList();
-    return Rendezvous.rankNodes(placementKey, candidates).stream()
-        .limit(MAX_OWNER_COUNT)
-        .collect(Collectors.toCollection(ArrayList::new));
+    return Rendezvous.rankNodes(placementKey, candidates).stream().limit(MAX_OWNER_COUNT).toList();
+  }
+
+  /** A late ping alone is not suspicious, because under load every owner is sometimes late. */
+  private boolean isSuspected(NodeInfo owner) {
+    return failedOwners.contains(owner.nodeId()) && !transport.isResponsive(owner.address());
+  }
+
+  private boolean isLocal(NodeInfo owner) {
+    return owner.nodeId().equals(localId);
   }
 
   /** Returns empty if {@code owner} failed in a way that another one may not. */

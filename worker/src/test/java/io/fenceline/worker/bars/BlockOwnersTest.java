@@ -35,6 +35,15 @@ class BlockOwnersTest {
   private final List<Integer> askedRanks = new ArrayList<>();
 
   private int cachingRank = -1;
+  private boolean areLookupsLate;
+
+  @Test
+  void slowRequesterThatSuspectsEveryOwnerStillAsksTheFirst() {
+    areLookupsLate = true;
+
+    assertThat(fetchBlocks(createOwners(4, _ -> new Reply(BLOCKS, 0)))).contains(BLOCKS);
+    assertThat(askedRanks).containsExactly(0);
+  }
 
   @Test
   void restartedOwnerFetchesItsBlocksFromItsSubstitute() {
@@ -99,8 +108,11 @@ class BlockOwnersTest {
           public <R> CompletableFuture<R> send(Address address, Request<R> request) {
             int rank = RANKED_WORKERS.stream().map(NodeInfo::address).toList().indexOf(address);
             if (((GetBarBlocks) request).definition() == null) {
-              return CompletableFuture.completedFuture(
-                  (R) new Reply(rank == cachingRank ? BLOCKS : List.of(), 0));
+              return areLookupsLate
+                  ? CompletableFuture.failedFuture(
+                      new FencelineException(ErrorCode.TIMEOUT, "injected"))
+                  : CompletableFuture.completedFuture(
+                      (R) new Reply(rank == cachingRank ? BLOCKS : List.of(), 0));
             }
             askedRanks.add(rank);
             return CompletableFuture.completedFuture((R) replyByRank.apply(rank));
