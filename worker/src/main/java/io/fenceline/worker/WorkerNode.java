@@ -51,11 +51,8 @@ public final class WorkerNode implements AutoCloseable {
   private WorkerNode(NodeContext context, WorkerOptions options) {
     var plans = new PlanCache();
     var scratchMemory = new ScratchMemory(context.getDataDirectory());
-    // Stores and other workers may share the disk.
     long diskByteLimit =
-        Math.min(
-            options.segmentCacheByteCount(),
-            context.getDataDirectory().toFile().getUsableSpace() / 8);
+        options.computeDiskByteLimit(context.getDataDirectory().toFile().getUsableSpace());
     InputServices inputs = createInputServices(context, scratchMemory, diskByteLimit);
     barService = new BarService(context, plans, inputs.segments(), BAR_CACHE_BYTE_COUNT);
     var barLoader = new BarLoader(barService, READ_AHEAD_BYTE_COUNT / options.slotCount());

@@ -170,14 +170,7 @@ public final class NodeCommand implements Callable<Integer> {
     return switch (role) {
       case COORDINATOR ->
           CoordinatorNode.start(context, new RaftSettings(snapshotEntryCount, trustsDisk));
-      case WORKER ->
-          WorkerNode.start(
-              context,
-              new WorkerOptions(
-                  requireNonNullElse(
-                      slotCount, directoryOption.getDirectory().readTopology().slotCount()),
-                  requireNonNullElse(
-                      capacityByteCount, WorkerOptions.DEFAULT_SEGMENT_CACHE_BYTE_COUNT)));
+      case WORKER -> WorkerNode.start(context, createWorkerOptions(spec));
       case STORE ->
           StoreNode.start(
               context,
@@ -191,5 +184,13 @@ public final class NodeCommand implements Callable<Integer> {
                   requireNonNull(spec.httpAddress()),
                   directoryOption.getDirectory().getAdminTokenFile()));
     };
+  }
+
+  private WorkerOptions createWorkerOptions(NodeSpec spec) {
+    Topology topology = directoryOption.getDirectory().readTopology();
+    return new WorkerOptions(
+        requireNonNullElse(slotCount, topology.slotCount()),
+        requireNonNullElse(capacityByteCount, WorkerOptions.DEFAULT_SEGMENT_CACHE_BYTE_COUNT),
+        topology.countHostPeers(spec));
   }
 }

@@ -80,6 +80,16 @@ public record Topology(
     return nodes.stream().filter(node -> node.role() == role).toList();
   }
 
+  /** Counts {@code node} and the other nodes with its role and host. */
+  public int countHostPeers(NodeSpec node) {
+    return 1
+        + (int)
+            listNodes(node.role()).stream()
+                .filter(peer -> peer.address().host().equals(node.address().host()))
+                .filter(peer -> !peer.nodeId().equals(node.nodeId()))
+                .count();
+  }
+
   public List<String> listHosts() {
     return nodes.stream().map(node -> node.address().host()).distinct().toList();
   }

@@ -96,7 +96,7 @@ public final class JvmOptions {
         switch (node.role()) {
           case COORDINATOR -> listServerOptions("1g", "128m");
           case STORE -> listServerOptions("1g", "64m");
-          case GATEWAY -> listServerOptions("3g", "256m");
+          case GATEWAY -> listServerOptions("3g", "1g");
           case WORKER -> listWorkerOptions(processorCount, topology.workerHeapMegabytes());
         });
     boolean usesQuickCompiler = usesQuickCompiler(node, topology);
@@ -122,8 +122,7 @@ public final class JvmOptions {
           workerCount > 0
               && topology.listHosts().size() == 1
               && coreCount <= MAX_SMALL_CLUSTER_CORE_COUNT;
-      case WORKER ->
-          countHostPeers(node, topology) > (long) MAX_OPTIMIZED_WORKERS_PER_CORE * coreCount;
+      case WORKER -> topology.countHostPeers(node) > MAX_OPTIMIZED_WORKERS_PER_CORE * coreCount;
       case STORE, GATEWAY -> false;
     };
   }
@@ -139,6 +138,7 @@ public final class JvmOptions {
         "-Xmx" + maxHeapSize,
         "-XX:MaxNewSize=" + youngSize,
         "-XX:MaxTenuringThreshold=2",
+        "-XX:G1PeriodicGCInterval=60000",
         "-XX:G1HeapRegionSize=4m");
   }
 
@@ -164,15 +164,8 @@ public final class JvmOptions {
   /** Thread pools get twice the node's share of the cores, because load is never even. */
   private static int computeProcessorCount(NodeSpec node, Topology topology) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    long peerCount = Math.max(1, countHostPeers(node, topology));
+    int peerCount = topology.countHostPeers(node);
     int limit = node.role() == NodeRole.STORE || node.role() == NodeRole.COORDINATOR ? 8 : 64;
-    return (int) Math.max(2, Math.min(Math.min(coreCount, limit), 2L * coreCount / peerCount));
-  }
-
-  /** Counts the nodes with the role and the host of {@code node}. */
-  private static long countHostPeers(NodeSpec node, Topology topology) {
-    return topology.listNodes(node.role()).stream()
-        .filter(peer -> peer.address().host().equals(node.address().host()))
-        .count();
+    return Math.max(2, Math.min(Math.min(coreCount, limit), 2 * coreCount / peerCount));
   }
 }
