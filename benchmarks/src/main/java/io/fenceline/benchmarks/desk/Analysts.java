@@ -120,6 +120,10 @@ final class Analysts {
     outcomes.add(new RunOutcome(run, dueSecond, Double.POSITIVE_INFINITY, null, List.of()));
   }
 
+  List<RunOutcome> listOutcomes() {
+    return List.copyOf(outcomes);
+  }
+
   /** Returns the outcomes of the runs that were due after the warm-up. */
   List<RunOutcome> listMeasuredOutcomes() {
     return outcomes.stream().filter(outcome -> outcome.dueSecond() >= 0).toList();

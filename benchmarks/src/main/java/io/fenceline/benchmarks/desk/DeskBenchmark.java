@@ -219,7 +219,7 @@ public final class DeskBenchmark implements Callable<Integer> {
     return second >= 0 ? runRate : runRate * Math.clamp(2 + 2 * second / warmUpSeconds, 0.2, 1);
   }
 
-  private static Kind selectKind(int runIndex) {
+  static Kind selectKind(int runIndex) {
     if (runIndex % 100 == 10) {
       return Kind.YEAR;
     }

@@ -221,7 +221,7 @@ public final class LiveBenchmark implements Runnable {
           "REPLAY: %d windows in %.2f s, %.0fx real time%n",
           first.getWindowCount(), seconds, first.getWindowCount() / seconds);
     }
-    streams.forEach(stream -> stream.verifyWindows(Run.Mode.BATCH, snapshotId));
+    streams.parallelStream().forEach(stream -> stream.verifyWindows(Run.Mode.BATCH, snapshotId));
     System.out.printf(
         "Verified %d rows, and every window of %d streams against batch%n",
         sentRowCount, streams.size());
