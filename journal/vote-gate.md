@@ -93,6 +93,7 @@ under 16 compare-and-set clients. The first two rows predate the shared heartbea
 | `50 5 2` | 88,145 | 0 |
 | `25 3 3` | 58,386 | 0 |
 | `8 3 4`, on 2 shared cores | 10,591 | 0 |
+| `16 5 7`, with the log copy and the rules for a forgotten vote | 78,967 | 0 |
 
 The sweep has no partitions and no power loss. The forgotten term is tested on the gate's rules
 (`VoteGateTest`), not with a real deposed leader.

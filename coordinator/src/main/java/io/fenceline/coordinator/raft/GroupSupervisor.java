@@ -93,7 +93,6 @@ final class GroupSupervisor {
     if (alignTerm(member, self, replicas)
         && ElectionPolicy.shouldStartElection(
             groupId, self, listReplicas(groupId, self, MAX_ELECTION_REPORT_AGE_NANOS))) {
-
       member.startElection();
     } else if (roundCount % ROUNDS_PER_WARNING == 0 && self.phase() == VoteGate.Phase.CLOSED) {
       LOGGER.warn(
