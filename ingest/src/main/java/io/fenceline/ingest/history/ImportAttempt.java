@@ -77,12 +77,16 @@ final class ImportAttempt {
             .filter(_ -> !request.backfill())
             .map(DatasetInfo::frontier)
             .orElse(DatasetInfo.NO_FRONTIER);
-    var sources =
-        new ImportSources(
-            newUploads.stream().map(Upload::file).toList(),
-            rules,
-            dataset.map(DatasetInfo::schema).orElse(Schema.of()),
-            frontier);
+    ImportSources sources;
+    try (TaskGroup tasks = context.workspace().createTaskGroup()) {
+      sources =
+          new ImportSources(
+              newUploads.stream().map(Upload::file).toList(),
+              rules,
+              dataset.map(DatasetInfo::schema).orElse(Schema.of()),
+              frontier,
+              tasks);
+    }
     try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
       Policy policy = Policy.select(rules, sources.hasRecordIds());
       var repeats =

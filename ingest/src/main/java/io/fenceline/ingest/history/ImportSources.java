@@ -6,12 +6,10 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.mapping.ColumnMapping;
-import io.fenceline.ingest.mapping.KnownTimeRule;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.mapping.SchemaResolver;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.table.SourceChunk;
-import io.fenceline.ingest.table.SourceColumn;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.ArrayList;
@@ -19,17 +17,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The files of one import, with their common schema. Rows are numbered across the files. */
 final class ImportSources {
-  private record Source(
-      SourceFile file,
-      ColumnMapping mapping,
-      Map<String, Integer> valueIndexesByName,
-      KnownTimeRule knownTimeRule) {}
+  private record Source(FileSample sample, Map<String, Integer> valueIndexesByName) {}
 
   private final ImportRules rules;
   private final List<Source> sources = new ArrayList<>();
@@ -38,15 +36,23 @@ final class ImportSources {
   private final Schema schema;
 
   /** Reads the start of each file. Every known time must be after {@code frontier}. */
-  ImportSources(List<SourceFile> files, ImportRules rules, Schema datasetSchema, long frontier) {
+  ImportSources(
+      List<SourceFile> files,
+      ImportRules rules,
+      Schema datasetSchema,
+      long frontier,
+      TaskGroup tasks) {
     this.rules = rules;
     var resolver = new SchemaResolver(datasetSchema, rules.options());
-    for (SourceFile file : files) {
-      sources.add(inspectFile(file, resolver, frontier));
-      if ((sources.getLast().mapping().recordIdIndex() >= 0) != hasRecordIds()) {
-        throw file.createError(
-            "only one of this file and %s has a record id column; import them separately"
-                .formatted(files.getFirst().name()));
+    for (FileSample sample :
+        readSamples(files, file -> FileSample.read(file, rules, resolver, frontier), tasks)) {
+      addSource(sample, resolver);
+      if ((sample.mapping().recordIdIndex() >= 0) != hasRecordIds()) {
+        throw sample
+            .file()
+            .createError(
+                "only one of this file and %s has a record id column; import them separately"
+                    .formatted(files.getFirst().name()));
       }
     }
     schema = resolver.buildSchema(ColumnType.FLOAT64);
@@ -64,7 +70,7 @@ final class ImportSources {
   }
 
   boolean hasRecordIds() {
-    return sources.getFirst().mapping().recordIdIndex() >= 0;
+    return sources.getFirst().sample().mapping().recordIdIndex() >= 0;
   }
 
   /** Converts every row, passing batches to {@code consumer} in parallel. Returns the row count. */
@@ -73,21 +79,13 @@ final class ImportSources {
     for (Source source : sources) {
       long firstOrdinal = rowCount;
       sourcesByFirstOrdinal.put(firstOrdinal, source);
-      var converter =
-          new RecordConverter(
-              source.mapping(),
-              source.valueIndexesByName(),
-              schema,
-              source.knownTimeRule(),
-              rules.options());
-      rowCount +=
-          visitChunks(
-              source,
-              (chunk, firstRow) -> {
-                tasks.submitTask(
-                    () -> consumer.accept(converter.convertChunk(chunk, firstOrdinal + firstRow)));
-                return true;
-              });
+      OptionalInt sampledCount = source.sample().rowCount();
+      if (sampledCount.isPresent()) {
+        tasks.submitTask(() -> convertFile(source, firstOrdinal, Runnable::run, consumer));
+        rowCount += sampledCount.getAsInt();
+      } else {
+        rowCount += convertFile(source, firstOrdinal, tasks::submitTask, consumer);
+      }
     }
     tasks.awaitTasks();
     return rowCount;
@@ -109,15 +107,37 @@ final class ImportSources {
     return location.toString();
   }
 
+  /**
+   * Reads a file on this thread, and converts its chunks on {@code executor}. Returns the row
+   * count.
+   */
+  private long convertFile(
+      Source source, long firstOrdinal, Executor executor, Consumer<RecordBatch> consumer) {
+    var converter =
+        new RecordConverter(
+            source.sample().mapping(),
+            source.valueIndexesByName(),
+            schema,
+            source.sample().knownTimeRule(),
+            rules.options());
+    return visitChunks(
+        source,
+        (chunk, firstRow) -> {
+          executor.execute(
+              () -> consumer.accept(converter.convertChunk(chunk, firstOrdinal + firstRow)));
+          return true;
+        });
+  }
+
   private interface ChunkVisitor {
     /** Returns whether to continue. */
     boolean visitChunk(SourceChunk chunk, long firstRow);
   }
 
   private long visitChunks(Source source, ChunkVisitor visitor) {
-    List<Integer> columnIndexes = source.mapping().listSelectedIndexes();
+    List<Integer> columnIndexes = source.sample().mapping().listSelectedIndexes();
     long rowCount = 0;
-    try (TableReader table = TableReader.open(source.file(), rules.options())) {
+    try (TableReader table = TableReader.open(source.sample().file(), rules.options())) {
       SourceChunk chunk = table.readChunk(columnIndexes);
       while (chunk != null && visitor.visitChunk(chunk, rowCount)) {
         rowCount += chunk.rowCount();
@@ -127,34 +147,37 @@ final class ImportSources {
     return rowCount;
   }
 
-  private Source inspectFile(SourceFile file, SchemaResolver resolver, long frontier) {
-    try (TableReader table = TableReader.open(file, rules.options())) {
-      ColumnMapping mapping = ColumnMapping.resolve(table, rules.options());
-      KnownTimeRule knownTimeRule = rules.selectKnownTimeRule(file, mapping, frontier);
-      var source = new Source(file, mapping, resolver.addFile(file, mapping), knownTimeRule);
-      SourceChunk chunk = table.readChunk(mapping.listSelectedIndexes());
-      if (chunk != null) {
-        addNotes(source, chunk);
-      }
-      while (chunk != null && !resolver.inferTypes(source.valueIndexesByName(), chunk)) {
-        chunk = table.readChunk(mapping.listSelectedIndexes());
-      }
-      return source;
+  private static List<FileSample> readSamples(
+      List<SourceFile> files, Function<SourceFile, FileSample> readSample, TaskGroup tasks) {
+    if (files.size() == 1) {
+      // It may still be arriving, and a task must not hold a permit while it waits for a client.
+      return List.of(readSample.apply(files.getFirst()));
     }
+    FileSample[] samples = new FileSample[files.size()];
+    IntStream.range(0, samples.length)
+        .forEach(
+            index -> tasks.submitTask(() -> samples[index] = readSample.apply(files.get(index))));
+    tasks.awaitTasks();
+    return List.of(samples);
   }
 
-  private void addNotes(Source source, SourceChunk chunk) {
-    ColumnMapping mapping = source.mapping();
-    for (int index : List.of(mapping.eventTimeIndex(), mapping.knownTimeIndex())) {
-      if (index >= 0
-          && rules.options().timezone() == null
-          && chunk.decoder().apply(index) instanceof SourceColumn.Timestamps timestamps
-          && timestamps.isLocal()) {
-        notes.add(
-            "Column '%s' declares no time zone and was read as UTC"
-                .formatted(mapping.names().get(index)));
+  private void addSource(FileSample sample, SchemaResolver resolver) {
+    Map<String, Integer> indexesByName = resolver.addFile(sample.file(), sample.mapping());
+    var source = new Source(sample, indexesByName);
+    if (!resolver.addTypes(indexesByName, sample.typesByIndex()::get)) {
+      visitChunks(source, (chunk, _) -> !resolver.inferTypes(indexesByName, chunk));
+    }
+    addNotes(source);
+    sources.add(source);
+  }
+
+  private void addNotes(Source source) {
+    if (rules.options().timezone() == null) {
+      for (String name : source.sample().localTimeNames()) {
+        notes.add("Column '%s' declares no time zone and was read as UTC".formatted(name));
       }
     }
+    ColumnMapping mapping = source.sample().mapping();
     source
         .valueIndexesByName()
         .forEach((name, index) -> {

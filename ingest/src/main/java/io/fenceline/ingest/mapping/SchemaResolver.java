@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,11 +67,19 @@ public final class SchemaResolver {
 
   /** Learns types from {@code chunk}. Returns whether all the file's columns now have one. */
   public boolean inferTypes(Map<String, Integer> indexesByName, SourceChunk chunk) {
+    return addTypes(indexesByName, index -> inferType(chunk, index));
+  }
+
+  /** Returns null if the column holds only nulls of no declared type. Thread-safe. */
+  public @Nullable ColumnType inferType(SourceChunk chunk, int columnIndex) {
+    return TypeInference.inferType(chunk.decoder().apply(columnIndex), chunk.rowCount(), spelling);
+  }
+
+  /** As {@link #inferTypes}, with the result of {@link #inferType} for each column index. */
+  public boolean addTypes(
+      Map<String, Integer> indexesByName, IntFunction<@Nullable ColumnType> getType) {
     indexesByName.forEach((name, index) -> {
-      ColumnType type =
-          fixedTypes.containsKey(name)
-              ? null
-              : TypeInference.inferType(chunk.decoder().apply(index), chunk.rowCount(), spelling);
+      ColumnType type = fixedTypes.containsKey(name) ? null : getType.apply(index);
       if (type != null) {
         inferredTypes.merge(name, type, SchemaResolver::mergeTypes);
       }

@@ -80,7 +80,8 @@ final class ImportFixture {
   List<String> importFiles(List<SourceFile> files) {
     var rules =
         ImportRules.of(new ImportRequest("d", null, true, options, knownDelay, repeats, false));
-    var sources = new ImportSources(files, rules, schema, frontier);
+    var sources =
+        new ImportSources(files, rules, schema, frontier, new TaskGroup(new Semaphore(2)));
     var resolver =
         new RepeatResolver(
             RepeatResolver.Policy.select(rules, sources.hasRecordIds()),
