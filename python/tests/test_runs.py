@@ -71,6 +71,10 @@ def test_includes_follow_the_compiler_syntax(client, flow, snapshot, tmp_path, l
     assert checked["flow_id"] == client.check_flow(flow)["flow_id"]
 
 
+def test_empty_selection_keeps_its_polars_schema(run):
+    assert run.select_rows(keys=["unknown"]).to_polars().schema == run.to_polars().schema
+
+
 def test_absolute_include_is_not_uploaded(tmp_path):
     (tmp_path / "private.flow").write_text("let x = 1")
 

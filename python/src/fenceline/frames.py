@@ -27,9 +27,15 @@ class Rows(ABC):
         return self.to_arrow().to_pandas()
 
     def to_polars(self) -> "pl.DataFrame":
-        import polars as pl
+        return convert_to_polars(self.to_arrow().to_reader())
 
-        return pl.DataFrame(pl.from_arrow(self.to_arrow(), rechunk=False))
+
+def convert_to_polars(reader: pa.RecordBatchReader) -> "pl.DataFrame":
+    """Convert one batch at a time, so that the next arrives meanwhile."""
+    import polars as pl
+
+    frames = [pl.DataFrame(pl.from_arrow(batch, rechunk=False)) for batch in reader]
+    return pl.concat(frames, rechunk=False) if frames else pl.DataFrame(reader.schema.empty_table())
 
 
 def convert_to_table(frame: Frame) -> pa.Table:

@@ -1,14 +1,18 @@
 """Reads published windows and stored records."""
 
 from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
 from fenceline.encoding import Json, Time, build_path, list_names
 from fenceline.errors import InvalidRequestError
-from fenceline.frames import Rows
+from fenceline.frames import Rows, convert_to_polars
 from fenceline.subscription import Window, open_subscription
 from fenceline.transport import Request, Transport
+
+if TYPE_CHECKING:
+    import polars as pl
 
 _COMPUTE_TIMEOUT_SECONDS = 300
 
@@ -23,6 +27,9 @@ class Download(Rows):
     def to_arrow(self) -> pa.Table:
         return self._transport.fetch_table(self._request)
 
+    def to_polars(self) -> "pl.DataFrame":
+        return self._transport.fetch_batches(self._request, convert_to_polars)
+
 
 class Results(Rows):
     """The published windows of a run, or of a flow named `[OWNER:]NAME@VERSION`.
@@ -36,6 +43,9 @@ class Results(Rows):
 
     def to_arrow(self) -> pa.Table:
         return self.select_rows().to_arrow()
+
+    def to_polars(self) -> "pl.DataFrame":
+        return self.select_rows().to_polars()
 
     def select_rows(
         self,

@@ -60,8 +60,18 @@ class Transport:
         return self._call_with_failover(request, lambda response: response.read().decode())
 
     def fetch_table(self, request: Request) -> pa.Table:
-        """Download an Arrow stream. A download that breaks midway starts again."""
-        return self._call_with_failover(request, _read_table)
+        return self.fetch_batches(request, pa.RecordBatchReader.read_all)
+
+    def fetch_batches(self, request: Request, convert: Callable[[pa.RecordBatchReader], T]) -> T:
+        """Convert an Arrow stream as it arrives. A download that breaks midway starts again."""
+
+        def read_batches(response: BaseHTTPResponse) -> T:
+            with response:
+                result = convert(pa.ipc.open_stream(response))
+                response.read()  # Raises unless the final HTTP chunk arrives.
+                return result
+
+        return self._call_with_failover(request, read_batches)
 
     def open_stream(self, request: Request) -> BaseHTTPResponse:
         """Return a successful response whose body the caller reads and closes."""
@@ -109,13 +119,6 @@ class Transport:
             self._has_connected |= isinstance(error, ReadTimeoutError)
             message = f"Gateway {gateway} is unreachable: {error}"
             raise UnavailableError("UNAVAILABLE", message) from None
-
-
-def _read_table(response: BaseHTTPResponse) -> pa.Table:
-    with response:
-        table = pa.ipc.open_stream(response).read_all()
-        response.read()  # Raises unless the final HTTP chunk arrives.
-        return table
 
 
 def _read_error(gateway: str, response: BaseHTTPResponse) -> FencelineError:
