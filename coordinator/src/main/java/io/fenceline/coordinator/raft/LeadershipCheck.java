@@ -16,7 +16,7 @@ import java.util.function.Function;
  * all groups share one query to each peer. Thread-safe.
  */
 final class LeadershipCheck {
-  /** The term that a replica reports while it may have forgotten a later one. */
+  /** The term that a replica reports until it has caught up after a start. */
   static final long UNKNOWN_TERM = -1;
 
   /** Asks a coordinator for its stored term in each group, by group index. */

@@ -152,9 +152,9 @@ public final class RaftMember {
 
   /** Returns the answer to {@link LeadershipCheck.GetTerms}. */
   long getKnownTerm() {
-    return gate.getPhase() == VoteGate.Phase.CLOSED
-        ? LeadershipCheck.UNKNOWN_TERM
-        : metaStorage.getTerm();
+    return gate.getPhase() == VoteGate.Phase.OPEN
+        ? metaStorage.getTerm()
+        : LeadershipCheck.UNKNOWN_TERM;
   }
 
   void adoptTerm(long term) {
