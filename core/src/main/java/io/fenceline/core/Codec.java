@@ -11,7 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
- * Encodes records: as CBOR for RPC, logs and state, and as JSON for files and HTTP.
+ * Encodes records: as CBOR for definitions and registry values, and as JSON for files and HTTP.
  *
  * <p>Only record components are encoded. Names are snake_case and enum constants are lowercase. A
  * decoder ignores unknown fields and reads a missing one as null, 0 or false, so adding a component

@@ -8,7 +8,7 @@ import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.lease.RenewLeases;
 import java.util.List;
 
-/** The command in one log entry of a gate shard. */
+/** One command in the log of a gate shard. */
 @Polymorphic
 public sealed interface GateEntry {
   /** A command from a gateway or a worker. */

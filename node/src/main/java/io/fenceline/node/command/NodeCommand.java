@@ -87,7 +87,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--snapshot-entries",
       paramLabel = "N",
-      description = "A coordinator's log entries between two snapshots of a group.")
+      description = "A coordinator's logged commands between two snapshots of a group.")
   int snapshotEntryCount = RaftSettings.DEFAULT.snapshotEntryCount();
 
   @Option(

@@ -6,7 +6,7 @@ import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
 import java.util.List;
 
-/** The requests that change a gate shard. Each is one log entry, and each is idempotent. */
+/** The requests that change a gate shard. Each is applied atomically, and is idempotent. */
 @Polymorphic
 public sealed interface GateCommand {
   /** Creates a run, or returns the run that an earlier submission created with the same id. */
