@@ -134,7 +134,6 @@ final class ResultRows {
     } else {
       Rows.gatherValues(row, slots, column, column.length);
     }
-    Rows.replaceNegativeZeros(column, column.length);
     nullReplacer.replaceNulls(column, Double.NaN, column, column.length);
     return column;
   }

@@ -1,17 +1,13 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.ArithmeticKernels;
-import io.fenceline.flow.kernel.NullReplacer;
 import io.fenceline.flow.kernel.series.ReductionKernel;
 
-/**
- * Builds the read-only state of a single bar that {@link ReductionKernel} specifies. Not
- * thread-safe.
- */
+/** Builds the read-only state of a single bar that {@link ReductionKernel} specifies. */
 final class BarStates {
-  private final NullReplacer replacer = new NullReplacer();
+  private BarStates() {}
 
-  double[][] createState(
+  static double[][] createState(
       ReductionKernel kernel, double[][] observations, boolean skipsNulls, Selection selection) {
     double[][] state = new double[kernel.getComponentCount(observations.length)][];
     state[0] = selection.getConstantRow(1);
@@ -31,11 +27,14 @@ final class BarStates {
   }
 
   /** Replaces the nulls of one argument in {@code state}, and makes their counts 0. */
-  private void skipNulls(double[][] state, int component, double replacement, Selection selection) {
+  private static void skipNulls(
+      double[][] state, int component, double replacement, Selection selection) {
     double[] counts = selection.allocateRow();
     double[] values = selection.allocateRow();
-    replacer.replaceNullsAndCountValues(
-        state[component], replacement, values, counts, selection.getCount());
+    selection
+        .getNullReplacer()
+        .replaceNullsAndCountValues(
+            state[component], replacement, values, counts, selection.getCount());
     if (component > 1) {
       ArithmeticKernels.multiply(new double[][] {state[0], counts}, counts, selection.getCount());
     }

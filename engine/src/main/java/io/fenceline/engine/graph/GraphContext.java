@@ -20,7 +20,6 @@ final class GraphContext {
   final Selection memberSelection = new Selection(0);
 
   final IndexSorter sorter = new IndexSorter();
-  final BarStates barStates = new BarStates();
 
   GraphContext(Schedule schedule, BarSource source) {
     this.schedule = schedule;

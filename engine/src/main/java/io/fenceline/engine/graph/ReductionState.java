@@ -22,7 +22,7 @@ final class ReductionState extends DerivedState {
   private final ReductionKernel kernel;
   private final Lookback lookback;
 
-  /** Unless nulls are skipped, a block's count is its number of bars and is not cached. */
+  /** Unless the kernel needs counts, a block's count is its number of bars and is not cached. */
   private final int firstCachedComponent;
 
   private final BlockCache blocks;
@@ -32,7 +32,7 @@ final class ReductionState extends DerivedState {
     super(spec);
     this.kernel = kernel;
     this.lookback = lookback;
-    firstCachedComponent = lookback.skipsNulls() ? 0 : 1;
+    firstCachedComponent = kernel.needsCounts(lookback) ? 0 : 1;
     int cachedRowCount = kernel.getComponentCount(arguments.length) - firstCachedComponent;
     blocks = new BlockCache(lookback, retention, cachedRowCount, selection);
   }
@@ -103,7 +103,7 @@ final class ReductionState extends DerivedState {
   }
 
   private double[][] mergeParts(List<Part> parts) {
-    return kernel.mergeParts(new SelectedParts(parts), lookback.skipsNulls(), selection);
+    return kernel.mergeParts(new SelectedParts(parts), kernel.needsCounts(lookback), selection);
   }
 
   /** Returns the selected slots of a part's state. */
@@ -111,7 +111,7 @@ final class ReductionState extends DerivedState {
     Block block = part.block;
     if (block == null) {
       double[][] observations = readArguments(part.start, lookback.horizon());
-      return context.barStates.createState(kernel, observations, lookback.skipsNulls(), selection);
+      return BarStates.createState(kernel, observations, kernel.needsCounts(lookback), selection);
     }
     double[][] state = new double[firstCachedComponent + block.rows.length][];
     if (firstCachedComponent > 0) {

@@ -1,5 +1,6 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.flow.kernel.NullReplacer;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -13,10 +14,14 @@ import java.util.List;
  * are gathered into scratch rows, which stay valid until the next selection. Not thread-safe.
  */
 final class Selection implements Workspace {
+  /** A lookback within a session has another bar count at each of the session's first bars. */
+  private static final int MAX_CONSTANT_ROW_COUNT = 16;
+
   private final List<double[]> pooledRows = new ArrayList<>();
   private final List<double[]> denseRows = new ArrayList<>();
   private final List<double[]> sparseRows = new ArrayList<>();
   private final Int2ObjectMap<double[]> constantRows = new Int2ObjectOpenHashMap<>();
+  private final NullReplacer nullReplacer = new NullReplacer();
   private double[] nullRow = {};
   private int[] slots = {};
   private int usedRowCount;
@@ -75,11 +80,19 @@ final class Selection implements Workspace {
   @Override
   public double[] getConstantRow(int value) {
     double[] row = constantRows.get(value);
+    if (row == null && constantRows.size() == MAX_CONSTANT_ROW_COUNT) {
+      return allocateFilledRow(value);
+    }
     if (row == null) {
       row = acquireRow(getWidth(), value);
       constantRows.put(value, row);
     }
     return row;
+  }
+
+  @Override
+  public NullReplacer getNullReplacer() {
+    return nullReplacer;
   }
 
   void selectAll() {

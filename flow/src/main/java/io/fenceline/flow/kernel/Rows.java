@@ -16,12 +16,6 @@ public final class Rows {
     }
   }
 
-  public static void replaceNegativeZeros(double[] values, int count) {
-    for (int index = 0; index < count; index++) {
-      values[index] += 0.0;
-    }
-  }
-
   /** A quotient that is not finite is null. */
   public static void divideRows(double[] x, double[] y, double[] result, int count) {
     for (int index = 0; index < count; index++) {

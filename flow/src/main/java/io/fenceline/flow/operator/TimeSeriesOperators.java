@@ -4,11 +4,13 @@ import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.Quantile;
 import io.fenceline.flow.kernel.series.ExponentialDecayKernel;
 import io.fenceline.flow.kernel.series.ExtremeAgeKernel;
+import io.fenceline.flow.kernel.series.ForwardFillKernel;
 import io.fenceline.flow.kernel.series.LinearDecayKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.MomentKernel;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.SimpleReduction;
+import io.fenceline.flow.kernel.series.UncountedSumKernel;
 import io.fenceline.flow.kernel.series.WindowKernels;
 import java.util.List;
 
@@ -21,8 +23,12 @@ final class TimeSeriesOperators {
           defineShift("diff", "`x - lag(x, n)`.")
               .kernel(options -> new WindowKernels.Difference(options.getInt("n"))),
           defineShift("ffill", "The newest x of age 0 to n that is not null.")
-              .kernel(_ -> SimpleReduction.LAST),
-          defineRolling("ts_sum", "The sum.", "x").kernel(_ -> SimpleReduction.SUM),
+              .kernel(_ -> new ForwardFillKernel()),
+          defineRolling("ts_sum", "The sum.", "x")
+              .kernel(options ->
+                  options.getInt("min_count") == 1
+                      ? new UncountedSumKernel()
+                      : SimpleReduction.SUM),
           defineRolling("ts_product", "The product.", "x").kernel(_ -> SimpleReduction.PRODUCT),
           defineRolling("ts_mean", "The mean.", "x").kernel(_ -> SimpleReduction.MEAN),
           defineRolling("ts_min", "The minimum.", "x").kernel(_ -> SimpleReduction.MIN),

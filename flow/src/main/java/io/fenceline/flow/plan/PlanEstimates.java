@@ -129,10 +129,13 @@ final class PlanEstimates {
                 .sum();
         long mergeCount = isConsecutive ? lookback.getBlockLevelCount() : n;
         yield new Demand(
-            blockCount * (lookback.skipsNulls() ? componentCount : componentCount - 1),
+            blockCount * (kernel.needsCounts(lookback) ? componentCount : componentCount - 1),
             5 * componentCount,
             CELL_NANOS
-                + MERGE_NANOS * mergeCount * componentCount * (lookback.skipsNulls() ? 2 : 1));
+                + MERGE_NANOS
+                    * mergeCount
+                    * componentCount
+                    * (kernel.needsCounts(lookback) ? 2 : 1));
       }
       case QuantileKernel _ ->
           new Demand(

@@ -33,7 +33,7 @@ class EvaluatorFuzzTest {
       NestedCase test, List<WindowResult> expected, SplittableRandom random) {
     BarSource source = test.bars().createBatchSource();
     for (int start = 0, end; start < expected.size(); start = end) {
-      end = Math.min(expected.size(), start + random.nextInt(1, 60));
+      end = Math.min(expected.size(), start + random.nextInt(1, random.nextInt(4) == 0 ? 60 : 3));
       try (var evaluator = new Evaluator(test.plan(), source)) {
         for (WindowResult result : expected.subList(start, end)) {
           assertThat(result.findDifference(evaluator.evaluateWindow(result.window()))).isEmpty();

@@ -12,9 +12,7 @@ public enum SimpleReduction implements PairwiseReduction {
   MIN(Double.MAX_VALUE),
   MAX(-Double.MAX_VALUE),
   /** Accumulates the maximum only to propagate nulls. */
-  COUNT(0),
-  /** The newest observation. */
-  LAST(0);
+  COUNT(0);
 
   private final double identity;
 
@@ -36,7 +34,7 @@ public enum SimpleReduction implements PairwiseReduction {
   public void mergeStates(
       double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
     Rows.addRow(state[0], newer[0], workspace.getCount());
-    mergeValues(state[1], newer, state[1], workspace.getCount());
+    mergeValues(state[1], newer[1], state[1], workspace.getCount());
   }
 
   @Override
@@ -56,7 +54,7 @@ public enum SimpleReduction implements PairwiseReduction {
         next += 3;
       } else {
         double[][] newer = parts.readState(next++);
-        mergeValues(older[1], newer, state[1], workspace.getCount());
+        mergeValues(older[1], newer[1], state[1], workspace.getCount());
         if (skipsNulls) {
           Rows.addTwoRows(older[0], newer[0], state[0], workspace.getCount());
         }
@@ -76,22 +74,13 @@ public enum SimpleReduction implements PairwiseReduction {
     }
   }
 
-  private void mergeValues(double[] older, double[][] newer, double[] result, int count) {
-    double[][] values = {older, newer[1]};
+  private void mergeValues(double[] older, double[] newer, double[] result, int count) {
+    double[][] values = {older, newer};
     switch (this) {
-      case SUM, MEAN -> Rows.addTwoRows(older, newer[1], result, count);
+      case SUM, MEAN -> Rows.addTwoRows(older, newer, result, count);
       case PRODUCT -> ArithmeticKernels.multiply(values, result, count);
       case MIN -> ArithmeticKernels.selectLeast(values, result, count);
       case MAX, COUNT -> ArithmeticKernels.selectGreatest(values, result, count);
-      case LAST -> selectNewest(older, newer[1], newer[0], result, count);
-    }
-  }
-
-  private static void selectNewest(
-      double[] older, double[] newer, double[] newerCounts, double[] result, int count) {
-    for (int index = 0; index < count; index++) {
-      double isObserved = Math.signum(newerCounts[index]);
-      result[index] = isObserved * newer[index] + (1 - isObserved) * older[index];
     }
   }
 
