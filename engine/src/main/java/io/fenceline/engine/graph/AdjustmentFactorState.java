@@ -32,7 +32,7 @@ final class AdjustmentFactorState extends NodeState {
   }
 
   @Override
-  void appendBars(long firstBar, long step) {
+  void loadBars(long firstBar, long step) {
     for (long bar = firstBar; bar <= step; bar++) {
       Arrays.fill(getRow(bar), 1);
     }

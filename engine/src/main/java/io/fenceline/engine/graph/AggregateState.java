@@ -63,7 +63,7 @@ final class AggregateState extends NodeState {
   }
 
   @Override
-  void appendBars(long firstBar, long step) {
+  void loadBars(long firstBar, long step) {
     for (long bar = firstBar; bar <= step; bar++) {
       Arrays.fill(getRow(bar), context.keys.getKeyCount(), selection.getWidth(), Double.NaN);
     }

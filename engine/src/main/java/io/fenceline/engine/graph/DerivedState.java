@@ -53,12 +53,10 @@ abstract class DerivedState extends NodeState {
   }
 
   @Override
-  void appendBars(long firstBar, long step) {
-    for (long bar = firstBar; bar <= step; bar++) {
-      prepareRow(bar);
-      selection.selectAll();
-      computeRow(bar, getRow(bar));
-    }
+  void appendBar(long bar) {
+    prepareRow(bar);
+    selection.selectAll();
+    computeRow(bar, getRow(bar));
   }
 
   /** Returns the only ages at which arguments are read, or none for the whole reach. */

@@ -10,12 +10,16 @@ final class FirstReleaseState extends NodeState {
   void reviseBars(long firstBar, long previousStep, long step) {}
 
   @Override
-  void appendBars(long firstBar, long step) {
+  void loadBars(long firstBar, long step) {
     if (firstBar != step) {
       throw new IllegalStateException(
           "first_release missed the steps from %s to %s".formatted(firstBar, step - 1));
     }
-    double[] row = arguments[0].getRow(step);
-    System.arraycopy(row, 0, getRow(step), 0, row.length);
+  }
+
+  @Override
+  void appendBar(long bar) {
+    double[] row = arguments[0].getRow(bar);
+    System.arraycopy(row, 0, getRow(bar), 0, row.length);
   }
 }

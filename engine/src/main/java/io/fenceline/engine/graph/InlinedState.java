@@ -17,7 +17,7 @@ final class InlinedState extends ElementwiseState {
   }
 
   @Override
-  void appendBars(long firstBar, long step) {}
+  void appendBar(long bar) {}
 
   @Override
   double[] readValues(long bar, Selection readerSelection) {

@@ -23,9 +23,6 @@ final class LagState extends NodeState {
   }
 
   @Override
-  void appendBars(long firstBar, long step) {}
-
-  @Override
   double[] getRow(long bar) {
     return bar < context.schedule.getFirstBar()
         ? selection.getNullRow()

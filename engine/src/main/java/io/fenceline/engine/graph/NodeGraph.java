@@ -108,11 +108,25 @@ public final class NodeGraph {
     for (long step = Math.max(lastStep + 1, windowBar - releaseHistory);
         step <= windowBar;
         step++) {
-      for (NodeState state : states) {
-        state.advanceTo(step, windowBar);
-      }
+      runStep(step, windowBar);
     }
     lastStep = windowBar;
+  }
+
+  /**
+   * Each new bar passes through all nodes, so that a row is read while it is still in the cache.
+   */
+  private void runStep(long step, long windowBar) {
+    long firstNewBar = step;
+    for (NodeState state : states) {
+      state.startStep(step, windowBar);
+      firstNewBar = Math.min(firstNewBar, state.getFirstNewBar());
+    }
+    for (long bar = firstNewBar; bar <= step; bar++) {
+      for (NodeState state : states) {
+        state.appendBarIfNew(bar);
+      }
+    }
   }
 
   /** Returns a node's value for each slot at the current window. The row is reused later. */

@@ -9,8 +9,9 @@ import java.util.Arrays;
  * One plan node's values: a row for each bar that is still needed, with an element for each slot,
  * or with one element if the node is global.
  *
- * <p>Invariant: after {@link #advanceTo}, the rows equal what an evaluation from scratch at that
- * step gives, and the changes include each retained cell whose value it altered. Not thread-safe.
+ * <p>Invariant: after {@link #startStep} and {@link #appendBarIfNew} through that step, the rows
+ * equal what an evaluation from scratch at that step gives, and the changes include each retained
+ * cell whose value it altered. Not thread-safe.
  */
 abstract class NodeState {
   final GraphContext context;
@@ -22,6 +23,7 @@ abstract class NodeState {
   private final int history;
   private final long calendarFirstBar;
   private final double[][] rows;
+  private long firstNewBar;
   private long lastBar = Long.MIN_VALUE;
 
   /**
@@ -41,10 +43,11 @@ abstract class NodeState {
     rows = new double[retention + 1][];
   }
 
-  /** Moves to {@code step}, keeping only the bars that windows from {@code windowBar} on need. */
-  final void advanceTo(long step, long windowBar) {
+  /** Revises to {@code step} the bars that windows from {@code windowBar} on need. */
+  final void startStep(long step, long windowBar) {
     long firstBar = Math.max(calendarFirstBar, Math.max(windowBar - history, step - retention));
     barOfFirstRow = step - Math.floorMod(step, rows.length);
+    firstNewBar = Math.max(firstBar, lastBar + 1);
     changes.startStep(step);
     // An argument can change at a step at which this node has no bar to compute.
     invalidateCaches();
@@ -54,8 +57,18 @@ abstract class NodeState {
     if (firstBar <= lastBar) {
       reviseBars(firstBar, lastBar, step);
     }
-    appendBars(Math.max(firstBar, lastBar + 1), step);
+    loadBars(firstNewBar, step);
     lastBar = step;
+  }
+
+  final long getFirstNewBar() {
+    return firstNewBar;
+  }
+
+  final void appendBarIfNew(long bar) {
+    if (bar >= firstNewBar) {
+      appendBar(bar);
+    }
   }
 
   /** Discards or updates what the node derived from cells of its arguments that have changed. */
@@ -64,8 +77,11 @@ abstract class NodeState {
   /** Brings the retained bars [firstBar, previousStep] to their values at {@code step}. */
   abstract void reviseBars(long firstBar, long previousStep, long step);
 
-  /** Computes the new bars [firstBar, step] for all slots. */
-  abstract void appendBars(long firstBar, long step);
+  /** Fills the new bars [firstBar, step] at once, in a node that reads only aggregates. */
+  void loadBars(long firstBar, long step) {}
+
+  /** Computes the next new bar for all slots, after its arguments have. */
+  void appendBar(long bar) {}
 
   /** Extends the rows to the selection's width, with copies of their last, spare slot. */
   void widenRows() {

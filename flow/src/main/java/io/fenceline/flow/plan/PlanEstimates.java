@@ -85,10 +85,15 @@ final class PlanEstimates {
           mixesKeys.get(id)
               ? Math.clamp(retentions[id] + 1L - barsPerWindow, 0, REVISED_BAR_COUNT)
               : 0;
+      // A lookback also reads the bars of a window for which the node needs no value.
+      long readBarCount = Math.min(barsPerWindow - newBarCount, plan.getReach(id));
       long width = plan.getTyping(id).global() && !readsAllKeys ? 1 : keyCount;
       Demand demand = estimateDemand(node, 0);
       double revisedBarNanos = readsMixedKeys ? demand.barNanos : demand.revisedBarNanos;
-      nanos += width * (newBarCount * demand.barNanos + revisedBarCount * revisedBarNanos);
+      nanos +=
+          width
+              * ((newBarCount + readBarCount / 2.0) * demand.barNanos
+                  + revisedBarCount * revisedBarNanos);
     }
     return (long) nanos;
   }
