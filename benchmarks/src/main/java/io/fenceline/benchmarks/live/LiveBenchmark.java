@@ -72,6 +72,9 @@ public final class LiveBenchmark implements Runnable {
   @Option(names = "--replays", description = "The replays at the end. Only the first downloads.")
   private int replayCount = 1;
 
+  @Option(names = "--verified-streams", description = "The most streams to recompute in batch.")
+  private int verifiedStreamCount = Integer.MAX_VALUE;
+
   @Option(names = "--workers", description = "The workers of the temporary cluster.")
   private int workerCount = 2;
 
@@ -221,10 +224,11 @@ public final class LiveBenchmark implements Runnable {
           "REPLAY: %d windows in %.2f s, %.0fx real time%n",
           first.getWindowCount(), seconds, first.getWindowCount() / seconds);
     }
-    streams.parallelStream().forEach(stream -> stream.verifyWindows(Run.Mode.BATCH, snapshotId));
+    List<MeasuredStream> verified = streams.stream().limit(verifiedStreamCount).toList();
+    verified.parallelStream().forEach(stream -> stream.verifyWindows(Run.Mode.BATCH, snapshotId));
     System.out.printf(
         "Verified %d rows, and every window of %d streams against batch%n",
-        sentRowCount, streams.size());
+        sentRowCount, verified.size());
   }
 
   private static long getTime() {

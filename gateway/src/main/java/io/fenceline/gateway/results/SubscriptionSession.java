@@ -6,6 +6,8 @@ import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.client.runs.Run;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.TimeSource;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.runs.WindowResolver;
@@ -14,6 +16,7 @@ import io.fenceline.rpc.gate.GateQuery.RunPage;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.WindowRange;
 import java.io.IOException;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubscriptionSession {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_PAUSE = Duration.ofMillis(250);
   private static final int PAGE_SIZE = 64;
 
   private final GateClient gate;
@@ -127,6 +131,21 @@ final class SubscriptionSession {
       }
       events.flushEvents();
       call.recheckAccess();
+      if (!page.publications().isEmpty()) {
+        pauseBeforeNextPoll();
+      }
+    }
+  }
+
+  /** All streams publish just after an as-of time, so the polls for the next one can wait. */
+  private void pauseBeforeNextPoll() {
+    if (source.run().mode() == RunMode.LIVE
+        && nextWindow < Math.min(endWindow, source.schedule().getLastWindow())) {
+      double remainingNanos =
+          (double) source.schedule().getAsOfTime(nextWindow) - TimeSource.SYSTEM.getWallNanos();
+      if (remainingNanos > 2 * POLL_PAUSE.toNanos()) {
+        Futures.sleep(POLL_PAUSE);
+      }
     }
   }
 

@@ -24,8 +24,8 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ final class WindowReader {
   /** Lets all the subscribers of a stream share one read of each new window. */
   private final AsyncCache<Publication, byte[]> recentBlobs =
       Caffeine.newBuilder()
-          .executor(Thread::startVirtualThread)
+          .executor(Runnable::run)
           .expireAfterWrite(Duration.ofSeconds(2))
           .maximumWeight(MAX_PREFETCH_BYTES)
           .weigher((Publication _, byte[] blob) -> blob.length)
@@ -102,7 +102,10 @@ final class WindowReader {
         for (List<Publication> batch :
             BlobBatches.splitBlobs(pages.next(), publication -> publication.blob().byteCount())) {
           reserveMemory(countBytes(batch), fetches, consumer);
-          fetches.add(startFetch(source.run().flowId(), batch));
+          // The consumer waits for the first fetch anyway, and a live window has no other.
+          Executor executor =
+              fetches.isEmpty() && isShared(batch) ? Runnable::run : Thread::startVirtualThread;
+          fetches.add(startFetch(source.run().flowId(), batch, executor));
         }
       }
       while (!fetches.isEmpty()) {
@@ -144,21 +147,29 @@ final class WindowReader {
     memory.releaseCapacity(fetches.removeFirst().getByteCount());
   }
 
-  private Fetch startFetch(ContentHash flowId, List<Publication> publications) {
-    Publication first = publications.getFirst();
-    Supplier<byte[]> readFirst = () -> publicationReader.readResultBlob(flowId, first);
-    CompletableFuture<List<byte[]>> blobs;
+  private Fetch startFetch(ContentHash flowId, List<Publication> publications, Executor executor) {
     if (publications.size() > 1) {
-      blobs =
-          CompletableFuture.supplyAsync(() -> readBlobs(publications), Thread::startVirtualThread);
-    } else if (first.windows().getWindowCount() == 1
-        && first.blob().byteCount() <= MAX_SHARED_BLOB_BYTES) {
-      blobs = recentBlobs.get(first, _ -> readFirst.get()).thenApply(List::of);
-    } else {
-      blobs =
-          CompletableFuture.supplyAsync(readFirst, Thread::startVirtualThread).thenApply(List::of);
+      return new Fetch(
+          flowId,
+          publications,
+          CompletableFuture.supplyAsync(() -> readBlobs(publications), executor));
     }
-    return new Fetch(flowId, publications, blobs);
+    Publication publication = publications.getFirst();
+    var newBlob = new CompletableFuture<byte[]>();
+    CompletableFuture<byte[]> blob =
+        isShared(publications) ? recentBlobs.asMap().putIfAbsent(publication, newBlob) : null;
+    if (blob == null) {
+      blob =
+          newBlob.completeAsync(
+              () -> publicationReader.readResultBlob(flowId, publication), executor);
+    }
+    return new Fetch(flowId, publications, blob.thenApply(List::of));
+  }
+
+  private static boolean isShared(List<Publication> publications) {
+    return publications.size() == 1
+        && publications.getFirst().windows().getWindowCount() == 1
+        && countBytes(publications) <= MAX_SHARED_BLOB_BYTES;
   }
 
   private List<byte[]> readBlobs(List<Publication> publications) {

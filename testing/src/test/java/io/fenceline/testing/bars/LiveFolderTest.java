@@ -79,6 +79,22 @@ class LiveFolderTest {
   }
 
   @Test
+  void computesALateSubscribersPastStepsWithoutSegments() {
+    appendRows(new RecordBatchBuilder(SCHEMA).addRow("A", 1, 0, 1, false).setLong(0, 5), 1);
+    appendRows(
+        new RecordBatchBuilder(SCHEMA).addRow("A", 1, 0, 3 * SECOND, false).setLong(0, 7), 3);
+
+    assertThat(folder.hasLookback(PLAN, 2)).isTrue();
+    assertThat(folder.hasLookback(compileOutput("last(trades.price)"), 2)).isFalse();
+    LiveBarSource lateSource = folder.subscribe(PLAN, 2, Map.of());
+    lateSource.acceptSteps();
+
+    var follower = new BarFollower(PLAN, lateSource);
+    assertThat(follower.readStep(2)).isEqualTo(Map.of(new Cell("A", 1), 5.0));
+    assertThat(follower.readStep(3)).isEqualTo(Map.of(new Cell("A", 1), 7.0));
+  }
+
+  @Test
   void refusesToReadAStepBeyondTheFrontier() {
     appendRows(new RecordBatchBuilder(SCHEMA).addRow("A", 1, 0, 1, false).setLong(0, 1), 1);
 

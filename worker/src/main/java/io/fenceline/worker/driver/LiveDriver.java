@@ -2,7 +2,6 @@ package io.fenceline.worker.driver;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.Manifest;
@@ -21,15 +20,12 @@ import java.util.concurrent.CompletableFuture;
  */
 public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDriver batchDriver)
     implements Driver {
-  /** A stream subscribes once it is at most this many bars, or one lookback, behind. */
-  private static final int MAX_JOIN_LAG_BARS = 32;
-
   @Override
   public void computeWindows(TaskContext task) {
     Plan plan = task.getPlan();
     TaskOutput output = task.getOutput();
     checkCalendar(task);
-    if (!task.await(liveInputs.hasLookback(plan, output.getNextWindow()))) {
+    if (!task.await(liveInputs.canJoinFromMemory(plan, output.getNextWindow()))) {
       long frontier = catchUp(task);
       if (output.isComplete()) {
         return;
@@ -51,7 +47,7 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
       long frontier = LiveInputs.findFrontier(manifests);
       long lastWindow =
           Math.min(output.getLastWindow(), plan.getSchedule().findLastSealedWindow(frontier));
-      if (!isFarBehind(plan, output.getNextWindow(), lastWindow)) {
+      if (!LiveInputs.isFarBehind(plan, output.getNextWindow(), lastWindow)) {
         return frontier;
       }
       // The producers that are silent now say nothing about the past.
@@ -60,13 +56,6 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
       batchDriver.computeWindowsThrough(task, lastWindow);
       output.commitWindows();
     }
-  }
-
-  private static boolean isFarBehind(Plan plan, long nextWindow, long lastSealedWindow) {
-    Schedule schedule = plan.getSchedule();
-    return lastSealedWindow > nextWindow
-        && schedule.getLastBarOfWindow(lastSealedWindow) - schedule.getLastBarOfWindow(nextWindow)
-            > Math.max(MAX_JOIN_LAG_BARS, plan.getLookbackBars());
   }
 
   /** Keeps the downloads off the folder's thread, where they would delay the other streams. */
@@ -91,7 +80,7 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
   private static void awaitStep(TaskContext task, Subscription subscription, long step) {
     CompletableFuture<InputState> inputState = subscription.awaitStep(step);
     if (!inputState.isDone() || inputState.isCompletedExceptionally()) {
-      task.commitBeforeIdling();
+      task.idleUntil(inputState);
     }
     task.getOutput().setLiveInputs(task.await(inputState));
   }

@@ -4,6 +4,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.DatasetInfo;
@@ -28,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 public final class LiveInputs {
   private static final long SHORT_RETENTION = 4 * Times.MINUTE;
   private static final int RETENTION_CLASS_FACTOR = 8;
+  private static final int MAX_JOIN_LAG_BARS = 32;
 
   /** A worker that loses its streams during a pause gets their standbys soon after it. */
   private static final Executor AFTER_LINGER_TIME =
@@ -73,12 +75,20 @@ public final class LiveInputs {
         manifests.stream().flatMap(manifest -> manifest.silentProducerIds().stream()).toList());
   }
 
-  /** Tells whether a folder holds all the records that the windows from firstWindow on read. */
-  public synchronized CompletableFuture<Boolean> hasLookback(Plan plan, long firstWindow) {
+  /** Tells whether a stream must catch up from bar blocks before it joins a folder. */
+  public static boolean isFarBehind(Plan plan, long nextWindow, long lastSealedWindow) {
+    Schedule schedule = plan.getSchedule();
+    return lastSealedWindow > nextWindow
+        && schedule.getLastBarOfWindow(lastSealedWindow) - schedule.getLastBarOfWindow(nextWindow)
+            > Math.max(MAX_JOIN_LAG_BARS, plan.getLookbackBars());
+  }
+
+  /** Tells whether a folder is close to {@code firstWindow}, and holds its whole lookback. */
+  public synchronized CompletableFuture<Boolean> canJoinFromMemory(Plan plan, long firstWindow) {
     SharedFolder folder = folders.get(createKey(plan, firstWindow));
     return folder == null
         ? CompletableFuture.completedFuture(false)
-        : folder.hasLookback(plan, firstWindow);
+        : folder.canJoinFromMemory(plan, firstWindow);
   }
 
   /** Subscribes {@code plan}. A new folder, if one is needed, starts at the current frontier. */

@@ -76,9 +76,14 @@ final class SharedFolder {
     return folder;
   }
 
-  CompletableFuture<Boolean> hasLookback(Plan plan, long firstWindow) {
+  CompletableFuture<Boolean> canJoinFromMemory(Plan plan, long firstWindow) {
     return CompletableFuture.supplyAsync(
-        () -> !isClosed() && folder.hasLookback(plan, firstWindow), thread);
+        () ->
+            !isClosed()
+                && !LiveInputs.isFarBehind(
+                    plan, firstWindow, plan.getSchedule().findLastSealedWindow(folder.getTime()))
+                && folder.hasLookback(plan, firstWindow),
+        thread);
   }
 
   /** Queues one subscription at a time, so that many of them do not delay an advance. */
@@ -101,7 +106,7 @@ final class SharedFolder {
   long findNextAsOfTime(long time) {
     long nextTime = Long.MAX_VALUE;
     for (Schedule schedule : subscriptions.values()) {
-      long step = Math.max(schedule.getFirstBar(), findLastStep(schedule, time) + 1);
+      long step = LiveFolder.findNextStep(schedule, time);
       if (step <= schedule.getLastBar()) {
         nextTime = Math.min(nextTime, schedule.getBarEnd(step) + schedule.getDelay());
       }

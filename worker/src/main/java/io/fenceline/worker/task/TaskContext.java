@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
  */
 public final class TaskContext {
   private static final long PROGRESS_INTERVAL_NANOS = 200 * Times.MILLISECOND;
+  private static final long MAX_STANDBY_DELAY_NANOS = 200 * Times.MILLISECOND;
 
   private final TaskAttempt attempt;
   private final Plan plan;
@@ -55,6 +56,17 @@ public final class TaskContext {
   public void commitBeforeIdling() {
     output.commitWindows();
     attempt.reportCaughtUp();
+  }
+
+  /** Commits a stream's windows, and sleeps until {@code nextStep} is complete. */
+  public void idleUntil(CompletableFuture<?> nextStep) {
+    commitBeforeIdling();
+    nextStep.whenComplete((_, _) -> LockSupport.unpark(thread));
+    while (!nextStep.isDone()) {
+      parkThread(Long.MAX_VALUE);
+    }
+    attempt.yieldToLeaseHolders(
+        Math.min(MAX_STANDBY_DELAY_NANOS, plan.getSchedule().getBarDuration() / 2));
   }
 
   public <T> T await(CompletableFuture<T> future) {

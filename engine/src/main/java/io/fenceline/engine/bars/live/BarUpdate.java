@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Function;
 
 /**
  * One aggregate's output at one step: the non-null cells of the new bar, and the revised cells of
@@ -11,10 +12,7 @@ import java.util.BitSet;
  */
 final class BarUpdate {
   final long step;
-
-  /** Ascending. */
   final IntArrayList slots;
-
   final DoubleArrayList values;
   final IntArrayList revisedSlots = new IntArrayList();
   final DoubleArrayList revisedValues = new DoubleArrayList();
@@ -28,38 +26,44 @@ final class BarUpdate {
     values = new DoubleArrayList(expectedCellCount);
   }
 
+  /** Adds a cell of the new bar, unless it is null. */
   void addCell(int slot, double value) {
-    slots.add(slot);
-    values.add(value);
+    if (!Double.isNaN(value)) {
+      slots.add(slot);
+      values.add(value);
+    }
   }
 
-  /** Returns the cells and revisions of {@code selection}. */
-  BarUpdate selectKeys(KeySelection selection) {
-    BitSet selectedSlots = selection.slots();
-    if (selectedSlots == null) {
-      return this;
+  /** Returns a function that selects some keys' cells, in time proportional to their number. */
+  Function<KeySelection, BarUpdate> createSelector(int slotCount) {
+    double[] row = new double[slotCount];
+    Arrays.fill(row, Double.NaN);
+    for (int index = 0; index < slots.size(); index++) {
+      row[slots.getInt(index)] = values.getDouble(index);
     }
-    var selected = new BarUpdate(step, selectedSlots.cardinality());
-    selectedSlots.stream()
-        .forEach(slot -> {
-          int index = Arrays.binarySearch(slots.elements(), 0, slots.size(), slot);
-          if (index >= 0) {
-            selected.addCell(slot, values.getDouble(index));
-          }
-        });
-    for (int index = 0; index < revisedSlots.size(); index++) {
-      int slot = revisedSlots.getInt(index);
-      if (selection.contains(slot)) {
-        selected.addRevision(
-            step - revisionAges.getInt(index), slot, revisedValues.getDouble(index));
-      }
-    }
-    return selected;
+    return selection -> selection.slots() == null ? this : selectSlots(selection.slots(), row);
   }
 
   void addRevision(long bar, int slot, double value) {
     revisedSlots.add(slot);
     revisedValues.add(value);
     revisionAges.add((int) (step - bar));
+  }
+
+  private BarUpdate selectSlots(BitSet selectedSlots, double[] row) {
+    var selected = new BarUpdate(step, selectedSlots.cardinality());
+    for (int slot = selectedSlots.nextSetBit(0);
+        slot >= 0;
+        slot = selectedSlots.nextSetBit(slot + 1)) {
+      selected.addCell(slot, row[slot]);
+    }
+    for (int index = 0; index < revisedSlots.size(); index++) {
+      int slot = revisedSlots.getInt(index);
+      if (selectedSlots.get(slot)) {
+        selected.addRevision(
+            step - revisionAges.getInt(index), slot, revisedValues.getDouble(index));
+      }
+    }
+    return selected;
   }
 }

@@ -29,7 +29,6 @@ public final class LiveBarSource implements BarSource {
 
   private final Plan plan;
   private final List<Node.Aggregate> aggregates;
-  private final List<KeySelection> selections;
   private final long firstStep;
   private final Queue<Publication> publications = new ConcurrentLinkedQueue<>();
   private final List<NavigableMap<Long, BarUpdate>> updatesByAggregate = new ArrayList<>();
@@ -41,12 +40,10 @@ public final class LiveBarSource implements BarSource {
 
   private String[] folderStrings = {};
 
-  LiveBarSource(Plan plan, long firstStep, FolderKeys folderKeys) {
+  LiveBarSource(Plan plan, long firstStep) {
     this.plan = plan;
     this.aggregates = plan.getAggregates();
     this.firstStep = firstStep;
-    selections =
-        aggregates.stream().map(each -> folderKeys.selectKeys(each.input().keys())).toList();
     aggregates.forEach(_ -> updatesByAggregate.add(new TreeMap<>()));
   }
 
@@ -55,11 +52,6 @@ public final class LiveBarSource implements BarSource {
     return firstStep;
   }
 
-  KeySelection getSelection(int aggregateIndex) {
-    return selections.get(aggregateIndex);
-  }
-
-  /** Queues an update, which may also have the keys of other subscribers. */
   void publish(Publication publication) {
     publications.add(publication);
   }
@@ -69,7 +61,7 @@ public final class LiveBarSource implements BarSource {
     while (!publications.isEmpty()) {
       Publication next = publications.remove();
       slotsByFolderSlot = IntArrays.grow(slotsByFolderSlot, next.keys.length);
-      BarUpdate update = next.update.selectKeys(getSelection(next.aggregateIndex));
+      BarUpdate update = next.update;
       assignSlots(update.slots, next.keys);
       assignSlots(update.revisedSlots, next.keys);
       folderStrings = next.strings;

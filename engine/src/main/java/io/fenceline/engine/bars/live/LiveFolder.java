@@ -101,7 +101,7 @@ public final class LiveFolder {
    */
   public LiveBarSource subscribe(
       Plan plan, long firstWindow, Map<String, List<SegmentRef>> manifests) {
-    var source = new LiveBarSource(plan, findNextStep(plan.getSchedule(), time), keys);
+    var source = new LiveBarSource(plan, findNextStep(plan.getSchedule(), time));
     findMissingCoverages(plan, firstWindow)
         .forEach((name, coverage) ->
             getDataset(name)

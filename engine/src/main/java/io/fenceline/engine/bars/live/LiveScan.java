@@ -164,10 +164,7 @@ final class LiveScan {
   private BarUpdate takeNewCells(CellRow cells) {
     var update = new BarUpdate(nextStep, foldedSlots.cardinality());
     for (int slot = foldedSlots.nextSetBit(0); slot >= 0; slot = foldedSlots.nextSetBit(slot + 1)) {
-      double value = cells.takeValue(slot);
-      if (!Double.isNaN(value)) {
-        update.addCell(slot, value);
-      }
+      update.addCell(slot, cells.takeValue(slot));
     }
     return update;
   }

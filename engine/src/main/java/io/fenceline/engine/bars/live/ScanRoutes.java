@@ -10,15 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The scans of a {@link LiveFolder}, and the subscribers of their aggregates. Not thread-safe. */
 final class ScanRoutes {
   /** Routes the aggregate {@code scanIndex} of a scan to a subscriber. */
-  private record Route(int scanIndex, LiveBarSource source, int aggregateIndex, int lookbackBars) {
-    KeySelection getSelection() {
-      return source.getSelection(aggregateIndex);
-    }
-  }
+  private record Route(
+      int scanIndex,
+      LiveBarSource source,
+      int aggregateIndex,
+      int lookbackBars,
+      KeySelection selection) {}
 
   private final FolderViews views;
   private final Consumer<List<Runnable>> taskRunner;
@@ -64,7 +66,8 @@ final class ScanRoutes {
       var entry = findScan(aggregate, schedule).orElseThrow();
       int scanIndex = entry.getKey().findAggregate(aggregate, schedule);
       int lookbackBars = InputUsage.findLookbackBars(plan, List.of(aggregates.get(index)));
-      entry.getValue().add(new Route(scanIndex, source, index, lookbackBars));
+      KeySelection selection = views.keys().selectKeys(aggregates.get(index).input().keys());
+      entry.getValue().add(new Route(scanIndex, source, index, lookbackBars, selection));
     }
     updateScans(time);
   }
@@ -97,9 +100,15 @@ final class ScanRoutes {
   }
 
   private void publishStep(LiveScan scan, List<Route> routes) {
-    List<BarUpdate> updates = scan.computeStep();
+    List<Function<KeySelection, BarUpdate>> selectors =
+        scan.computeStep().stream()
+            .map(update -> update.createSelector(publishedKeys.length))
+            .toList();
     for (Route route : routes) {
-      publishUpdate(route.source, route.aggregateIndex, updates.get(route.scanIndex));
+      publishUpdate(
+          route.source,
+          route.aggregateIndex,
+          selectors.get(route.scanIndex).apply(route.selection));
     }
   }
 
@@ -130,7 +139,7 @@ final class ScanRoutes {
         scan.getInputs().forEach(dataset -> dataset.removeReader(scan));
       } else {
         scan.setDemand(
-            routes.stream().map(Route::getSelection).reduce(KeySelection.NONE, KeySelection::union),
+            routes.stream().map(Route::selection).reduce(KeySelection.NONE, KeySelection::union),
             routes.stream().mapToInt(Route::lookbackBars).max().orElse(0),
             time);
       }

@@ -13,10 +13,12 @@ import io.fenceline.rpc.gate.GateCommand.ConfirmWindows;
 import io.fenceline.rpc.gate.InputState;
 import io.fenceline.rpc.gate.OutputPart;
 import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Runs the commit protocol for an attempt's uncommitted parts. Their bytes are kept until the
@@ -52,7 +54,9 @@ final class OutputCommitter {
     var part = new Part(windows, assignment.lease().getBlobId(nextPartNumber++), content, inputs);
     parts.add(part);
     if (!assignment.isPublished()) {
-      stagedParts.add(startStaging(part));
+      // A live stream usually commits its newest part at once, and stages it on the same thread.
+      boolean defersPart = assignment.run().mode() == RunMode.LIVE && !lease.isRevoked();
+      stageParts(parts.size() - (defersPart ? 1 : 0), Thread::startVirtualThread);
     }
   }
 
@@ -70,17 +74,21 @@ final class OutputCommitter {
     return windows.end();
   }
 
-  private CompletableFuture<OutputPart> startStaging(Part part) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          StagedBlob blob = services.blobClient().stage(part.blobId(), part.content());
-          lease.addProgress(blob.byteCount());
-          return new OutputPart(part.windows(), blob, part.inputs());
-        },
-        Thread::startVirtualThread);
+  /** Starts staging those of the first {@code partCount} parts that it has not started. */
+  private void stageParts(int partCount, Executor executor) {
+    for (Part part : parts.subList(stagedParts.size(), partCount)) {
+      stagedParts.add(CompletableFuture.supplyAsync(() -> stagePart(part), executor));
+    }
+  }
+
+  private OutputPart stagePart(Part part) {
+    StagedBlob blob = services.blobClient().stage(part.blobId(), part.content());
+    lease.addProgress(blob.byteCount());
+    return new OutputPart(part.windows(), blob, part.inputs());
   }
 
   private List<WindowRange> publishParts() {
+    stageParts(parts.size(), Runnable::run);
     for (int restageCount = 0; ; restageCount++) {
       List<OutputPart> outputParts = stagedParts.stream().map(Futures::await).toList();
       try {
@@ -92,7 +100,7 @@ final class OutputCommitter {
         }
       }
       stagedParts.clear();
-      parts.forEach(part -> stagedParts.add(startStaging(part)));
+      stageParts(parts.size(), Thread::startVirtualThread);
     }
   }
 

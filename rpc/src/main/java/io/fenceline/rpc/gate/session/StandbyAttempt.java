@@ -8,7 +8,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class StandbyAttempt implements TaskAttempt {
   private final Assignment assignment;
   private final ResultFormat resultFormat;
   private final CompletableFuture<@Nullable Void> revocation = new CompletableFuture<>();
+  private final CountDownLatch promotion = new CountDownLatch(1);
   private final Deque<Part> parts = new ArrayDeque<>();
 
   /**
@@ -63,6 +66,7 @@ final class StandbyAttempt implements TaskAttempt {
       }
       leasedAttempt = attempt;
     }
+    promotion.countDown();
     attempt.onRevoked(this::stop);
     executor.execute(() -> {
       try {
@@ -106,6 +110,15 @@ final class StandbyAttempt implements TaskAttempt {
   public void reportCaughtUp() {
     isCaughtUp = true;
     findLeasedAttempt().ifPresent(TaskAttempt::reportCaughtUp);
+  }
+
+  @Override
+  public void yieldToLeaseHolders(long timeoutNanos) {
+    try {
+      promotion.await(timeoutNanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override

@@ -47,6 +47,9 @@ public interface TaskAttempt {
    */
   void reportCaughtUp();
 
+  /** Blocks a standby until its promotion or the timeout, so that other streams get the CPU. */
+  default void yieldToLeaseHolders(long timeoutNanos) {}
+
   /**
    * Counts work done, such as bytes read and values computed. The scheduler revokes a range task
    * whose count stops for 10 seconds, or grows far more slowly than those of its run's other tasks.
