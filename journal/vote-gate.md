@@ -108,3 +108,10 @@ The recovery test found a real gap: clients learned of new coordinators only whi
 leader, and lost the cluster when the last one that they knew died. Putting the addresses in heartbeat
 replies did not fix the test, because the kill came within one heartbeat interval. `cluster add` now
 also waits two intervals before the new coordinator votes.
+
+## The elapsed clock after a restart
+
+A restarted candidate learned how long it had been down from the replies to its vote requests. Under load,
+`countsLossOfQuorumAsElapsedTime` once showed the 2 s outage missing. Two restarted members can elect one of
+themselves before the survivor's reply arrives, and the first append then sets the survivor's clock back.
+The clock is now part of the reports that a replica must hear before its gate opens.

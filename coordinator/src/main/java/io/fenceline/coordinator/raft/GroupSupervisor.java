@@ -84,6 +84,9 @@ final class GroupSupervisor {
     GroupId groupId = member.getGroupId();
     ReplicaState self = member.getState();
     List<ReplicaState> replicas = listReplicas(groupId, self, Long.MAX_VALUE);
+    for (ReplicaState replica : ReplicaState.findNewest(replicas).filterMembers(replicas)) {
+      member.advanceElapsedTime(replica.elapsedNanos());
+    }
     // Recovering without a member's report costs an election, so slow first replies are awaited.
     if (roundCount > ROUNDS_PER_SECOND
         || replicas.size() >= ReplicaState.findNewest(replicas).members().size()) {

@@ -55,13 +55,7 @@ final class RaftEndpoint {
     }
     return transport
         .send(address, new RaftMessage.RaftCall(groupId, encodeMessage(request), timeoutMillis))
-        .thenApply(response -> {
-          if (request instanceof RequestVoteRequest) {
-            // A restarted candidate learns how much time passed while it was down.
-            replica.advanceElapsedTime(response.elapsedNanos());
-          }
-          return response.decode();
-        });
+        .thenApply(RaftMessage::decode);
   }
 
   /** Handles appends on the calling thread, which keeps their order. Other requests can block. */

@@ -147,7 +147,14 @@ public final class RaftMember {
             || state == State.STATE_CANDIDATE
             || endpoint.hasLeaderContact();
     return new ReplicaState(
-        host.address(), phase, term, lastPosition, listMembers(), isLeader, hasLeader);
+        host.address(),
+        phase,
+        term,
+        lastPosition,
+        listMembers(),
+        isLeader,
+        hasLeader,
+        applier.getReplica().getCurrentTime().elapsedNanos());
   }
 
   /** Returns the answer to {@link LeadershipCheck.GetTerms}. */
@@ -155,6 +162,10 @@ public final class RaftMember {
     return gate.getPhase() == VoteGate.Phase.OPEN
         ? metaStorage.getTerm()
         : LeadershipCheck.UNKNOWN_TERM;
+  }
+
+  void advanceElapsedTime(long elapsedNanos) {
+    applier.getReplica().advanceElapsedTime(elapsedNanos);
   }
 
   void adoptTerm(long term) {

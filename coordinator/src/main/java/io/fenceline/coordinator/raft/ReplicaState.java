@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param members the voters in the last configuration of its log
  * @param hasLeader whether it is, or has recently heard, a leader or a candidate
+ * @param elapsedNanos its elapsed clock, from which a restarted peer learns how long it was down
  */
 public record ReplicaState(
     Address address,
@@ -19,7 +20,8 @@ public record ReplicaState(
     LogPosition lastPosition,
     List<Address> members,
     boolean isLeader,
-    boolean hasLeader) {
+    boolean hasLeader,
+    long elapsedNanos) {
   /** Returns the replica with the most up-to-date log. */
   public static ReplicaState findNewest(List<ReplicaState> replicas) {
     return Collections.max(

@@ -30,7 +30,7 @@ class VoteGateTest {
   @Test
   void staysClosedToDeposedLeader() {
     var deposedLeader =
-        new ReplicaState(MEMBERS.get(1), Phase.OPEN, 1, OLD_LOG, MEMBERS, true, true);
+        new ReplicaState(MEMBERS.get(1), Phase.OPEN, 1, OLD_LOG, MEMBERS, true, true, 0);
 
     updateGate(gate, createReplica(0, OLD_LOG), deposedLeader);
 
@@ -61,10 +61,10 @@ class VoteGateTest {
         IntStream.range(0, 5).mapToObj(port -> new Address("host", port)).toList();
     updateGate(
         gate,
-        new ReplicaState(members.get(0), Phase.CLOSED, 1, OLD_LOG, members, false, false),
-        new ReplicaState(members.get(1), Phase.OPEN, 4, NEW_LOG, members, true, true),
-        new ReplicaState(members.get(2), Phase.OPEN, 4, NEW_LOG, members, false, true),
-        new ReplicaState(members.get(3), Phase.OPEN, 4, NEW_LOG, members, false, true));
+        new ReplicaState(members.get(0), Phase.CLOSED, 1, OLD_LOG, members, false, false, 0),
+        new ReplicaState(members.get(1), Phase.OPEN, 4, NEW_LOG, members, true, true, 0),
+        new ReplicaState(members.get(2), Phase.OPEN, 4, NEW_LOG, members, false, true, 0),
+        new ReplicaState(members.get(3), Phase.OPEN, 4, NEW_LOG, members, false, true, 0));
 
     assertThat(adoptedTerms).containsExactly(5L);
   }
@@ -112,6 +112,6 @@ class VoteGateTest {
 
   private static ReplicaState createReplica(int index, LogPosition position) {
     return new ReplicaState(
-        MEMBERS.get(index), Phase.CLOSED, position.term(), position, MEMBERS, false, false);
+        MEMBERS.get(index), Phase.CLOSED, position.term(), position, MEMBERS, false, false, 0);
   }
 }
