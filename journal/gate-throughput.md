@@ -42,3 +42,62 @@ One coordinator, 8 shards, no roll-ups. Over ten intervals of 2.5 million commit
 at 40 to 46 MB and the CPU time at 97 to 114 µs a commit, without a trend. Latency followed the CPU
 that the run could get: p50 was 23 to 25 ms at 15 and at 25 million on 8 pinned cores, and up to
 125 ms on shared ones. The restart after SIGKILL took 12.4 s.
+
+# Second round
+
+Most of the "not tried" list above. The machine's other cores again had a load average of 35 to 130.
+Three runs of one build gave 143 to 175 µs a commit, so a difference under 15% in a cluster run is
+noise. The changes of 691e8b6 and ce73c3a were timed only together; a share in the second table comes
+from the profile before the change, and is an upper bound of its gain.
+
+| version, 8 shards and 1,000 streams on 8 cores | commits/s | coordinators' CPU, µs a commit |
+|---|---|---|
+| c918ec4 (first round's figures) | 20,600 to 25,000 | 220 to 320 |
+| ce73c3a, five runs | 28,400 to 39,200 | 143 to 188 |
+| with G1, less inlining, uncompressed log tables and a type test for scalars in the codec | 29,900 to 34,600 | 162 to 164 |
+| followers apply every 25 ms (f9c9a5b) | 35,000 to 42,300 | 142 to 162 |
+| one entry in replication instead of two (not kept: it adds latency at low load) | 38,000 to 42,500 | 144 to 158 |
+
+| change | its own effect |
+|---|---|
+| positional codec ([transport](transport.md)) | one thread: decoding a commit 5.8 to 1.4 µs, encoding 3.3 to 2.5 |
+| that codec for values, and a cloned HMAC instead of a new one | one thread: applying 16.4 to 11.5 µs; 17.6 to 11.9 kB allocated |
+| several commands in an entry | JRaft's cost and the fsync are paid once an entry; not timed alone |
+| checkpoints in the write pipeline, and scans that merge its batches | no flush under the lock. The maximum latency, 90 to 400 ms, did not show it on this machine |
+| the last 8 entries cached | 2.7 to 3.3% of a coordinator: JRaft read a whole entry from RocksDB for its term at each append |
+
+Commands are packed at the leader, not in the client. Real commits come from hundreds of workers, each
+with one or two in flight, so a client would have nothing to pack.
+
+## Tried on one thread, and dropped
+
+| change | apply, µs | RocksDB's threads and the collector, µs |
+|---|---|---|
+| none (four runs) | 8.9 to 11.9 | 11.2 to 12.3 |
+| sets of changed runs and flows, instead of keyed write-back records | 10.3 | 10.9 |
+| with batches of 4,096 keys instead of 512 | 13.0 | 7.0 |
+| with 6 MB memtables instead of 24 | 10.3 | 12.9 |
+
+Recycling the log's write-ahead files would cut an fsync from 0.54 to 0.37 ms here. We left it, because
+recovery then has to tell damage from an old file's remains.
+
+## Wrong guesses, and the distance left
+
+- "The codec and the per-entry cost are most of it." Removing most of both gave a third. Of the
+  remaining 55 µs on each replica, decoding and applying take 18, the state's memtable, flushes and
+  compactions 10, the log 7, messages and JRaft 10, and the compiler and collector 7. No function
+  has more than 5%.
+- The 10 µs estimate assumed warm caches. The same commit that takes 11 µs in a loop took 170 µs at 300
+  real runs a second, on a thread that had just woken, in a JVM that was a minute old.
+- "More cores or larger batches will do it." 32 cores, half of them saturated by other work, gave
+  51,700 to 56,800 commits/s. 8,000 streams on 16 cores of their own gave 65,600 to 75,400, still at 148
+  to 164 µs, so little of the cost is per entry.
+
+The next step would be a state layout with one append for a stream's commit instead of two sorted
+inserts, and receipts verified only by the leader. We estimate a quarter for both together.
+
+## Failover
+
+With 1,000 streams saturating 8 cores, the slowest commit around a SIGKILL of the leader took 331 and
+335 ms, so the election was left as it is. Other runs gave 473 and 552 ms, and 1,026 ms with 8,000
+streams in the one client process.

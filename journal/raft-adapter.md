@@ -51,3 +51,26 @@ silence timeout.
 One write took 2.9 to 4.3 ms at the median, and a linearizable read 1.5 to 2.2 ms. From the earlier
 studies' figures, two loopback round trips and one fsync would be about 0.7 ms. A write crosses about
 14 threads, which is the suspected cost; it was not profiled.
+
+## Reads without JRaft's read index
+
+A real run makes about five linearizable reads. JRaft confirmed each group's reads with its own
+heartbeats, through a ring buffer, two thread pools and a timer. Only leaders answer clients here, each
+after applying, so a read needs no commit index: only proof that a quorum was still in the leader's term
+after the read started. `LeadershipCheck` asks each peer for its terms in all groups at once (ce73c3a).
+Leader leases would save the round trip too, but they trust clocks, and our early elections do not wait
+for a lease to end.
+
+Our own regression: with a coordinator down, every read tried to connect to it, which took about a tenth
+of the others' CPU time in the desk benchmark. A failed query now delays the next by 100 ms (1a1f29e).
+
+An idle coordinator still takes 6.9% of a core in its first minute, on saturated cores: the compiler
+1.6, virtual-thread carriers 1.7, messages 1.2, the supervisor 0.8, and no other thread more than 0.3.
+The guess that the cheaper transport would lower it was wrong. It needs timers that stop while nothing
+is leased, which we did not build.
+
+## A log with a hole
+
+`RaftDamageTest` halted its JVM once. RocksDB had opened a truncated manifest as an earlier one, without
+one table but with the later write-ahead file, so entries after the snapshot were missing. It showed
+only when the snapshot was older than that table's end. Each start now counts a group's entries.

@@ -20,3 +20,30 @@ message. Blobs bypass it: a `Payload` travels beside the body, and a store strea
 timeout per call cannot serve both a long poll and a quick failover. Each call therefore has two: its
 own, and one for the peer's silence, tested by a ping on a connection that carries no large blobs.
 Blob calls hedge instead of failing: after a ping is 250 ms late, the next store is tried as well.
+
+## The cost of a small message
+
+At 300 to 600 real runs a second, Jackson took 19% of the coordinators' CPU time (9% frames, 10% log
+and state). A store spent 35% in the virtual-thread scheduler and its futexes: each message woke the
+writer thread, the JDK's master poller, a sub-poller and the reader, and each call woke the timer thread.
+
+| change (691e8b6) | profile of the coordinators, before and after |
+|---|---|
+| positional encoding, derived from the records by reflection | 19% to 12%, frames and state together |
+| a sender writes a lone small frame itself; busy connections get a platform thread | virtual-thread carriers and poller 32% to 5%, but the reader threads now take 28%, with the same handlers and the read confirmations |
+| one timer task for each peer instead of each call | 5% of the commit benchmark's client before |
+
+The two profiles ran at different rates, so they show where time moved rather than a gain for each
+change. With these, [the Raft changes](raft-adapter.md) and new JVM options, 99.96% of the commits of
+[1,000 nodes](scale-out.md) took under 25 ms at 1,000 a second.
+
+**Writing without blocking.** A blocking socket has no "try to write", and a paused peer must not block
+the thread that applies a log. So each frame acknowledges what its sender has read, and a frame is
+written directly only while the unacknowledged bytes fit half the send buffer. A frame within 30 µs of
+the previous write is queued instead, so that a burst still shares system calls.
+
+**Not built:** a selector loop with `SSLEngine`. It would save the `poll` call and one `read` of each
+message, about 4% now, but streamed payloads and the handshake would have to become state machines.
+
+**The price of positions** is that moving a component corrupts stored data silently. `StoredLayoutTest`
+pins each stored record. Enum constants and sealed subtypes kept their names, so they can be reordered.
