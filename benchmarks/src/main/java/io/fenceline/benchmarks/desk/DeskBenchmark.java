@@ -148,7 +148,7 @@ public final class DeskBenchmark implements Callable<Integer> {
       feed.awaitFirstRows(MarketDataset.QUOTES);
       streams =
           MeasuredStream.startStreams(
-              client,
+              config,
               market,
               lags,
               streamCount,

@@ -104,15 +104,16 @@ public final class LiveBenchmark implements Runnable {
   @Override
   public void run() {
     if (configFile != null) {
-      runBenchmark(new FencelineClient(ClientConfig.read(configFile)), null);
+      runBenchmark(ClientConfig.read(configFile), null);
       return;
     }
     try (TestCluster cluster = TestCluster.builder().forBenchmark().workers(workerCount).start()) {
-      runBenchmark(cluster.getClient(), cluster);
+      runBenchmark(ClientConfig.read(cluster.getDirectory().getClientConfigFile()), cluster);
     }
   }
 
-  private void runBenchmark(FencelineClient client, @Nullable TestCluster cluster) {
+  private void runBenchmark(ClientConfig config, @Nullable TestCluster cluster) {
+    var client = new FencelineClient(config);
     var market = new MarketOptions(seed, instrumentCount, eventRate, 0.5, getTime(), Times.HOUR);
     var feed =
         new MarketFeed(client, market, Set.of(MarketDataset.values()), appendLatencies::addSample);
@@ -121,7 +122,7 @@ public final class LiveBenchmark implements Runnable {
       feed.awaitFirstRows(MarketDataset.QUOTES);
       streams.addAll(
           MeasuredStream.startStreams(
-              client,
+              config,
               market,
               lags,
               fullStreamCount + narrowStreamCount,

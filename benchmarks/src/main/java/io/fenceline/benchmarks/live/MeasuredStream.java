@@ -1,5 +1,6 @@
 package io.fenceline.benchmarks.live;
 
+import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.Subscription;
@@ -60,11 +61,11 @@ public final class MeasuredStream {
   }
 
   /**
-   * Starts streams over random keys. {@code keyCounts} maps an index to their number, or to 0 for
-   * all.
+   * Starts streams over random keys, each with a client of its own on a random gateway. {@code
+   * keyCounts} maps an index to their number, or to 0 for all.
    */
   public static List<MeasuredStream> startStreams(
-      FencelineClient client,
+      ClientConfig config,
       MarketOptions market,
       LatencyLog lags,
       int streamCount,
@@ -79,7 +80,7 @@ public final class MeasuredStream {
               .limit(Math.min(keyCounts.applyAsInt(index), market.instrumentCount()))
               .mapToObj(MarketOptions::getSymbol)
               .toList();
-      streams.add(new MeasuredStream(client, index, keys, lags));
+      streams.add(new MeasuredStream(new FencelineClient(config), index, keys, lags));
     }
     return streams;
   }
