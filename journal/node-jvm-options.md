@@ -54,3 +54,77 @@ unsafe for the other roles: see [shared-bar-blocks](shared-bar-blocks.md).
 Under the desk's load, streams waited for the CPU behind batch tasks. Batch threads ran at nice 10 from
 a236770, and at nice 5 from ee161ac, because a starved thread can delay a safepoint for the whole JVM.
 Neither the gain nor that risk was measured by itself.
+
+## A new worker's warm-up
+
+A restarted worker's first run took ten times as long as a warm one. To find out why, one worker with
+TLS was restarted on 8 cores, and ran a daily flow over 3 million rows of 8,000 instruments six times
+without cached bars. We expected class loading and interpretation. Half of its CPU time was C2's.
+
+Each row is one or two restarts; the control is five.
+
+| variant | first run, s | C2, CPU-s | all threads, CPU-s |
+|---|---|---|---|
+| control | 2.7 to 3.0 | 13.0 to 13.6 | 25 to 29 |
+| ahead-of-time cache, trained on all roles in one JVM (99 MB) | 1.8 to 2.3 | 12.6 | 26 to 29 |
+| the same without its method profiles | 2.5 | | 27 |
+| the same with `AOTCompileEagerly` | 3.0 | | 39 |
+| ahead-of-time cache, trained on a worker (55 MB, ef47d3e) | 2.3 | 11.4 | 27 |
+| C1 only | 3.8 | 0 | 19 |
+| the default C1 thresholds | 2.6 | 10.5 | 25 |
+| `Tier3DelayOn=1` | 2.9 | 12.0 | 30 |
+| 8 compiler threads instead of 4 | 2.2 | 14.5 | 28 |
+| and `MaxInlineLevel=9` | 2.3 | 17.1 | 31 |
+| and `InlineSmallCode=1000` | 2.1 | 11.2 | 24 |
+| and `FreqInlineSize=150` | 2.1 | 10.3 | 26 |
+| and the last two (chosen) | 2.0 | 8.0 | 21 |
+| 8 compiler threads and the worker's cache | 2.0 | 12.3 | 24 |
+
+The warm `intraday` job kept its speed: 2.44 times Polars' with the new options and 2.47 with the old,
+and 5.3 and 5.0 with shared bars.
+
+JDK 25's cache holds no compiled methods, so it cannot remove C2's work. Beside the chosen options it
+would save 0.2 to 0.5 s once a process, for 110 CPU-seconds of training after each build. It was
+removed. Nodes no longer inherit the command line's cache either: it saved 0.2 CPU-seconds, and only
+`cluster up` had it. So `cluster up`, `fenceline node` and the benchmarks now start equal JVMs.
+
+A warm run takes 0.17 s, so a first run is still twelve times as slow. Until a JDK caches compiled code,
+the [scheduler](scheduler.md) hides that by keeping runs off cold workers.
+
+## An idle worker
+
+Eight workers with TLS, the serial collector and C1 only ran side by side. CPU is over seconds 20 to 40.
+
+| variant | resident, MiB | of which private | CPU-s to start | idle CPU |
+|---|---|---|---|---|
+| early C1 | 91 | 68 | 2.8 | 0.94% |
+| the default thresholds | 85 | 63 | 2.3 | 0.83% |
+| early C1, native heap trimming, a fixed archive address | 87 | 58 | 2.9 | 0.92% |
+| and the worker's cache | 101 | 54 | 2.7 | 0.46% |
+
+A cache maps and links all its classes at start, so it raises the resident size. Trimming was adopted.
+The fixed address was not, because it only turns private pages into shared ones and gives up address
+randomization. Among 1,000 nodes a worker then took 93 MB instead of 124, and 0.3 to 0.5% instead of
+1.1%. Part of that CPU gain is from idle workers no longer waking for progress reports.
+
+## The servers' collector
+
+A store's memory grew from 386 to 748 MB in 30 minutes with 11 MB live. Its log showed why: the parallel
+collector promoted the blobs in flight at each pause, and collects the old generation only when it is
+full. Its first pauses took 20 ms or more, because it copied the start-up objects again and again.
+
+Pauses in milliseconds (p90, maximum) after second 15 of one `LiveBenchmark` run on 8 cores:
+
+| options | coordinator | store | gateway |
+|---|---|---|---|
+| parallel | 22, 25 | 25, 37 | 42, 46 |
+| G1, 128 MB young, a 10 ms goal | 14, 19 | 10, 36 | 10, 27 |
+| G1, promotion at age 2, and 128, 64 and 256 MB young (35dc976, a later build) | 21, 21 | 9, 13 | 11, 23 |
+
+The gateway's young generation was then raised to 1 GB, because an import keeps 100 MB of arrays alive:
+100 million rows took 68 to 74 CPU-seconds with 256 MB, and 61 to 62 with 1 GB. At 1,000 to 2,000 commits
+a second, coordinators pause for 0.4 to 2.8% of the time and at most 16 ms.
+
+Workers got regions of up to 16 MB. With 1 MB, each bar block was a humongous object and started a
+marking cycle: 16 rounds of the `daily` job had 117 pauses of 1.84 s in all, and then 57 of 1.09 s. Its
+time fell from 370 to 293 ms.
