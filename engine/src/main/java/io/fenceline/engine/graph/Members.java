@@ -28,6 +28,7 @@ final class Members {
   /** The group of each member, and {@link Partition#NO_GROUP} for the other slots. */
   private int[] memberGroups = {};
 
+  /** Alternates with {@link #memberGroups}. */
   private int[] nextMemberGroups = {};
 
   Members(GraphContext context) {
