@@ -4,13 +4,14 @@ import io.fenceline.core.BlobId;
 import io.fenceline.rpc.blob.BlobBatches;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Empties packs by moving their live blobs, to reclaim garbage and to bound the number of files.
@@ -19,6 +20,7 @@ import java.util.function.Predicate;
  * <p>Invariant: a pack is deleted only once it is sealed and holds no indexed record. Thread-safe.
  */
 public final class PackRewriter implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PackRewriter.class);
   private static final long RECLAIM_STEP_BYTE_COUNT = 256 << 20;
   private static final long ARCHIVE_STEP_BYTE_COUNT = 16 << 20;
   private static final long DELETION_STEP_SECONDS = 8;
@@ -102,7 +104,8 @@ public final class PackRewriter implements Closeable {
       index.removePack(pack);
       return movedByteCount;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      LOGGER.warn("Cannot rewrite pack {}: {}", pack.path(), e.toString());
+      return 0;
     }
   }
 
