@@ -1,6 +1,7 @@
 package io.fenceline.core.segment;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -24,6 +25,25 @@ public record SegmentSlice(Segment segment, int[] runBounds, int rowCount) {
 
   public static long countRows(List<SegmentSlice> slices) {
     return slices.stream().mapToLong(SegmentSlice::rowCount).sum();
+  }
+
+  /**
+   * Returns consecutive groups, each of which ends with the slice that gives it {@code rowCount}
+   * rows.
+   */
+  public static List<List<SegmentSlice>> groupSlices(List<SegmentSlice> slices, int rowCount) {
+    List<List<SegmentSlice>> groups = new ArrayList<>();
+    int startIndex = 0;
+    long groupRowCount = 0;
+    for (int index = 0; index < slices.size(); index++) {
+      groupRowCount += slices.get(index).rowCount();
+      if (groupRowCount >= rowCount || index == slices.size() - 1) {
+        groups.add(slices.subList(startIndex, index + 1));
+        startIndex = index + 1;
+        groupRowCount = 0;
+      }
+    }
+    return groups;
   }
 
   private static SegmentSlice scanEventTimes(

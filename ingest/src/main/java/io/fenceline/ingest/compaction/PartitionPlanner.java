@@ -62,16 +62,7 @@ record PartitionPlanner(int maxRowCount) {
 
   /** Adds one partition, or several if equal event times have made it too large. */
   private void addPartitions(List<SegmentSlice> slices, List<List<SegmentSlice>> partitions) {
-    int startIndex = 0;
-    long rowCount = 0;
-    for (int index = 0; index < slices.size(); index++) {
-      rowCount += slices.get(index).rowCount();
-      if (rowCount >= 2L * maxRowCount || index == slices.size() - 1) {
-        partitions.add(slices.subList(startIndex, index + 1));
-        startIndex = index + 1;
-        rowCount = 0;
-      }
-    }
+    partitions.addAll(SegmentSlice.groupSlices(slices, 2 * maxRowCount));
   }
 
   /** Returns the times that divide the {@code rowCount} rows after {@code afterTime} evenly. */

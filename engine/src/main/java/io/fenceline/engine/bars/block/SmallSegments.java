@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars.block;
 
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentSlice;
@@ -21,10 +22,12 @@ final class SmallSegments {
   private static final int MAX_SMALL_ROWS_PER_KEY = 8;
 
   /** Combining copies every column, while a scan reads only those that it needs. */
-  private static final int MAX_SMALL_COLUMN_COUNT = 16;
+  private static final int MAX_SMALL_BYTES_PER_ROW = 40;
 
+  private static final int ALWAYS_SMALL_BYTE_COUNT = 128 << 10;
   private static final int MIN_SEGMENT_COUNT = 16;
   private static final int FAN_IN = 128;
+  private static final int COMBINED_ROW_COUNT = 1 << 19;
 
   /** Visiting every segment for this few keys costs less than combining the rows of all keys. */
   private static final int MAX_NARROW_KEY_COUNT = 512;
@@ -43,23 +46,26 @@ final class SmallSegments {
     result.removeIf(SmallSegments::isSmall);
     for (List<Segment> sameSchema :
         small.stream().collect(Collectors.groupingBy(Segment::getSchema)).values()) {
-      for (List<Segment> group :
-          sameSchema.stream().gather(Gatherers.windowFixed(FAN_IN)).toList()) {
-        List<SegmentSlice> slices = SegmentSlice.selectRows(group, afterTime, throughTime);
-        if (!slices.isEmpty()) {
-          EncodedSegment encoded =
-              SegmentWriter.write(SliceDecoder.decodeSlices(group.getFirst().getSchema(), slices));
-          result.add(Segment.open(encoded.bytes(), encoded.statistics()));
-        }
-      }
+      sameSchema.stream()
+          .gather(Gatherers.windowFixed(FAN_IN))
+          .map(group -> SegmentSlice.selectRows(group, afterTime, throughTime))
+          .flatMap(slices -> SegmentSlice.groupSlices(slices, COMBINED_ROW_COUNT).stream())
+          .forEachOrdered(slices -> result.add(encodeSlices(slices)));
     }
     return result;
+  }
+
+  private static Segment encodeSlices(List<SegmentSlice> slices) {
+    Schema schema = slices.getFirst().segment().getSchema();
+    EncodedSegment encoded = SegmentWriter.write(SliceDecoder.decodeSlices(schema, slices));
+    return Segment.open(encoded.bytes(), encoded.statistics());
   }
 
   private static boolean isSmall(Segment segment) {
     SegmentStatistics statistics = segment.getStatistics();
     return statistics.rowCount() <= MAX_SMALL_ROW_COUNT
         && statistics.rowCount() <= MAX_SMALL_ROWS_PER_KEY * statistics.keyCount()
-        && segment.getSchema().columns().size() <= MAX_SMALL_COLUMN_COUNT;
+        && segment.getMemory().byteSize()
+            <= Math.max(ALWAYS_SMALL_BYTE_COUNT, MAX_SMALL_BYTES_PER_ROW * statistics.rowCount());
   }
 }
