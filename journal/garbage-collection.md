@@ -39,3 +39,9 @@ while commits fell more than a minute behind, and a run of a million was abandon
 
 Three stores held 3.15 million copies in 990 MB after a full collection: 314 bytes a blob. The index is
 ordinary objects in three collections; primitive arrays for each attempt would need about a tenth.
+
+## Retired blobs
+
+On saturated cores, a stream that rebuilt its lookback restarted three times, 6 s apart, because compaction had retired
+the feed batches of its manifest and the stores had deleted them. A blob that was committed now stays readable for 20 s
+after its verdict, which is about 120 MB on each store under the full feed. Orphans have no readers, and get no delay.

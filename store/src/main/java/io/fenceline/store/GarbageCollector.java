@@ -32,6 +32,7 @@ final class GarbageCollector {
   }
 
   void collectGarbage(GroupId groupId) {
+    inventory.deleteRetiredBlobs(groupId);
     collectStagedBlobs(groupId);
     Stream.generate(() -> inventory.pollBlobsDueForRecheck(groupId, BATCH_SIZE))
         .takeWhile(blobIds -> !blobIds.isEmpty())

@@ -7,6 +7,7 @@ import io.fenceline.core.Times;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.transport.Ack;
 import io.fenceline.store.disk.BlobDisk;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +30,10 @@ import java.util.concurrent.atomic.LongAdder;
 final class Inventory {
   private static final long MIN_RECHECK_NANOS = 10 * Times.SECOND;
   private static final long MAX_RECHECK_NANOS = 10 * Times.MINUTE;
+
+  /** Lets a reader finish with a manifest that it loaded just before a compaction. */
+  private static final long RETIREMENT_DELAY_NANOS = 20 * Times.SECOND;
+
   private static final Comparator<BlobId> STAGING_ORDER =
       Comparator.comparingLong(BlobId::fenceToken)
           .thenComparingLong(BlobId::part)
@@ -36,11 +41,14 @@ final class Inventory {
 
   private record Recheck(BlobId blobId, long dueNanos, long ageNanos) {}
 
-  /** {@code rechecks} is confined to the thread that collects the group's garbage. */
+  private record Retirement(BlobId blobId, long dueNanos) {}
+
+  /** The queues are confined to the thread that collects the group's garbage. */
   private record GroupBlobs(
       NavigableMap<BlobId, Integer> stagedByteCounts,
       Set<BlobId> committed,
-      Queue<Recheck> rechecks) {}
+      Queue<Recheck> rechecks,
+      Queue<Retirement> retirements) {}
 
   private final BlobDisk disk;
   private final TimeSource timeSource;
@@ -67,6 +75,15 @@ final class Inventory {
     unmarkStaged(blobId);
     boolean wasCommitted = getGroup(blobId.groupId()).committed().remove(blobId);
     disk.deleteBlob(blobId, !wasCommitted);
+  }
+
+  /** Deletes the blobs that have been known to be retired for long enough. */
+  void deleteRetiredBlobs(GroupId groupId) {
+    Queue<Retirement> retirements = getGroup(groupId).retirements();
+    long nowNanos = timeSource.getMonotonicNanos();
+    while (!retirements.isEmpty() && nowNanos - retirements.element().dueNanos() >= 0) {
+      disk.deleteBlob(retirements.remove().blobId(), false);
+    }
   }
 
   boolean isCommitted(BlobId blobId) {
@@ -106,7 +123,7 @@ final class Inventory {
     return switch (verdict) {
       case PENDING -> false;
       case DEAD -> {
-        deleteBlob(blobId);
+        discardBlob(blobId);
         yield false;
       }
       case COMMITTED, UNKNOWN -> retainBlob(blobId);
@@ -139,6 +156,17 @@ final class Inventory {
     return byteCount != null;
   }
 
+  private void discardBlob(BlobId blobId) {
+    GroupBlobs group = getGroup(blobId.groupId());
+    if (group.committed().remove(blobId)) {
+      group
+          .retirements()
+          .add(new Retirement(blobId, timeSource.getMonotonicNanos() + RETIREMENT_DELAY_NANOS));
+    } else {
+      deleteBlob(blobId);
+    }
+  }
+
   private boolean retainBlob(BlobId blobId) {
     GroupBlobs group = getGroup(blobId.groupId());
     if (group.committed().add(blobId)) {
@@ -155,6 +183,7 @@ final class Inventory {
             new GroupBlobs(
                 new ConcurrentSkipListMap<>(STAGING_ORDER),
                 ConcurrentHashMap.newKeySet(),
-                new PriorityQueue<>(Comparator.comparingLong(Recheck::dueNanos))));
+                new PriorityQueue<>(Comparator.comparingLong(Recheck::dueNanos)),
+                new ArrayDeque<>()));
   }
 }

@@ -66,7 +66,6 @@ public final class BlobDisk implements Closeable {
 
   private BlobDisk(Path path, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
       throws IOException {
-
     this.capacityByteCount = capacityByteCount;
     this.bulkExecutor = bulkExecutor;
     fileStore = Files.getFileStore(path);

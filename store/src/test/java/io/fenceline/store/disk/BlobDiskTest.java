@@ -10,6 +10,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.transport.Payload;
+import io.fenceline.store.ManualTimeSource;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -25,18 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BlobDiskTest {
   @TempDir Path directory;
   private final AtomicLong nowNanos = new AtomicLong();
-  private final TimeSource clock =
-      new TimeSource() {
-        @Override
-        public long getWallNanos() {
-          return nowNanos.get();
-        }
-
-        @Override
-        public long getMonotonicNanos() {
-          return nowNanos.get();
-        }
-      };
+  private final TimeSource clock = new ManualTimeSource(nowNanos);
 
   @Test
   void readsConcurrentWritesAfterRestart() throws IOException {
