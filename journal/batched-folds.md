@@ -50,6 +50,11 @@ dependency, which the JIT does not vectorize, but `p[i + 8] = p[i] + x[i]` it do
 
 `latest` over sparse minute bars went from 269 to 54 MB.
 
+The builder of f3a0bcd kept a position and a value, 16 bytes, for each cell until the scan ended. Eight
+concurrent scans of ten dense aggregates would take 1.3 GB, more than the default heap; I found that by
+reading. Positions are now bits of a bitmap. That halves the memory, and costs 9% on sparse minute bars (0.76
+to 0.83) and up to 4% on `intraday`.
+
 ## What gained nothing
 
 | Attempt | Before | After |

@@ -30,7 +30,7 @@ record Argument(Value value, Position position) {
     if (requireOperand().getType() != ValueType.NUMBER) {
       throw position.createError(
           "Expected a number, but found a string",
-          "Strings can be used in ==, !=, is_null, first, last, latest and by. Compare it, as in sector == \"tech\".");
+          "Strings can be used in ==, !=, is_null, first, last, count, latest, latest_age and by. Compare it, as in sector == \"tech\".");
     }
     return this;
   }

@@ -3,6 +3,8 @@ package io.fenceline.engine.bars.fold;
 import static io.fenceline.engine.bars.fold.BarRange.NEVER;
 
 import io.fenceline.flow.kernel.aggregate.VersionedCells;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /** Orders the changes of a table's irregular rows by cell and step. Not thread-safe. */
@@ -20,11 +22,15 @@ final class ChangeIndex {
   private long[] changeKeys = {};
 
   void indexChanges(RecordTable table) {
-    ensureCapacity(3 * table.irregularCount + 1);
+    changeKeys = LongArrays.grow(changeKeys, 2 * table.irregularCount, 0);
+    reserveChanges(table.irregularCount);
     cells.cellCount = table.cellCount;
     cells.cellStarts = table.cellStarts;
     int keyCount = collectChanges(table);
     sortChanges(table, keyCount);
+    reserveChanges(cells.hiddenRowCount + keyCount);
+    revisionCells = IntArrays.grow(revisionCells, keyCount, 0);
+    revisionSteps = IntArrays.grow(revisionSteps, keyCount, 0);
     addRevisions(table, keyCount);
   }
 
@@ -113,16 +119,12 @@ final class ChangeIndex {
     cells.resultCount = cells.cellCount + revision + 1;
   }
 
-  private void ensureCapacity(int changeCount) {
-    if (changeKeys.length < changeCount) {
-      int capacity = Math.max(changeCount, 2 * changeKeys.length);
-      changeKeys = new long[capacity];
-      revisionCells = new int[capacity];
-      revisionSteps = new int[capacity];
-      cells.changeRows = new int[capacity];
-      cells.changeCells = new int[capacity];
-      cells.changeResults = new int[capacity];
-      cells.changeSigns = new int[capacity];
+  private void reserveChanges(int changeCount) {
+    if (cells.changeRows.length < changeCount) {
+      cells.changeRows = IntArrays.grow(cells.changeRows, changeCount);
+      cells.changeCells = Arrays.copyOf(cells.changeCells, cells.changeRows.length);
+      cells.changeResults = Arrays.copyOf(cells.changeResults, cells.changeRows.length);
+      cells.changeSigns = Arrays.copyOf(cells.changeSigns, cells.changeRows.length);
     }
   }
 }

@@ -17,7 +17,9 @@ import java.util.Arrays;
  * never visible at the same step. The buffers are reused for every load. Not thread-safe.
  */
 public final class RecordTable {
-  /** Bounds the buffers of one key, which take about 50 bytes a row. */
+  /**
+   * Bounds the buffers of one key, which take about 50 bytes a row and 70 more if it is irregular.
+   */
   private static final int MAX_ROW_COUNT = 1 << 24;
 
   private static final int SEARCH_STRIDE = 16;
