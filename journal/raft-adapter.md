@@ -16,7 +16,7 @@ These were chosen from reading JRaft's source, and not measured against its defa
 The first design continued elapsed time from the last applied entry. That is wrong: a new leader
 applies its predecessor's last entries only after the election, which would add the election to every
 lease. Taking the maximum over all entries accumulates drift instead. Now each append carries the
-leader's elapsed clock, and each vote the voter's. Time in which no voter ran is not counted.
+leader's elapsed clock, and each probe's reply the peer's. Time in which no member ran is not counted.
 
 Wall time is the local clock while that is within 250 ms of the coordinators' median. Peers' clocks
 are kept as offsets from the local monotonic clock, so a local jump is ignored at once. A jump on a
