@@ -34,7 +34,12 @@ def convert_to_polars(reader: pa.RecordBatchReader) -> "pl.DataFrame":
     """Convert one batch at a time, so that the next arrives meanwhile."""
     import polars as pl
 
-    frames = [pl.DataFrame(pl.from_arrow(batch, rechunk=False)) for batch in reader]
+    # Polars holds strings as views, which Arrow builds faster than Polars does.
+    schema = pa.schema(
+        field.with_type(pa.string_view()) if field.type == pa.string() else field
+        for field in reader.schema
+    )
+    frames = [pl.DataFrame(pl.from_arrow(batch.cast(schema), rechunk=False)) for batch in reader]
     return pl.concat(frames, rechunk=False) if frames else pl.DataFrame(reader.schema.empty_table())
 
 
