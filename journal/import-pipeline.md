@@ -30,7 +30,7 @@ All timings shared the host with other builds and clusters (load 20 to 60 on 32 
 Wrong guess: `dd` wrote 0.3 GB/s buffered and 1.8 GB/s with `O_DIRECT`, so direct writes in the stores looked like the largest gain. Measured in the store they were slower (193-230 ms against 118-150 ms for 56 blobs). Buffered writes are slow only when this VM touches a page for the first time, which also slows the first import of a benchmark.
 
 ## Distance left
-A warm import of 100M rows takes 18 to 21 s and 105 to 121 CPU seconds, against a budget of 80. The gateway's 80 to 93 are spread thinly: segment writing 30%, spill runs 18%, Parquet keys 12%, gathering partitions 10%. The upload, about 3 s, overlaps with no decoding. Reaching 10 s needs a path that skips the spill for nearly sorted input, and sending the Parquet footer first. Neither was tried.
+A warm import of 100M rows takes 18 to 21 s and 105 to 121 CPU seconds, against a budget of 80. The gateway's 80 to 93 are spread thinly: segment writing 30%, spill runs 18%, Parquet keys 12%, gathering partitions 10%. The upload, about 3 s, overlaps with no decoding. Reaching 10 s needs a path that skips the spill for nearly sorted input, and sending the Parquet footer first. Neither was tried here; [import speed](import-speed.md) continues.
 
 ## Bad input
 - The CSV parser reads an unclosed quote as one field up to the end of the file. In a last string column that dropped the remaining rows silently. The reader appends a marker row and requires it.

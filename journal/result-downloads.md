@@ -39,6 +39,38 @@ windows with the same keys share dictionary entries, and each is encoded once a 
 
 Single downloads ranged from 231 to 601 MB/s, so this does not establish a gain.
 
+## Arrow straight from the windows
+
+A result with a value for each instrument is downloaded inside an interactive run's latency, so the
+second path became worth its price. Each case has 8,000 keys, 500 windows and one output, and is read
+from a raw socket on 8 exclusive vCPUs of a busy host. Medians in ms:
+
+| Case | Release 0.1.0 | Direct buffers (b9fe30d) | Batched fetches (c9dcaa1), two runs |
+| --- | --- | --- | --- |
+| 134 MB, the same keys in every window | 211 | 133 | 167, 167 |
+| 121 MB, 1% of the keys missing at random | 366 | 228 | 231, 231 |
+| A summary in 32 publications | 20.6 | 13.4 | 18.1, 12.0 |
+| The gateway's CPU time for that summary | 24.4 | 22.3 | 9.2, 8.1 |
+
+Arrow's native buffers go to the socket without the library's 8 KiB copies. With constant keys, two
+thirds of the sending thread's time is then the socket write. The rest of the gateway's work is
+receiving and hashing blobs. Only fewer bytes would gain much more: a row has 34 bytes for an 8-byte
+value, but dictionary or run-end encoding would change the column types that users receive.
+
+I expected 4 fetches in flight instead of 16 to bring the first byte sooner. It stayed at 32 to 41 ms,
+and the first case may have become slower. Batching small blobs saves CPU time, but no latency beyond
+the noise: two reads of the gate and the store's read still follow each other.
+
+The conversion to Polars took 150 to 260 ms after the download, mostly in page faults, while Python
+waited for the socket half of the download's time. Converting each batch on arrival gained little,
+because it cost more CPU time. Casting the keys to string views in Arrow halved Python's CPU time.
+
+| MB/s, three medians of 7 | Arrow | Polars | pandas |
+| --- | --- | --- | --- |
+| Release 0.1.0 | 529, 592, 560 | 443, 411, 443 | 443, 513, 496 |
+| Converting on arrival (88922a8), alternating with the release | 904, 681, 751 | 497, 470, 422 | 859, 912, 827 |
+| With string views, later | 673, 601, 619 | 738, 656, 656 | 758, 711, 884 |
+
 ## A tiny run
 
 A submission made five calls in sequence: read the snapshot, read the cluster's load, submit, register
