@@ -86,7 +86,7 @@ final class QuantileState extends DerivedState {
   }
 
   private void replaceRow(double[] sampled, double[] row) {
-    samples.replaceValues(sampled, row, selection);
+    samples.replaceValues(sampled, row);
     System.arraycopy(row, 0, sampled, 0, row.length);
   }
 

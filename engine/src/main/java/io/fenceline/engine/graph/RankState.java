@@ -27,6 +27,11 @@ final class RankState extends GroupedState {
   private long maxRevisedAge;
   private boolean wasLastRevisionDense;
 
+  /**
+   * The number of moves after which a revision was last abandoned. It grows again with each bar.
+   */
+  private long maxMovedCount = Integer.MAX_VALUE;
+
   // For each selected slot: its group, and its positions before and after its move.
   private int[] groups = {};
   private int[] oldPositions = {};
@@ -90,11 +95,13 @@ final class RankState extends GroupedState {
   @Override
   void reviseBar(long bar, SlotSet changedSlots) {
     maxRevisedAge = Math.max(maxRevisedAge, newestBar - bar);
+    maxMovedCount++;
     RankOrder order = ordersByBar.get(bar);
     selection.selectSlots(changedSlots);
     if (order == null
         || changedSlots.isFull()
         || (isGrouped && arguments[1].changes.hasBar(bar))
+        || changedSlots.getCount() > maxMovedCount
         || !reviseOrder(order, bar)) {
       super.reviseBar(bar, changedSlots);
     }
@@ -121,6 +128,7 @@ final class RankState extends GroupedState {
       isResized |= !wasMember || Double.isNaN(values[index]);
       shiftCount += reviseMember(order, index, wasMember, values[index]);
       if (shiftCount > (long) SHIFTS_PER_SORTED_MEMBER * selection.getWidth()) {
+        maxMovedCount = index;
         return false;
       }
     }

@@ -64,7 +64,7 @@ record NodeDemand(
     return switch (call.operator().createKernel(call.options(), TimeSeriesKernel.class)) {
       case ReductionKernel kernel -> estimateReduction(kernel, argumentCount, lookback, retention);
       case QuantileKernel _ -> {
-        double nanos = lookback.scope() == Scope.TIME_OF_DAY ? 20.0 * n : Math.min(15.0 + n, 60);
+        double nanos = lookback.scope() == Scope.TIME_OF_DAY ? 20.0 * n : Math.min(5.0 + n, 100);
         yield new NodeDemand(n + QuantileKernel.getSortedValueCount(n) + 4, 2, nanos);
       }
       case WindowKernel kernel -> {

@@ -5,7 +5,7 @@ import io.fenceline.flow.kernel.Quantile;
 /** A quantile of each key's observations, which the engine keeps as samples from bar to bar. */
 public record QuantileKernel(Quantile quantile) implements TimeSeriesKernel {
   /** Up to this size, vectorized shifts of whole samples are faster than bands. */
-  private static final int MAX_SORTED_SIZE = 32;
+  private static final int MAX_SORTED_SIZE = 64;
 
   /** Returns the samples whose values are the elements of {@code sampledRows}. */
   public QuantileSamples createSamples(double[][] sampledRows) {

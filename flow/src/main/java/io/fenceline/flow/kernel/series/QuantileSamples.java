@@ -1,7 +1,5 @@
 package io.fenceline.flow.kernel.series;
 
-import io.fenceline.flow.kernel.Workspace;
-
 /**
  * What a {@link QuantileKernel} keeps in order to find each key's quantile quickly. The sample of
  * an index is that element of the rows that the samples were created over. The caller reports each
@@ -18,7 +16,7 @@ public interface QuantileSamples {
   void replaceValue(int index, double removed, double added);
 
   /** Equals {@link #replaceValue} for every sample. */
-  default void replaceValues(double[] removed, double[] added, Workspace workspace) {
+  default void replaceValues(double[] removed, double[] added) {
     for (int index = 0; index < removed.length; index++) {
       replaceValue(index, removed[index], added[index]);
     }

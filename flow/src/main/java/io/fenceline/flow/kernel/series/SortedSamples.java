@@ -2,47 +2,52 @@ package io.fenceline.flow.kernel.series;
 
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Quantile;
-import io.fenceline.flow.kernel.Workspace;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
  * Samples of equal capacity, each in ascending order with its nulls last. A row holds one position
- * of every sample, so replacing a value in all of them is vectorized. Not thread-safe.
+ * of every sample, so replacing a value in all of them is vectorized. Values are stored as
+ * ordinals, because the minimum of two integers is one instruction, and that of two doubles six.
+ * Not thread-safe.
  */
 final class SortedSamples implements QuantileSamples {
-  /** It does no harm that a number can equal it, because equal values are interchangeable. */
-  private static final double NULL_VALUE = Double.MAX_VALUE;
+  private static final long NULL_ORDINAL = Long.MAX_VALUE;
 
   private final Quantile quantile;
   private final double[][] unsortedRows;
-  private final double[][] rows;
-  private final double[] sortBuffer;
-  private double[] sizes = {};
+  private final long[][] rows;
+  private final long[] sortBuffer;
+  private int[] sizes = {};
+  private long[] removedOrdinals = {};
+  private long[] carriedOrdinals = {};
 
   SortedSamples(Quantile quantile, double[][] unsortedRows) {
     this.quantile = quantile;
     this.unsortedRows = unsortedRows;
-    rows = new double[unsortedRows.length][0];
-    sortBuffer = new double[unsortedRows.length];
+    rows = new long[unsortedRows.length][0];
+    sortBuffer = new long[unsortedRows.length];
   }
 
   @Override
   public void setWidth(int width) {
     Arrays.setAll(rows, position -> Arrays.copyOf(rows[position], width));
     sizes = Arrays.copyOf(sizes, width);
+    removedOrdinals = new long[width];
+    carriedOrdinals = new long[width];
   }
 
   @Override
   public int getSize(int index) {
-    return (int) sizes[index];
+    return sizes[index];
   }
 
   @Override
   public double computeQuantile(int index) {
-    int size = getSize(index);
+    int size = sizes[index];
     return quantile.interpolateValues(
-        rows[quantile.getLowPosition(size)][index],
-        rows[quantile.getHighPosition(size)][index],
+        toValue(rows[quantile.getLowPosition(size)][index]),
+        toValue(rows[quantile.getHighPosition(size)][index]),
         size);
   }
 
@@ -50,8 +55,8 @@ final class SortedSamples implements QuantileSamples {
   public void loadSample(int index) {
     sizes[index] = 0;
     for (int position = 0; position < rows.length; position++) {
-      sortBuffer[position] = toSortable(unsortedRows[position][index]);
-      sizes[index] += Nulls.countValue(unsortedRows[position][index]);
+      sortBuffer[position] = toOrdinal(unsortedRows[position][index]);
+      sizes[index] += Nulls.countValueAsInt(unsortedRows[position][index]);
     }
     Arrays.sort(sortBuffer);
     for (int position = 0; position < rows.length; position++) {
@@ -61,52 +66,68 @@ final class SortedSamples implements QuantileSamples {
 
   @Override
   public void replaceValue(int index, double removed, double added) {
-    double old = toSortable(removed);
-    double value = toSortable(added);
+    long old = toOrdinal(removed);
+    long ordinal = toOrdinal(added);
     int position = 0;
     while (rows[position][index] < old) {
       position++;
     }
-    for (; position > 0 && rows[position - 1][index] > value; position--) {
+    for (; position > 0 && rows[position - 1][index] > ordinal; position--) {
       rows[position][index] = rows[position - 1][index];
     }
-    for (; position < rows.length - 1 && rows[position + 1][index] < value; position++) {
+    for (; position < rows.length - 1 && rows[position + 1][index] < ordinal; position++) {
       rows[position][index] = rows[position + 1][index];
     }
-    rows[position][index] = value;
-    sizes[index] += Nulls.countValue(added) - Nulls.countValue(removed);
+    rows[position][index] = ordinal;
+    sizes[index] += Nulls.countValueAsInt(added) - Nulls.countValueAsInt(removed);
   }
 
   @Override
-  public void replaceValues(double[] removed, double[] added, Workspace workspace) {
-    double[] old = workspace.allocateRow();
-    double[] carried = workspace.allocateRow();
-    for (int index = 0; index < sizes.length; index++) {
-      old[index] = toSortable(removed[index]);
-      carried[index] = toSortable(added[index]);
-    }
-    for (int index = 0; index < sizes.length; index++) {
-      sizes[index] += Nulls.countValue(added[index]) - Nulls.countValue(removed[index]);
-    }
+  public void replaceValues(double[] removed, double[] added) {
+    convertRow(removed, removedOrdinals, -1);
+    convertRow(added, carriedOrdinals, 1);
     for (int position = 0; position < rows.length - 1; position++) {
-      shiftRow(rows[position], rows[position + 1], old, carried);
+      shiftRow(rows[position], rows[position + 1], removedOrdinals, carriedOrdinals);
     }
-    System.arraycopy(carried, 0, rows[rows.length - 1], 0, sizes.length);
+    System.arraycopy(carriedOrdinals, 0, rows[rows.length - 1], 0, sizes.length);
+  }
+
+  /** Also adds {@code sizeChange} to the size of each sample whose value is not null. */
+  private void convertRow(double[] values, long[] ordinals, int sizeChange) {
+    MemorySegment.ofArray(ordinals).copyFrom(MemorySegment.ofArray(values));
+    for (int index = 0; index < ordinals.length; index++) {
+      sizes[index] += (int) Nulls.getPresenceMask(ordinals[index]) & sizeChange;
+    }
+    for (int index = 0; index < ordinals.length; index++) {
+      ordinals[index] = convertBits(ordinals[index]);
+    }
   }
 
   /** From the old value on, takes the next row's; then keeps the lesser of that and the carried. */
-  private static void shiftRow(double[] row, double[] nextRow, double[] old, double[] carried) {
+  private static void shiftRow(long[] row, long[] nextRow, long[] removed, long[] carried) {
     for (int index = 0; index < row.length; index++) {
-      double value = row[index];
-      double selector = (Math.signum(value - old[index]) + 0.5) * Double.POSITIVE_INFINITY;
-      double remaining = Math.min(nextRow[index], Math.max(value, selector));
-      double inserted = carried[index];
+      // The old value is in the sample, so the minimum or the maximum equals it.
+      long old = removed[index];
+      long remaining = Math.min(row[index], old) + Math.max(nextRow[index], old) - old;
+      long inserted = carried[index];
       row[index] = Math.min(remaining, inserted);
       carried[index] = Math.max(remaining, inserted);
     }
   }
 
-  private static double toSortable(double value) {
-    return Nulls.replaceIfNull(value + 0.0, NULL_VALUE);
+  private static long toOrdinal(double value) {
+    return convertBits(Double.doubleToRawLongBits(value));
+  }
+
+  private static long convertBits(long bits) {
+    return reverseNegatives(Nulls.replaceNullBits(bits, NULL_ORDINAL));
+  }
+
+  private static double toValue(long ordinal) {
+    return Double.longBitsToDouble(reverseNegatives(ordinal)) + 0.0;
+  }
+
+  private static long reverseNegatives(long bits) {
+    return bits ^ ((bits >> (Long.SIZE - 1)) >>> 1);
   }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class QuantileSamplesTest {
   @ParameterizedTest
-  @CsvSource({"5, 0.5", "32, 0.9", "33, 0.5", "60, 0.05", "250, 0", "250, 0.5", "250, 1"})
+  @CsvSource({"5, 0.5", "64, 0.9", "65, 0.5", "90, 0.05", "250, 0", "250, 0.5", "250, 1"})
   void equalsTheQuantileOfTheSortedSample(int sampleSize, double q) {
     var random = new SplittableRandom(sampleSize);
     List<IntToDoubleFunction> series =
