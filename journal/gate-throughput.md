@@ -69,6 +69,11 @@ from the profile before the change, and is an upper bound of its gain.
 Commands are packed at the leader, not in the client. Real commits come from hundreds of workers, each
 with one or two in flight, so a client would have nothing to pack.
 
+One shard then did 24,400 to 31,700 commits/s in three runs, against 19,900 to 20,600 for c918ec4 between
+them. Its apply thread also encoded and sent every reply. Handing batches of more than 64 replies to
+another thread gave 40,300 to 45,100 in two runs, against 35,200 to 37,900 without it between them, on a
+quieter machine.
+
 ## Tried on one thread, and dropped
 
 | change | apply, µs | RocksDB's threads and the collector, µs |

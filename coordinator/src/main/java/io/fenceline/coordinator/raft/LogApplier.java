@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogApplier.class);
   private static final int MAX_BATCH_COMMAND_COUNT = 256;
+  private static final int MAX_DIRECT_REPLY_COUNT = 64;
   private static final int HALT_EXIT_CODE = 70;
 
   /** No client waits for a follower's state, so it collects entries and applies them together. */
@@ -60,6 +61,9 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   private final AtomicLong appliedCommandCount = new AtomicLong();
   private volatile long leaderTerm;
   private volatile boolean isStarted;
+
+  /** Confined to the thread that applies entries. */
+  private CompletableFuture<?> backgroundReplies = CompletableFuture.completedFuture(true);
 
   /** {@code electionListener} gets each term that this replica wins, and calls startLeading. */
   LogApplier(
@@ -230,7 +234,17 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
       replica.finishBatch();
     });
     appliedCommandCount.addAndGet(batch.size());
-    completions.forEach(Runnable::run);
+    sendReplies(completions);
+  }
+
+  /** Keeps the replies in log order. Many are encoded and sent while the next batch is applied. */
+  private void sendReplies(List<Runnable> completions) {
+    Runnable sender = () -> completions.forEach(Runnable::run);
+    if (completions.size() <= MAX_DIRECT_REPLY_COUNT && backgroundReplies.isDone()) {
+      sender.run();
+    } else {
+      backgroundReplies = backgroundReplies.thenRunAsync(sender, Thread::startVirtualThread);
+    }
   }
 
   private void applyCommand(Committed<C> committed, List<Runnable> completions) {
