@@ -1,6 +1,6 @@
 # Joining and taking over a live stream
 
-## No seam
+## First design: the lookback from bar blocks
 
 Streams share a folder, whose time only moves forward, so a new stream cannot rewind it. A stream
 subscribes at the folder's current time, and copies all earlier steps of its lookback from bar blocks.
@@ -13,6 +13,43 @@ handover, and folding a record costs about 500 ns there against 17 ns in a block
 The seam test (`WorkerIT`) failed at its first run, with a window of 5 bars and a lookback of 80. I
 suspected the seam. A brute-force check showed that the batch part was wrong too: stage 2 lost
 revisions when a flow had `first_release` and a window longer than its bar. a9678a5 fixed it.
+
+## Second design: the lookback from the folder
+
+Bar blocks are keyed by a stream's keys, so 25 streams that moved after a fault each merged the same 4,000
+feed batches. The desk's lag p99 was 21 s. The first design's last commit is c918ec4.
+
+Since e2e5b39 the folder keeps every version instead of the newest, for about 1% more rows. That is enough
+to compute any earlier step, first releases included: 15 to 30 ms for 300 keys, and 200 to 300 ms for 8,000.
+Rejected on estimates:
+
+- Keeping each scan's recent steps helps only a stream whose aggregates and keys were already computed.
+- Starting a folder one lookback early helps only its first stream.
+
+A bug that failed every new stream showed what happens under repeated joins. Each stream was a second
+further behind than the last, and reloaded the whole view. So the view keeps 5 s more than it needs, and
+nothing expires for 5 s after a reload. Subscriptions take turns with advances, and a folder outlives its
+last stream, because a paused worker gets standbys soon after it has lost its streams.
+
+## From the as-of time to the subscriber
+
+One stream over 8,000 keys on 8 busy cores at 862135d, traced with timestamps in every process. Median ms:
+
+| seal and poll | close the step | evaluate | stage | commit | read back | encode, send, decode |
+|---|---|---|---|---|---|---|
+| 4 | 9 | 2.5 | 6 | 3.4 | 2.6 | 3 |
+
+With 204 streams no hop dominates. The lag is the CPU time of the burst, about 4 ms a window over all roles.
+3163279 took p50 from 193 to 135 ms and p99 from 284 to 229 ms, in one run each. I measured its four changes
+only together:
+
+- A scan selects each stream's keys. On the streams' threads that was 10% of the workers' CPU time.
+- Standbys evaluate 200 ms late. They were a third of the evaluations.
+- A live window is staged, and read back, without a change of thread.
+- The gateway polls for the next window 250 ms later.
+
+Staging and committing several streams in one request was not built. Stores already share their fsyncs,
+and shards their log entries.
 
 ## Takeover
 

@@ -11,7 +11,6 @@ import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.task.TaskContext;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 
@@ -22,7 +21,7 @@ final class ReadAheadLoader implements SegmentLoader {
   private final TaskContext task;
   private final SegmentCache cache;
   private final List<SegmentRef> segments = new ArrayList<>();
-  private final Iterator<SegmentRef> upcomingSegments;
+  private int upcomingIndex;
   private long unreadByteCount;
 
   /** Expects the segments that the task's remaining windows read, in order of known time. */
@@ -42,19 +41,19 @@ final class ReadAheadLoader implements SegmentLoader {
           .forEach(segments::add);
     }
     segments.sort(Comparator.comparingLong(segment -> segment.statistics().minKnownTime()));
-    upcomingSegments = segments.iterator();
   }
 
-  /** Passes every expected segment through the cache. */
+  /** Caches every expected segment. Small ones go first, because compaction soon retires them. */
   void downloadAll() {
+    segments.sort(Comparator.comparingInt(segment -> segment.blob().byteCount()));
     segments.forEach(this::load);
   }
 
   @Override
   public Segment load(SegmentRef segment) {
     unreadByteCount -= segment.blob().byteCount();
-    while (unreadByteCount < READ_AHEAD_BYTE_COUNT && upcomingSegments.hasNext()) {
-      SegmentRef upcoming = upcomingSegments.next();
+    while (unreadByteCount < READ_AHEAD_BYTE_COUNT && upcomingIndex < segments.size()) {
+      SegmentRef upcoming = segments.get(upcomingIndex++);
       cache.loadAsync(upcoming);
       unreadByteCount += upcoming.blob().byteCount();
     }
