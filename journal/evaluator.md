@@ -93,3 +93,5 @@ evaluator took 1.7 times as long beside it. My first estimate, 0.08 s, counted o
 The slowest remaining cases recompute a whole cross-section for every revised bar (`panel_forecast` over
 250 bars with revisions at 60 different ages), or do O(n) work for a cell (`ts_quantile`, `ts_rank`).
 Not tried: evaluating lagged nodes only when they are read.
+
+[evaluator-desk-flows](evaluator-desk-flows.md) continues from here.
