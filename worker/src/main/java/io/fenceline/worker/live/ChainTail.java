@@ -86,8 +86,10 @@ record ChainTail(CatalogClient catalog, BlobClient blobs, DatasetInfo start, Sha
   /** An idle catalog's frontier lags its clock, so the local clock can shorten the pause. */
   private void pauseAfter(long frontier) {
     long time = Math.max(frontier, TimeSource.SYSTEM.getWallNanos());
-    double pauseNanos = PAUSE_FRACTION * ((double) folder.findNextAsOfTime(frontier) - time);
-    if (pauseNanos >= MIN_PAUSE_NANOS) {
+    long asOfTime = folder.findNextAsOfTime(frontier);
+    double pauseNanos = PAUSE_FRACTION * ((double) asOfTime - time);
+    // Without a subscriber, a pause could exceed many bars of the one that is about to join.
+    if (asOfTime < Long.MAX_VALUE && pauseNanos >= MIN_PAUSE_NANOS) {
       Futures.sleep(Duration.ofNanos(Math.min((long) pauseNanos, MAX_PAUSE_NANOS)));
     }
   }

@@ -210,6 +210,6 @@ final class SharedFolder {
 
   /** Returns the last step whose as-of time is at most {@code time}. */
   private static long findLastStep(Schedule schedule, long time) {
-    return schedule.findBar(Schedule.subtractSaturating(time, schedule.getDelay()) + 1) - 1;
+    return LiveFolder.findNextStep(schedule, time) - 1;
   }
 }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The known versions of one dataset's records that a folder's aggregates can read. Appending to a
- * key and reading its newest rows use only dense arrays, not its {@link KeyPages}. Not thread-safe.
+ * key and reading its newest rows use only dense arrays, not its {@link KeyPages}. Scans may read
+ * it concurrently, but not while it changes.
  */
 final class DatasetView {
   /**

@@ -51,7 +51,7 @@ final class LiveDataset {
 
   /** Rebuilds the view as of {@code time}, so that it also covers {@code required}. Atomic. */
   void extendView(Coverage required, long time, List<SegmentRef> manifest, SegmentLoader loader) {
-    // A view that never had a second subscriber, such as a replay's, needs no margin.
+    // A first subscriber, such as a replay, may stay the only one, so it loads no margin.
     Coverage coverage =
         readers.isEmpty()
             ? required
