@@ -96,7 +96,9 @@ recovery then has to tell damage from an old file's remains.
   real runs a second, on a thread that had just woken, in a JVM that was a minute old.
 - "More cores or larger batches will do it." 32 cores, half of them saturated by other work, gave
   51,700 to 56,800 commits/s. 8,000 streams on 16 cores of their own gave 65,600 to 75,400, still at 148
-  to 164 µs, so little of the cost is per entry.
+  to 164 µs, so little of the cost is per entry. The neighbors matter more: at 0118c5e, two runs in a row on
+  8 cores gave 36,000 and 55,000. With a load average of 23, 2,000 streams on all 32 cores gave 94,000 to
+  98,600, which is 10 to 15% short of the target.
 
 The next step would be a state layout with one append for a stream's commit instead of two sorted
 inserts, and receipts verified only by the leader. We estimate a quarter for both together.
@@ -104,5 +106,5 @@ inserts, and receipts verified only by the leader. We estimate a quarter for bot
 ## Failover
 
 With 1,000 streams saturating 8 cores, the slowest commit around a SIGKILL of the leader took 331 and
-335 ms, so the election was left as it is. Other runs gave 473 and 552 ms, and 1,026 ms with 8,000
+335 ms, so the election was left as it is. Other runs gave 327 to 580 ms, and 1,026 ms with 8,000
 streams in the one client process.
