@@ -37,6 +37,7 @@ final class BlockOwners {
   private final Transport transport;
   private final Supplier<List<NodeStatus>> workers;
   private final Set<NodeId> failedOwners = ConcurrentHashMap.newKeySet();
+  private final Set<NodeId> contactedOwners = ConcurrentHashMap.newKeySet();
   private final LongAdder progressCount = new LongAdder();
 
   BlockOwners(NodeId localId, Transport transport, Supplier<List<NodeStatus>> workers) {
@@ -59,7 +60,9 @@ final class BlockOwners {
     int failedOwnerCount = 0;
     for (NodeInfo owner : owners) {
       if (!isLocal(owner) && !isSuspected(owner)) {
-        var request = new GetBarBlocks(blockIds, null, failedOwnerCount);
+        var request =
+            new GetBarBlocks(
+                blockIds, null, failedOwnerCount, !contactedOwners.contains(owner.nodeId()));
         Optional<List<Payload>> blocks =
             callOwner(owner, () -> transport.call(owner.address(), request).blocks());
         if (blocks.isEmpty()) {
@@ -81,7 +84,7 @@ final class BlockOwners {
     ordered.addAll(suspected);
     for (int index = 0; index < ordered.size() && !isLocal(ordered.get(index)); index++) {
       NodeInfo owner = ordered.get(index);
-      var request = new GetBarBlocks(blockIds, definition, index + suspected.size());
+      var request = new GetBarBlocks(blockIds, definition, index + suspected.size(), false);
       Optional<List<Payload>> blocks = callOwner(owner, () -> pollOwner(owner, request));
       if (blocks.isPresent()) {
         return blocks;
@@ -128,6 +131,8 @@ final class BlockOwners {
         LOGGER.info("Cannot fetch bar blocks from {}: {}", owner.nodeId(), e.getMessage());
       }
       return Optional.empty();
+    } finally {
+      contactedOwners.add(owner.nodeId());
     }
   }
 

@@ -15,11 +15,21 @@ import org.jspecify.annotations.Nullable;
  * @param definition null asks only for cached blocks, because a definition can hold a calendar and
  *     operator jars
  * @param failedOwnerCount the owners that the caller has already given up on
+ * @param isFirstContact whether no earlier call from the caller to this owner has ended
  */
 record GetBarBlocks(
-    List<ContentHash> blockIds, @Nullable GroupDefinition definition, int failedOwnerCount)
+    List<ContentHash> blockIds,
+    @Nullable GroupDefinition definition,
+    int failedOwnerCount,
+    boolean isFirstContact)
     implements Request<GetBarBlocks.Reply> {
   static final Duration POLL_WAIT = Duration.ofSeconds(1);
+
+  /** Covers the TLS handshakes of a new worker with all its peers at once. */
+  private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final long DOWNLOAD_BYTES_PER_MILLI = 80_000;
+  private static final long MAX_DOWNLOAD_MILLIS = 3_000;
 
   /**
    * The blocks, or if their computation is unfinished, a count that grows while the owner works.
@@ -31,16 +41,28 @@ record GetBarBlocks(
       FlowDescriptor flow,
       List<Integer> aggregateIndexes,
       BarBlockGroup.Extent extent,
-      boolean isUrgent) {}
+      boolean isUrgent) {
+    /** Returns the time that another worker would need to download the segments. */
+    Duration estimateDownloadTime() {
+      long byteCount =
+          extent.segments().values().stream()
+              .flatMap(List::stream)
+              .mapToLong(segment -> segment.blob().byteCount())
+              .sum();
+      return Duration.ofMillis(Math.min(MAX_DOWNLOAD_MILLIS, byteCount / DOWNLOAD_BYTES_PER_MILLI));
+    }
+  }
 
   /**
-   * An owner that has accepted a computation is costly to replace, and several silent owners
-   * indicate overload rather than a fault.
+   * An owner that has accepted a computation is costly to replace, and its downloads delay its
+   * pings. Several silent owners indicate overload rather than a fault.
    */
   @Override
   public Duration getSilenceTimeout() {
     return Duration.ofMillis(definition == null ? 250 : 800)
-        .multipliedBy(failedOwnerCount == 0 ? 1 : 4);
+        .multipliedBy(failedOwnerCount == 0 ? 1 : 4)
+        .plus(isFirstContact ? FIRST_CONTACT_TIMEOUT : Duration.ZERO)
+        .plus(definition == null ? Duration.ZERO : definition.estimateDownloadTime());
   }
 
   @Override

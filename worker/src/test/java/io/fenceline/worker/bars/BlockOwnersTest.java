@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
+import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.NodeRole;
@@ -15,6 +16,7 @@ import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.transport.Request;
 import io.fenceline.rpc.transport.Transport;
 import io.fenceline.worker.bars.GetBarBlocks.Reply;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +37,24 @@ class BlockOwnersTest {
   private final List<Integer> askedRanks = new ArrayList<>();
 
   private int cachingRank = -1;
-  private boolean areLookupsLate;
+  private Duration lookupLatency = Duration.ZERO;
+
+  @Test
+  void waitsLongerOnlyForTheFirstReplyOfAnOwner() {
+    lookupLatency = Duration.ofMillis(1_500);
+    cachingRank = 0;
+    BlockOwners owners = createOwners(4, _ -> new Reply(BLOCKS, 0));
+
+    assertThat(fetchBlocks(owners)).contains(BLOCKS);
+    assertThat(askedRanks).isEmpty();
+
+    assertThat(fetchBlocks(owners)).contains(BLOCKS);
+    assertThat(askedRanks).containsExactly(1);
+  }
 
   @Test
   void slowRequesterThatSuspectsEveryOwnerStillAsksTheFirst() {
-    areLookupsLate = true;
+    lookupLatency = Duration.ofMinutes(1);
 
     assertThat(fetchBlocks(createOwners(4, _ -> new Reply(BLOCKS, 0)))).contains(BLOCKS);
     assertThat(askedRanks).containsExactly(0);
@@ -89,7 +104,10 @@ class BlockOwnersTest {
 
   private static Optional<List<Payload>> fetchBlocks(BlockOwners owners) {
     return owners.fetchBlocks(
-        PLACEMENT_KEY, List.of(), new GetBarBlocks.GroupDefinition(null, List.of(), null, false));
+        PLACEMENT_KEY,
+        List.of(),
+        new GetBarBlocks.GroupDefinition(
+            null, List.of(), new BarBlockGroup.Extent(0, 1, 1, Map.of()), false));
   }
 
   private BlockOwners createFailingOwners(int localRank, ErrorCode errorCode) {
@@ -108,7 +126,7 @@ class BlockOwnersTest {
           public <R> CompletableFuture<R> send(Address address, Request<R> request) {
             int rank = RANKED_WORKERS.stream().map(NodeInfo::address).toList().indexOf(address);
             if (((GetBarBlocks) request).definition() == null) {
-              return areLookupsLate
+              return lookupLatency.compareTo(request.getSilenceTimeout()) > 0
                   ? CompletableFuture.failedFuture(
                       new FencelineException(ErrorCode.TIMEOUT, "injected"))
                   : CompletableFuture.completedFuture(
