@@ -71,3 +71,17 @@ target is 50x). Its 8 tasks of 25 windows each folded two lookbacks of 41 s firs
 one that only a live subscription needs. f3f8d02 removed the second, and the cost estimate now counts
 the first. One thread folds 12x real time, so 8 reach 50x only if a recording is longer than about 9
 lookbacks.
+
+With the second folder, a task loads its lookback and folds it once, instead of stepping through it. An
+estimate of 100 ns a record for that setup gives 8 tasks instead of 6. With the gathering loops (f70c773),
+that took 111 windows from 24x to 26x, and a repeat from 36x to 43x, on a busier machine than the next figures.
+
+134 windows replay at 35 to 37x, and at 59 to 62x once the workers have cached the recording and compiled
+the code. The first replay misses the target:
+
+- Each worker downloads, hashes and writes most of the 450 MB recording.
+- Each task loads 41 s for 17 windows, into 330 MB of new memory. That setup is a third of the CPU time,
+  and garbage collection a tenth.
+
+One task for each worker, with the keys divided among its threads, would load the lookback once instead of
+four times. It was not built, because the scheduler counts a task as one core.
