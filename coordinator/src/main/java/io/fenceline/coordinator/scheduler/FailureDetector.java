@@ -16,7 +16,7 @@ import java.util.function.Function;
  */
 final class FailureDetector {
   private static final long RECONNECT_TIMEOUT_NANOS = 100 * Times.MILLISECOND;
-  private static final long STANDBY_TIMEOUT_NANOS = Times.SECOND;
+
   private static final long STALL_TIMEOUT_NANOS = 10 * Times.SECOND;
   private static final long STRAGGLER_MIN_NANOS = 4 * Times.SECOND;
   private static final double STRAGGLER_RATE_RATIO = 20;
@@ -128,7 +128,7 @@ final class FailureDetector {
     // A successor without a standby must rebuild the lookback, which can take longer than a lease.
     if (attempt.run.spec.mode() == RunMode.LIVE
         && attempt.kind == TaskKind.STREAM
-        && attempt.run.standbyReportNanos < nowNanos - STANDBY_TIMEOUT_NANOS) {
+        && attempt.run.standbyReportNanos < nowNanos - reportTimeoutNanos / 2) {
       reportTimeoutNanos = Lease.DURATION.toNanos();
     }
     // A worker needs longer to find a new scheduler.

@@ -17,9 +17,10 @@ final class ReportTiming {
   private static final long MIN_SLACK_NANOS = 200 * Times.MILLISECOND;
 
   private static final double GAP_RATIO = 2.5;
-  private static final double GAP_HALF_LIFE_NANOS = 5e9;
+  private static final double GAP_HALF_LIFE_NANOS = 3e9;
+  private static final double MAX_GAP_NANOS = MAX_TIMEOUT_NANOS / GAP_RATIO;
 
-  private double longestGapNanos = MAX_TIMEOUT_NANOS;
+  private double longestGapNanos = MAX_GAP_NANOS;
 
   /** Many workers report less often, which bounds the scheduler's load. */
   static long computeIntervalNanos(int workerCount) {
@@ -30,7 +31,7 @@ final class ReportTiming {
   }
 
   void resetTimeout() {
-    longestGapNanos = MAX_TIMEOUT_NANOS;
+    longestGapNanos = MAX_GAP_NANOS;
   }
 
   /** Only time that is covered by reports lowers the timeout, so an idle worker keeps its own. */
@@ -38,7 +39,7 @@ final class ReportTiming {
     longestGapNanos =
         Math.max(
             longestGapNanos * Math.pow(0.5, gapNanos / GAP_HALF_LIFE_NANOS),
-            (double) Math.min(gapNanos, MAX_TIMEOUT_NANOS));
+            Math.min((double) gapNanos, MAX_GAP_NANOS));
   }
 
   long computeTimeoutNanos(int workerCount) {
