@@ -10,6 +10,7 @@ import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskOutput;
+import java.util.List;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,7 @@ record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Dr
   void runAttempt(TaskAttempt attempt) {
     try {
       RunSpec run = attempt.getAssignment().run();
-      var task = new TaskContext(attempt, plans.getPlan(run.flow()));
+      var task = new TaskContext(List.of(attempt), plans.getPlan(run.flow()));
       runDriver(drivers.apply(run.mode()), task);
       task.getOutput().commitWindows();
     } catch (RuntimeException | Error e) {

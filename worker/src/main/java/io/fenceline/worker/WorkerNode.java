@@ -6,6 +6,7 @@ import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.gate.WorkerCapacity;
+import io.fenceline.rpc.gate.session.TaskAttempt;
 import io.fenceline.rpc.gate.session.WorkerSession;
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.bars.BarService;
@@ -20,6 +21,7 @@ import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.live.ViewMemory;
 import io.fenceline.worker.task.BatchThreads;
 import io.fenceline.worker.task.BlobResultFormat;
+import io.fenceline.worker.task.GroupCollector;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,6 +48,8 @@ public final class WorkerNode implements AutoCloseable {
   private final ExecutorService streamThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
   private final BarService barService;
+  private final TaskRunner runner;
+  private final GroupCollector groups;
   private final WorkerSession session;
 
   private WorkerNode(NodeContext context, WorkerOptions options) {
@@ -57,7 +61,14 @@ public final class WorkerNode implements AutoCloseable {
     barService = new BarService(context, plans, inputs.segments(), BAR_CACHE_BYTE_COUNT);
     var barLoader = new BarLoader(barService, READ_AHEAD_BYTE_COUNT / options.slotCount());
     long maxViewByteCount = Math.max(diskByteLimit, HEAP_BYTE_COUNT);
-    TaskRunner runner = createRunner(plans, inputs, barLoader, scratchMemory, maxViewByteCount);
+    var batchDriver = new BatchDriver(inputs.manifests(), barLoader);
+    runner = createRunner(plans, inputs, batchDriver, scratchMemory, maxViewByteCount);
+    var groupRunner =
+        new GroupRunner(
+            plans, batchDriver, context.getMetrics().getCounter("grouped_attempt_count"));
+    groups =
+        new GroupCollector(
+            attempts -> taskThreads.execute(() -> groupRunner.runAttempts(attempts)));
     session =
         WorkerSession.start(
             context,
@@ -67,9 +78,7 @@ public final class WorkerNode implements AutoCloseable {
                 Set.of(Plan.KERNEL_VERSION),
                 maxViewByteCount),
             new BlobResultFormat(),
-            attempt ->
-                (attempt.getAssignment().run().isStream() ? streamThreads : taskThreads)
-                    .execute(() -> runner.runAttempt(attempt)));
+            this::startAttempt);
     context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()
@@ -89,6 +98,15 @@ public final class WorkerNode implements AutoCloseable {
     barService.close();
   }
 
+  private void startAttempt(TaskAttempt attempt) {
+    if (attempt.getAssignment().slotTaskCount() > 1) {
+      groups.addAttempt(attempt);
+    } else {
+      (attempt.getAssignment().run().isStream() ? streamThreads : taskThreads)
+          .execute(() -> runner.runAttempt(attempt));
+    }
+  }
+
   private static InputServices createInputServices(
       NodeContext context, ScratchMemory scratchMemory, long diskByteLimit) {
     var catalog = new CatalogClient(context);
@@ -104,10 +122,9 @@ public final class WorkerNode implements AutoCloseable {
   private static TaskRunner createRunner(
       PlanCache plans,
       InputServices inputs,
-      BarLoader barLoader,
+      BatchDriver batchDriver,
       ScratchMemory scratchMemory,
       long maxViewByteCount) {
-    var batchDriver = new BatchDriver(inputs.manifests(), barLoader);
     var replayDriver =
         new ReplayDriver(
             inputs, new ViewMemory(scratchMemory, REPLAY_VIEW_BYTE_COUNT, maxViewByteCount));

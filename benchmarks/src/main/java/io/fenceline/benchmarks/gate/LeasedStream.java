@@ -78,7 +78,8 @@ public record LeasedStream(RunId runId, Lease lease) {
         WindowRange.startingAt(0),
         false,
         0,
-        new byte[0]);
+        new byte[0],
+        null);
   }
 
   private static List<Task> listTasks(NodeContext context, GroupId groupId) {

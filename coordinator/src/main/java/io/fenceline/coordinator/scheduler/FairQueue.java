@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.RunGroup;
 import io.fenceline.rpc.gate.RunSpec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -59,6 +60,14 @@ final class FairQueue {
       owner.slotCount += count;
     }
 
+    List<RunDemand> listRuns(RunGroup group) {
+      return runs.stream().filter(run -> group.equals(run.spec.group())).toList();
+    }
+
+    long getLastArrivalNanos() {
+      return lastArrivalNanos;
+    }
+
     int getOwnerSlotCount() {
       return owner.slotCount;
     }
@@ -102,11 +111,16 @@ final class FairQueue {
     return nowNanos < contendedUntilNanos;
   }
 
-  /** Returns a range run's part of its owner's share of the slots, which is 0 for one of many. */
+  /**
+   * Returns the part of its owner's slots that a range run or its group gets: 0 for one of many.
+   */
   int computeRunShare(RunDemand run, int slotCount, long nowNanos) {
     int ownerShare =
         Math.min(slotCount / competingOwnerCount, computeOwnerLimit(slotCount, nowNanos));
-    return ownerShare / run.burst.owner.bursts.size() / run.burst.runs.size();
+    int groupRunCount = run.spec.group() == null ? 1 : run.spec.group().runCount();
+    return ownerShare
+        / run.burst.owner.bursts.size()
+        / Math.ceilDiv(run.burst.runs.size(), groupRunCount);
   }
 
   Map<String, Integer> countRunsByOwner() {
@@ -123,7 +137,9 @@ final class FairQueue {
     List<Queue<RunDemand>> queues = listBurstQueues();
     for (int taskCount = 0; taskCount < maxTaskCount && !queues.isEmpty(); ) {
       Queue<RunDemand> queue = Collections.min(queues, BURST_ORDER);
-      boolean isPlaced = placeTask.test(queue.element());
+      // Another run of its group can have reserved its last windows.
+      boolean isPlaced =
+          queue.element().countUnreservedWindows() > 0 && placeTask.test(queue.element());
       taskCount += isPlaced ? 1 : 0;
       if (!isPlaced || queue.element().countUnreservedWindows() == 0) {
         queue.remove();

@@ -18,6 +18,7 @@ final class Placement {
   final int attemptIndex;
   final Task.@Nullable Attempt attempt;
   final long startNanos;
+  private final @Nullable SharedSlot sharedSlot;
 
   long lastReportNanos;
   long lastProgressNanos;
@@ -33,20 +34,31 @@ final class Placement {
     windows = task.windows();
     attemptIndex = task.getAttemptIndex();
     attempt = task.attempt();
+    sharedSlot = run.resolveSharedSlot(task, worker);
     lastReportNanos = startNanos;
     lastProgressNanos = startNanos;
   }
 
   /** Starts counting against the worker's capacity and the owner's share. */
   Placement attach() {
+    if (sharedSlot == null || sharedSlot.placementCount++ == 0) {
+      addUsage(1);
+    }
     worker.addPlacement(this);
     run.addPlacement(this);
     return this;
   }
 
   void detach() {
+    if (sharedSlot == null || --sharedSlot.placementCount == 0) {
+      addUsage(-1);
+    }
     worker.removePlacement(this);
     run.removePlacement(this);
+  }
+
+  long getMemoryBytes() {
+    return (sharedSlot == null ? run.spec.flow().cost() : run.getCost()).memoryBytes();
   }
 
   boolean usesSlot() {
@@ -60,7 +72,13 @@ final class Placement {
   Assignment toAssignment() {
     Task.Attempt granted = requireAttempt();
     return new Assignment(
-        granted.lease(), kind, run.spec, granted.windows(), granted.isPublished(), attemptIndex);
+        granted.lease(),
+        kind,
+        run.spec,
+        granted.windows(),
+        granted.isPublished(),
+        attemptIndex,
+        sharedSlot == null ? 1 : sharedSlot.taskCount);
   }
 
   void recordProgress(long newWorkUnitCount, long nowNanos) {
@@ -74,5 +92,10 @@ final class Placement {
   /** Returns the work units per nanosecond up to the last report. */
   double getProgressRate() {
     return (double) workUnitCount / Math.max(1, lastReportNanos - startNanos);
+  }
+
+  private void addUsage(int count) {
+    worker.addUsage(this, count);
+    run.burst.addSlots(usesSlot() ? count : 0);
   }
 }

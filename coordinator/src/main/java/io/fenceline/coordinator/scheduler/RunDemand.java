@@ -1,13 +1,18 @@
 package io.fenceline.coordinator.scheduler;
 
+import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WindowSet;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
+import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,7 @@ final class RunDemand {
   private final Set<Placement> placements = new LinkedHashSet<>();
   private final Set<Placement> reservations = new LinkedHashSet<>();
   private final Deque<Double> completedRates = new ArrayDeque<>();
+  private final Map<WindowRange, SharedSlot> reservedSlots = new HashMap<>();
   private List<WindowRange> pendingWindows = List.of();
   private @Nullable WindowSet unreservedWindows;
   private long unreservedWindowCount;
@@ -63,12 +69,39 @@ final class RunDemand {
     return placements;
   }
 
+  /** Returns the cost of its group, if it has one. */
+  CostEstimate getCost() {
+    return spec.group() == null ? spec.flow().cost() : spec.group().cost();
+  }
+
+  Task createTask(WindowRange windows) {
+    return new Task(Grant.NEW_TASK, spec.runId(), TaskKind.RANGE, windows, null, null);
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  /** Makes the new task over {@code windows} share {@code slot}. */
+  void reserveSharedSlot(WindowRange windows, SharedSlot slot) {
+    reservedSlots.put(windows, slot);
+  }
+
+  /** Returns the slot that was reserved for {@code task}. Its grant ends the reservation. */
+  @Nullable SharedSlot resolveSharedSlot(Task task, WorkerState worker) {
+    SharedSlot slot =
+        task.attempt() == null
+            ? reservedSlots.get(task.windows())
+            : reservedSlots.remove(task.windows());
+    return slot != null && slot.worker.equals(worker) && task.recovery() == null ? slot : null;
+  }
+
   double getWindowNanos() {
-    return Math.max(1, spec.flow().cost().windowNanos()) * costScale;
+    return Math.max(1, getCost().windowNanos()) * costScale;
   }
 
   double getSetupNanos() {
-    return spec.flow().cost().setupNanos() * costScale;
+    return getCost().setupNanos() * costScale;
   }
 
   /**
@@ -80,7 +113,7 @@ final class RunDemand {
 
   void addPlacement(Placement placement) {
     placements.add(placement);
-    burst.addSlots(placement.usesSlot() ? 1 : 0);
+
     if (placement.taskId == Grant.NEW_TASK) {
       reservations.add(placement);
       if (unreservedWindows != null) {
@@ -92,7 +125,7 @@ final class RunDemand {
 
   void removePlacement(Placement placement) {
     placements.remove(placement);
-    burst.addSlots(placement.usesSlot() ? -1 : 0);
+
     if (reservations.remove(placement)) {
       unreservedWindows = null;
     }

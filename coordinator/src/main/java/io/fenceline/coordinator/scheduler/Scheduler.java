@@ -2,12 +2,12 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
-import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.coordinator.gate.WorkProtocol.WatchWork;
 import io.fenceline.coordinator.gate.WorkProtocol.WorkUpdate;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.RunGroup;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
@@ -46,6 +46,7 @@ public final class Scheduler {
   private final WorkerPool workers = new WorkerPool();
   private final Set<NodeId> notifiedWorkerIds = new LinkedHashSet<>();
   private final List<ShardView> shards;
+  private final GroupPlacer groupPlacer = new GroupPlacer(workers, this::getShard);
   private final FailureDetector failureDetector;
   private final StandbyPlanner standbyPlanner;
 
@@ -194,10 +195,10 @@ public final class Scheduler {
             queue.computeRunShare(run, slotCount, nowNanos),
             queue.isContended(nowNanos),
             getShard(run).getGrantNanos());
-    return placeTask(
-        run,
-        new Task(Grant.NEW_TASK, run.spec.runId(), TaskKind.RANGE, windows, null, null),
-        nowNanos);
+    RunGroup group = run.spec.group();
+    return (group != null && groupPlacer.canPlace(run, group))
+        ? groupPlacer.placeTasks(run, group, windows, nowNanos)
+        : placeTask(run, run.createTask(windows), nowNanos);
   }
 
   private boolean placeTask(RunDemand run, Task task, long nowNanos) {

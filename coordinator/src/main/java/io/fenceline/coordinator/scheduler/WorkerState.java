@@ -191,7 +191,7 @@ final class WorkerState {
   }
 
   void addPlacement(Placement placement) {
-    addUsage(placement, 1);
+
     if (placement.kind == TaskKind.STREAM) {
       removeStandby(placement.run.spec.runId());
     }
@@ -209,7 +209,7 @@ final class WorkerState {
   }
 
   void removePlacement(Placement placement) {
-    addUsage(placement, -1);
+
     if (placement.attempt != null) {
       attempts.remove(placement.attempt.lease());
       undeliveredAttempts.remove(placement.attempt.lease());
@@ -257,9 +257,9 @@ final class WorkerState {
     isPresumedFailed = false;
   }
 
-  private void addUsage(Placement placement, int count) {
+  void addUsage(Placement placement, int count) {
     FlowDescriptor flow = placement.run.spec.flow();
-    usedMemoryBytes += count * flow.cost().memoryBytes();
+    usedMemoryBytes += count * placement.getMemoryBytes();
     if (placement.usesSlot()) {
       usedSlotCount += count;
       rollUpCount += placement.kind == TaskKind.ROLL_UP ? count : 0;

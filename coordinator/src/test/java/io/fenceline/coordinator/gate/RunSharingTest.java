@@ -153,7 +153,8 @@ class RunSharingTest {
             new WindowRange(0, 11),
             false,
             0,
-            new byte[0]);
+            new byte[0],
+            null);
     gate.assertRejected(new SubmitRun(other), ErrorCode.ALREADY_EXISTS);
   }
 

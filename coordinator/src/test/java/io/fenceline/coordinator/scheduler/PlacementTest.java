@@ -2,9 +2,11 @@ package io.fenceline.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.CostEstimate;
+import io.fenceline.rpc.gate.RunGroup;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.TaskKind;
@@ -115,6 +117,62 @@ class PlacementTest {
 
     assertThat(coldWorker.warmUpCount).isEqualTo(30);
     assertThat(coldWorker.assignments).hasSize(1);
+  }
+
+  @Test
+  void runsOfGroupShareSlotsAndAreRetriedAlone() {
+    cluster.addWorkers(2, 1);
+    submitGroup(3, 3, 600);
+
+    for (int round = 0; round < 2; round++) {
+      cluster.advanceMillis(500);
+      for (SchedulerFixture.Worker worker : cluster.workers) {
+        assertThat(worker.assignments.values())
+            .extracting(Assignment::slotTaskCount)
+            .containsExactly(3, 3, 3);
+        assertThat(worker.assignments.values().stream().map(Assignment::windows).distinct())
+            .hasSize(1);
+      }
+      cluster.listAssignments().forEach(cluster::finishTask);
+    }
+    cluster.workers.getFirst().isPaused = true;
+    cluster.advanceMillis(2_000);
+
+    assertThat(cluster.listAssignments())
+        .filteredOn(task -> task.attemptIndex() > 0)
+        .extracting(Assignment::slotTaskCount)
+        .containsExactly(1);
+  }
+
+  @Test
+  void incompleteGroupStartsWhenArrivalsStop() {
+    cluster.addWorkers(1, 1);
+    submitGroup(3, 2, 600);
+    assertThat(cluster.listAssignments()).isEmpty();
+
+    cluster.advanceMillis(200);
+
+    assertThat(cluster.listAssignments())
+        .extracting(Assignment::slotTaskCount)
+        .containsExactly(2, 2);
+  }
+
+  @Test
+  void groupThatFitsNoWorkerRunsSeparately() {
+    cluster.addWorkers(1, 1);
+
+    submitGroup(3, 3, SchedulerFixture.WORKER_MEMORY_BYTES + 1);
+
+    assertThat(cluster.listAssignments()).extracting(Assignment::slotTaskCount).containsExactly(1);
+  }
+
+  private void submitGroup(int runCount, int submittedCount, long memoryBytes) {
+    cluster.runGroup =
+        new RunGroup(
+            ContentHash.ZERO, runCount, new CostEstimate(0, Times.MILLISECOND, memoryBytes));
+    for (int index = 0; index < submittedCount; index++) {
+      cluster.submitBatch("alice", 100_000);
+    }
   }
 
   @Test

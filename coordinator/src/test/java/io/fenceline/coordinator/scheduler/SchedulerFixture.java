@@ -12,6 +12,7 @@ import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.GateCommand.SubmitRun;
+import io.fenceline.rpc.gate.RunGroup;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
@@ -75,6 +76,7 @@ final class SchedulerFixture {
       List.of(new GateFixture(GroupId.ofGateShard(0)), new GateFixture(GroupId.ofGateShard(1)));
   final List<Worker> workers = new ArrayList<>();
   Scheduler scheduler;
+  RunGroup runGroup;
   Duration grantLatency = Duration.ZERO;
   private int runCount;
 
@@ -118,7 +120,8 @@ final class SchedulerFixture {
     RunId runId = RunId.derive(shard.group.getGroupId(), flowId, owner, "");
     shard.call(
         new SubmitRun(
-            new RunSpec(runId, owner, flow, flowId, mode, windows, false, 0, new byte[0])));
+            new RunSpec(
+                runId, owner, flow, flowId, mode, windows, false, 0, new byte[0], runGroup)));
     exchangeMessages();
     return runId;
   }

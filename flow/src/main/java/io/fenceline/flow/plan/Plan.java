@@ -27,7 +27,7 @@ public final class Plan {
 
   private final Header header;
   private final List<Node> nodes;
-  private final List<Typing> typings;
+  private final List<Term> terms;
   private final List<Output> outputs;
   private final OptionalInt filter;
   private final int[] reaches;
@@ -37,7 +37,7 @@ public final class Plan {
       Header header, List<Term> terms, List<Node> nodes, List<Output> outputs, OptionalInt filter) {
     this.header = header;
     this.nodes = List.copyOf(nodes);
-    this.typings = terms.stream().map(Term::getTyping).toList();
+    this.terms = List.copyOf(terms);
     this.outputs = List.copyOf(outputs);
     this.filter = filter;
     this.reaches = terms.stream().mapToInt(term -> Math.toIntExact(term.getReach())).toArray();
@@ -52,7 +52,7 @@ public final class Plan {
   private Plan(Header header, Plan other) {
     this.header = header;
     this.nodes = other.nodes;
-    this.typings = other.typings;
+    this.terms = other.terms;
     this.outputs = other.outputs;
     this.filter = other.filter;
     this.reaches = other.reaches;
@@ -99,7 +99,11 @@ public final class Plan {
   }
 
   public Typing getTyping(int nodeId) {
-    return typings.get(nodeId);
+    return terms.get(nodeId).getTyping();
+  }
+
+  Term getTerm(int nodeId) {
+    return terms.get(nodeId);
   }
 
   /** Returns an upper bound, in bars, of the age at which the node reads its arguments. */

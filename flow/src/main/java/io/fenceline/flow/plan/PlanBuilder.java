@@ -87,8 +87,9 @@ public final class PlanBuilder {
     return inputIds.computeIfAbsent(input.name(), _ -> CanonicalHasher.hashInput(input));
   }
 
-  public void addOutput(String name, Term term) {
+  public Output addOutput(String name, Term term) {
     outputs.add(new Output(name, addNodes(term)));
+    return outputs.getLast();
   }
 
   public void setFilter(Term term) {

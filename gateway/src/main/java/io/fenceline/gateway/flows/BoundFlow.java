@@ -37,6 +37,15 @@ public record BoundFlow(
   }
 
   public FlowDescriptor createDescriptor(RunMode mode) {
+    return new FlowDescriptor(
+        plan.getFlowId(),
+        definition.encode(),
+        Plan.KERNEL_VERSION,
+        computeInputKey(),
+        estimateCost(mode));
+  }
+
+  public CostEstimate estimateCost(RunMode mode) {
 
     Schedule schedule = plan.getSchedule();
     long evaluationNanos = plan.estimateWindowCost(keyCount);
@@ -55,11 +64,8 @@ public record BoundFlow(
                 * plan.getLookbackBars()
                 * schedule.getBarDuration()
                 / schedule.getWindowDuration());
-    var cost =
-        new CostEstimate(
-            setupNanos, evaluationNanos + scanNanos, plan.estimateMemoryBytes(keyCount));
-    return new FlowDescriptor(
-        plan.getFlowId(), definition.encode(), Plan.KERNEL_VERSION, computeInputKey(), cost);
+    return new CostEstimate(
+        setupNanos, evaluationNanos + scanNanos, plan.estimateMemoryBytes(keyCount));
   }
 
   private long estimateRecordsPerWindow(DatasetStatistics statistics) {

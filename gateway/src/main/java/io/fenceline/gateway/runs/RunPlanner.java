@@ -96,7 +96,7 @@ final class RunPlanner {
             ? cluster.catalog().call(new CatalogQuery.ListDatasets())
             : snapshot.datasets();
     String idempotencyKey = IdempotencyKeys.getOrGenerate(request.idempotencyKey());
-    var specs = new ArrayList<RunSpec>();
+    var runs = new ArrayList<SweepGrouper.PlannedRun>();
     List<Map<String, Double>> combinations = expandGrid(request.params(), grid);
     for (Map<String, Double> params : combinations) {
       BoundFlow flow =
@@ -105,14 +105,15 @@ final class RunPlanner {
       RunId runId =
           cluster
               .gate()
-              .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + specs.size());
-      specs.add(createSpec(runId, owner, flow, snapshot, request));
+              .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + runs.size());
+      RunSpec spec = createSpec(runId, owner, flow, snapshot, request);
+      runs.add(new SweepGrouper.PlannedRun(spec, flow));
       checkArgument(
-          (long) specs.getLast().flow().definition().length * combinations.size()
+          (long) spec.flow().definition().length * combinations.size()
               <= MAX_SWEEP_DEFINITION_BYTES,
           "The sweep's flow definitions exceed " + MAX_SWEEP_DEFINITION_BYTES + " bytes; split it");
     }
-    return specs;
+    return SweepGrouper.assignGroups(runs);
   }
 
   private RunSpec createSpec(
@@ -154,7 +155,8 @@ final class RunPlanner {
         windows,
         request.recompute(),
         Objects.requireNonNullElse(request.speed(), 0.0),
-        VersionedRecords.encode(RunMetadata.of(flow, requestHash)));
+        VersionedRecords.encode(RunMetadata.of(flow, requestHash)),
+        null);
   }
 
   /** Plans a batch run that recomputes those of {@code windows} that {@code run} has finished. */
@@ -183,7 +185,8 @@ final class RunPlanner {
         finishedWindows,
         true,
         0,
-        original.metadata());
+        original.metadata(),
+        null);
   }
 
   /** Sealing a live dataset leaves its frontier as it is; sealing any other could move it. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaySpeed the multiple of real time at which a replay runs; 0 is flat out
  * @param metadata opaque to the gate, and returned with every status; at most {@link
  *     #MAX_OPAQUE_BYTE_COUNT} bytes together with the flow's definition
+ * @param group null for a run that is evaluated alone
  */
 public record RunSpec(
     RunId runId,
@@ -22,8 +23,14 @@ public record RunSpec(
     WindowRange windows,
     boolean recompute,
     double replaySpeed,
-    byte[] metadata) {
+    byte[] metadata,
+    @Nullable RunGroup group) {
   public static final int MAX_OPAQUE_BYTE_COUNT = 4 << 20;
+
+  public RunSpec withGroup(@Nullable RunGroup newGroup) {
+    return new RunSpec(
+        runId, owner, flow, snapshotId, mode, windows, recompute, replaySpeed, metadata, newGroup);
+  }
 
   /** Returns whether a clock paces the run, so that it is one long task that takes no slot. */
   public boolean isStream() {

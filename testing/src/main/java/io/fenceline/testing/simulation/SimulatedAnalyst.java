@@ -104,7 +104,8 @@ final class SimulatedAnalyst {
         windows,
         recompute,
         replaySpeed,
-        new byte[0]);
+        new byte[0],
+        null);
   }
 
   private void startRun(RunSpec spec, RunRequest<RunStatus> request) {

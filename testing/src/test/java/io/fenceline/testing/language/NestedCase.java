@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /** A random flow of directly nested operators, over {@link RandomBars}. */
@@ -22,12 +23,16 @@ record NestedCase(String text, Plan plan, RandomBars bars, long[] windows) {
   private static final int[] MAX_KEY_COUNTS = {4, 40, 300, 300, 300, 1500};
 
   static NestedCase generate(long seed) {
+    return generate(seed, UnaryOperator.identity());
+  }
+
+  static NestedCase generate(long seed, UnaryOperator<String> flowEditor) {
     var random = new SplittableRandom(seed);
     var catalog =
         new TestCatalog(
             new DataGenerator(random, Precision.FULL).generateCatalog(List.of("SPY")).datasets(),
             Map.of("TEST", generateCalendar(random)));
-    String text = FlowGenerator.generateNestedFlow(random, catalog);
+    String text = flowEditor.apply(FlowGenerator.generateNestedFlow(random, catalog));
     Plan plan = catalog.compileFlow(text);
     int keyCount = 1 + random.nextInt(MAX_KEY_COUNTS[random.nextInt(MAX_KEY_COUNTS.length)]);
     // An evaluator must also be able to skip windows.

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -71,6 +72,37 @@ class WorkerIT {
     } finally {
       cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
       cluster.startAllNodes();
+    }
+  }
+
+  @Test
+  void runsOfSweepShareEvaluationAndEqualSeparateRuns() {
+    String flow =
+        """
+        flow sweep
+        input ticks
+        bar 1s
+        param n = 1
+        param m = 1
+        let signal = cs_rank(ts_sum(last(ticks.price), n, min_count = 1))
+        output smoothed = lag(first_release(ts_mean(signal, m)), 1)
+        filter signal > m / 10
+        """;
+    client.sealSnapshot(List.of(), null);
+
+    List<Run> runs =
+        client.submitSweep(
+            RunRequest.builder(flow).build(),
+            Map.of("n", List.of(3.0, 40.0), "m", List.of(2.0, 4.0, 7.0)));
+
+    runs.forEach(run -> client.awaitRun(run.runId(), _ -> {}).checkNotFailed());
+    assertThat(sumMetric("grouped_attempt_count")).isPositive();
+    for (Run run : runs) {
+      assertRecomputationMatches(
+          client.getRun(run.runId()),
+          RunRequest.builder(flow)
+              .setParam("n", run.params().get("n"))
+              .setParam("m", run.params().get("m")));
     }
   }
 

@@ -2,12 +2,12 @@ package io.fenceline.worker.driver;
 
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.Evaluator;
+import io.fenceline.flow.plan.MergedPlan;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.bars.BarLoader;
-import io.fenceline.worker.bars.BarLoader.LoadedBars;
 import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.task.TaskContext;
-import io.fenceline.worker.task.TaskOutput;
+import io.fenceline.worker.task.WindowSink;
 import java.util.List;
 import java.util.Map;
 
@@ -19,16 +19,23 @@ public record BatchDriver(ManifestCache manifests, BarLoader barLoader) implemen
   }
 
   void computeWindowsThrough(TaskContext task, long lastWindow) {
+    evaluateFlows(task, MergedPlan.of(task.getPlan()), task.getOutput(), lastWindow);
+  }
+
+  /**
+   * Evaluates {@code flows}, whose merged plan is that of {@code task}, through {@code lastWindow}.
+   */
+  public void evaluateFlows(
+      TaskContext task, MergedPlan flows, WindowSink output, long lastWindow) {
     Plan plan = task.getPlan();
-    TaskOutput output = task.getOutput();
     Map<String, List<SegmentRef>> segments =
         manifests.getSegments(plan, plan.getSchedule().getAsOfTime(lastWindow));
     while (output.getNextWindow() <= lastWindow) {
       long firstWindow = output.getNextWindow();
-      LoadedBars bars = barLoader.loadBars(task, segments, firstWindow, lastWindow);
-      try (var evaluator = new Evaluator(plan, bars.source())) {
+      BarLoader.LoadedBars bars = barLoader.loadBars(task, segments, firstWindow, lastWindow);
+      try (var evaluator = new Evaluator(flows, bars.source())) {
         for (long window = firstWindow; window <= bars.lastWindow(); window++) {
-          output.appendWindow(evaluator.evaluateWindow(window));
+          output.appendResults(evaluator.evaluateFlows(window));
         }
       }
       if (bars.lastWindow() < lastWindow) {

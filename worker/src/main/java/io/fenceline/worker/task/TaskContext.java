@@ -6,6 +6,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.session.TaskAttempt;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -18,13 +19,16 @@ public final class TaskContext {
   private static final long PROGRESS_INTERVAL_NANOS = 200 * Times.MILLISECOND;
   private static final long MAX_STANDBY_DELAY_NANOS = 200 * Times.MILLISECOND;
 
+  private final List<TaskAttempt> attempts;
   private final TaskAttempt attempt;
   private final Plan plan;
   private final TaskOutput output;
   private final Thread thread = Thread.currentThread();
 
-  public TaskContext(TaskAttempt attempt, Plan plan) {
-    this.attempt = attempt;
+  /** Stands for the first of {@code attempts}. The others share its work, and so its progress. */
+  public TaskContext(List<TaskAttempt> attempts, Plan plan) {
+    this.attempts = attempts;
+    attempt = attempts.getFirst();
     this.plan = plan;
     output = new TaskOutput(attempt);
     attempt.onRevoked(() -> LockSupport.unpark(thread));
@@ -49,7 +53,7 @@ public final class TaskContext {
   }
 
   public void addProgress(long byteCount) {
-    attempt.addProgress(byteCount);
+    attempts.forEach(each -> each.addProgress(byteCount));
   }
 
   /** Commits a stream's windows, and tells the gate that it waits only for its next as-of time. */
@@ -82,7 +86,7 @@ public final class TaskContext {
     while (!future.isDone()) {
       long startProgress = sharedProgress.getAsLong();
       parkThread(PROGRESS_INTERVAL_NANOS);
-      attempt.addProgress(sharedProgress.getAsLong() - startProgress);
+      addProgress(sharedProgress.getAsLong() - startProgress);
     }
     return Futures.await(future);
   }

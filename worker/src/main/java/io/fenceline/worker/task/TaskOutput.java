@@ -8,6 +8,7 @@ import io.fenceline.core.result.WindowResult;
 import io.fenceline.rpc.gate.InputState;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.gate.session.TaskAttempt;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A finished part is always offered, even after a revocation: the gate alone decides what is
  * published. Not thread-safe.
  */
-public final class TaskOutput {
+public final class TaskOutput implements WindowSink {
   private static final int MAX_PART_BYTE_COUNT = 4 << 20;
   private static final long MAX_PART_NANOS = 500 * Times.MILLISECOND;
 
@@ -32,7 +33,7 @@ public final class TaskOutput {
     nextWindow = attempt.getAssignment().windows().start();
   }
 
-  /** Returns the first window that has not been appended. */
+  @Override
   public long getNextWindow() {
     return nextWindow;
   }
@@ -78,7 +79,12 @@ public final class TaskOutput {
     checkNotRevoked();
   }
 
-  /** Blocks until every appended window is published or verified. */
+  @Override
+  public void appendResults(List<WindowResult> results) {
+    appendWindow(results.getFirst());
+  }
+
+  @Override
   public void commitWindows() {
     stagePart();
     hasFailed = true;

@@ -52,7 +52,7 @@ final class StandbyStreams {
                   var windows = new WindowRange(status.cursor(), primary.windows().end());
                   var assignment =
                       new Assignment(
-                          primary.lease(), TaskKind.STREAM, primary.run(), windows, false, 0);
+                          primary.lease(), TaskKind.STREAM, primary.run(), windows, false, 0, 1);
                   var standby = new StandbyAttempt(assignment, services.resultFormat());
                   executor.accept(standby);
                   return standby;

@@ -85,7 +85,7 @@ class StandbyAttemptTest {
   }
 
   private static Assignment createAssignment(long start) {
-    return new Assignment(null, TaskKind.STREAM, null, WindowRange.startingAt(start), false, 0);
+    return new Assignment(null, TaskKind.STREAM, null, WindowRange.startingAt(start), false, 0, 1);
   }
 
   /** A format with one byte for each window. */
