@@ -68,3 +68,67 @@ also warmed up 30 s longer.
 Skipping the keys that a narrow stream does not select took the median lag of 1,000 streams from 382 to
 276 ms, and p99 from 599 to 542 ms. The machines were two thirds idle: all 1,000 windows close in the
 same instant and queue through staging and commit together.
+
+## Faults at 3,100 runs/s
+
+With the cheaper commit path of 9b71f87, 1,000 nodes held 4,000 runs/s. So the faults were injected at
+3,100 runs/s, before and after the fixes below.
+
+| fault | seconds below 90% at 9b71f87 | at efc02b3 |
+|---|---|---|
+| pause 320 workers for 25 s | at most 1 | 2 |
+| cut off a coordinator's, a store and a worker machine for 25 s | 2 | 3, and 5 when they return |
+| destroy the scheduler's machine and one with 5 stores | 10 | 2 |
+| the repair that follows | 1 | 26, in a period of 55 s |
+
+- **A new scheduler took every worker for cold,** and slow start then chose 16 that really were. A poll
+  now carries the worker's count of ended attempts (f400d1f).
+- **The earlier fix for retired segments did not work,** and our reading was wrong: the failures began
+  before any store was destroyed. A new worker asked all 30 stores in turn, twice, which took 10 to 15 s.
+  The checker's load compacts twice a second, so the reloaded manifest was outdated too. Three clients
+  never got a result. A reader now asks the blob's group as soon as one holder lacks it (a06eb6c). The
+  second run had no violation and no failed run.
+- **Repair competes with the peak.** It made 753,000 copies in 100 s, and the rate fell to 56% in its
+  worst second. After a further store machine was destroyed, the stores' CPU rose by half and their pauses
+  from 50 to 240 ms, and the workers' CPU by 80%; coordinators changed little. Our guess is that pauses
+  above the 120 ms ping limit make workers stage extra copies. Only the copies are paced, not the check of
+  all blobs, whose set of pending ids is probably what the collector copies. Neither was tried.
+
+## Cold runs over 3 billion rows, again
+
+Faster failure detection brought back the first failure of this entry. Under a cold run's downloads,
+pings take 400 ms and more. A machine needs 3.8 GB on average and receives about 280 MB/s, and the
+busiest owns 5.3 GB, so the network allows about 19 s.
+
+| change | cold run, s | GB received by a machine |
+|---|---|---|
+| f400d1f | failed at its deadline, after 78 false revocations | |
+| a suspected owner goes last, but is still asked (bcee1bd) | 43 | |
+| the scheduler keeps an idle worker's timeout, and scans retries first (fa101eb) | 44, with 1 revocation | about 8.5 |
+| 2 s more for an owner's first reply | 56, 34, 42 | 6.5 to 10 |
+| and more for a group with much to download (412bdcc) | 26 | 4.9 |
+| and 80 MB of downloads at once instead of 256 (not kept) | 28 | 3.9 |
+
+We blamed the handshakes twice, but the larger cause was the 800 ms timeout of owners that were
+downloading. The last row removes the hedged duplicates, and leaves the network idle instead.
+
+Warm runs took 15 to 18 s while the segment cache, an eighth of the free disk, was smaller than a
+worker's share. With a third for a host's only worker (ab8d53c) they take 2 s.
+
+## 1,000 streams
+
+With all 1,000 subscribers on one gateway, lag p99 was 376 to 414 ms in three runs, while the machines
+were three quarters idle. The gateway's machine had about 6,000 TCP timeouts since its start, so we infer
+that the burst of each second overflowed the tunnel and paid TCP's minimum of 200 ms. A 20 ms pause goal
+changed little (376 and 414 ms, on different machines). With a client for each stream, spread over 5
+gateways, no machine had more than 1 timeout in a minute. That build also did less work for each stream.
+
+That run printed a median of 23 to 29 ms, which is below the sum of its round trips. The coordinators'
+clocks were up to 77 ms ahead of the client's, as the HTTP `Date` header showed. The published figures add
+those 77 ms. The offsets of the earlier runs are unknown.
+
+## Saturated throughput
+
+`DeskThroughputBenchmark` keeps one run in progress for each vCPU. From 32 to 256 vCPUs the rate for each
+vCPU fell by 6%, and the machines were 82 to 90% busy. On the larger clusters the third interval was 1 to
+15% slower than the first, for a cause that we did not look for.
