@@ -99,11 +99,15 @@ final class FairQueue {
   }
 
   /**
-   * Returns the most slots that one owner may use. Under contention, a quarter stays free for
-   * arrivals.
+   * Returns the most slots that the owner of {@code run} may use. Under contention, a quarter stays
+   * free for arrivals. A sweep gets fewer, because busy slots also slow each other's memory
+   * accesses.
    */
-  int computeOwnerLimit(int slotCount, long nowNanos) {
-    return isContended(nowNanos) ? slotCount - slotCount / 4 : slotCount;
+  int computeOwnerLimit(RunDemand run, int slotCount, long nowNanos) {
+    if (!isContended(nowNanos)) {
+      return slotCount;
+    }
+    return run.spec.group() == null ? slotCount - slotCount / 4 : Math.ceilDiv(slotCount, 3);
   }
 
   /** Returns whether owners have recently competed for slots. */
@@ -116,7 +120,7 @@ final class FairQueue {
    */
   int computeRunShare(RunDemand run, int slotCount, long nowNanos) {
     int ownerShare =
-        Math.min(slotCount / competingOwnerCount, computeOwnerLimit(slotCount, nowNanos));
+        Math.min(slotCount / competingOwnerCount, computeOwnerLimit(run, slotCount, nowNanos));
     int groupRunCount = run.spec.group() == null ? 1 : run.spec.group().runCount();
     return ownerShare
         / run.burst.owner.bursts.size()

@@ -186,7 +186,7 @@ public final class Scheduler {
 
   private boolean placeNewTask(RunDemand run, int slotCount, long nowNanos) {
     if (!getShard(run).isReachable()
-        || run.burst.getOwnerSlotCount() >= queue.computeOwnerLimit(slotCount, nowNanos)) {
+        || run.burst.getOwnerSlotCount() >= queue.computeOwnerLimit(run, slotCount, nowNanos)) {
       return false;
     }
     WindowRange windows =

@@ -145,6 +145,16 @@ class PlacementTest {
   }
 
   @Test
+  void groupsTakeThirdOfSlotsWhileUsersCompete() {
+    cluster.addWorkers(6, 1);
+    cluster.submitBatch("bob", 1);
+
+    submitGroup(3, 3, 0);
+
+    assertThat(cluster.scheduler.getLoad().busySlotCount()).isEqualTo(1 + 2);
+  }
+
+  @Test
   void incompleteGroupStartsWhenArrivalsStop() {
     cluster.addWorkers(1, 1);
     submitGroup(3, 2, 600);
