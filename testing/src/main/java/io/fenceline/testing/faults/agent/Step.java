@@ -41,6 +41,11 @@ public enum Step {
     return Stream.of(values()).filter(step -> step.name().startsWith(role.name())).toList();
   }
 
+  /** Tells whether the workload often takes tens of seconds to reach this step again. */
+  public boolean isRare() {
+    return this == COORDINATOR_ROLL_UP || this == COORDINATOR_COMPACTION;
+  }
+
   public String formatName(boolean isAfter) {
     return name() + (isAfter ? " exit" : " entry");
   }

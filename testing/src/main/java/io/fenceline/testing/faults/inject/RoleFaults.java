@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 /** Injects one fault at a time into the nodes of a role, and ends it. Not thread-safe. */
 final class RoleFaults {
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration RARE_STEP_TIMEOUT = Duration.ofSeconds(30);
 
   /** A fault that took effect. {@code step} is empty unless it occurred at a {@link Step}. */
   record Fault(FaultKind kind, NodeProcess node, String step) {}
@@ -150,7 +151,9 @@ final class RoleFaults {
   private Optional<NodeProcess> awaitBreakpoint(Breakpoint breakpoint) throws IOException {
     Path marker = Path.of(breakpoint.markerFile());
     setConditions(nodes, new NodeConditions(0, Disk.HEALTHY, breakpoint, false));
-    FaultCluster.waitUntil(() -> Files.isSymbolicLink(marker), STEP_TIMEOUT);
+    FaultCluster.waitUntil(
+        () -> Files.isSymbolicLink(marker),
+        breakpoint.step().isRare() ? RARE_STEP_TIMEOUT : STEP_TIMEOUT);
     return breakpoint.claimMarker("timeout")
         ? Optional.empty()
         : Optional.of(cluster.getCluster().getNode(Files.readSymbolicLink(marker).toString()));
