@@ -35,6 +35,9 @@ final class WindowOracle {
             windowEnd - flow.lookback() * flow.getBarNanos(),
             windowEnd,
             windowEnd + flow.getDelayNanos())) {
+      if (!flow.readsKey(version.key())) {
+        continue;
+      }
       totals.merge(version.key(), version.value(), Long::sum);
       if (version.eventTime() > windowEnd - flow.getBarNanos()) {
         counts.merge(version.key(), 1.0, Double::sum);

@@ -1,9 +1,24 @@
 package io.fenceline.testing.faults.history;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** The parameters of the workload's flow. Its values are small integers, so sums are exact. */
-public record FlowSpec(String dataset, long barMillis, long delayMillis, int lookback, int offset) {
+/**
+ * The parameters of the workload's flow. Its values are small integers, so sums are exact.
+ *
+ * @param keys the keys that the flow reads; empty for all keys
+ */
+public record FlowSpec(
+    String dataset, long barMillis, long delayMillis, int lookback, int offset, List<String> keys) {
+  /** Creates a flow over all keys. */
+  public FlowSpec(String dataset, long barMillis, long delayMillis, int lookback, int offset) {
+    this(dataset, barMillis, delayMillis, lookback, offset, List.of());
+  }
+
+  public boolean readsKey(String key) {
+    return keys.isEmpty() || keys.contains(key);
+  }
+
   public long getBarNanos() {
     return TimeUnit.MILLISECONDS.toNanos(barMillis);
   }
@@ -18,9 +33,11 @@ public record FlowSpec(String dataset, long barMillis, long delayMillis, int loo
   }
 
   public String formatSource() {
+    String keyClause =
+        keys.isEmpty() ? "" : " keys [\"%s\"]".formatted(String.join("\", \"", keys));
     return """
     flow fault_load_%d
-    input "%s" as d
+    input "%s" as d%s
     bar %dms
     delay %dms
     output total = ts_sum(sum(d.value), %d, min_count = 1)
@@ -28,6 +45,6 @@ public record FlowSpec(String dataset, long barMillis, long delayMillis, int loo
     output last_value = last(d.value)
     output excess = total - cs_max(total) + %d
     """
-        .formatted(offset, dataset, barMillis, delayMillis, lookback, offset);
+        .formatted(offset, dataset, keyClause, barMillis, delayMillis, lookback, offset);
   }
 }

@@ -220,7 +220,9 @@ public final class LoadRecorder {
     return List.of(
         new FlowSpec(dataset.name(), 200, 0, 50, 0),
         new FlowSpec(dataset.name(), 200, 300, 3, 1),
-        new FlowSpec(dataset.name(), 1_000, 0, 30, 2));
+        new FlowSpec(dataset.name(), 1_000, 0, 30, 2),
+        // On one worker, its stream shares a scan with that of the first flow.
+        new FlowSpec(dataset.name(), 200, 0, 80, 3, List.of("B", "E")));
   }
 
   private static void joinThread(Thread thread) {
