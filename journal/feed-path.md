@@ -66,3 +66,7 @@ Most of the gain is the [transport's](transport.md) and the log's. The profiles 
 | A batch every 40 ms, aligned so that one commits just before each second (267b250) | 1.84 instead of 2.28 cores, but acknowledgement p50 37.6 instead of 24.3 ms, and no better window lag. One pair of runs on 8 reserved vCPUs. Removed |
 | No token check at the stores for feed batches, whose commit checks the token anyway | About 0.3 cores by the profile. Not built: it is documented that a stale producer gets no receipt |
 | Fixed-width columns instead of CBOR integers | 0.04 cores by the profile, for a second public format. Not built |
+| Generating 100 ms ahead, so that the generator's caches stay warm | At most 0.1 cores, none of them the cluster's. Not built |
+
+## Thirty minutes
+On 5046d24, on shared cores, a store held 52 to 60 files from minute 2, where it had reached 387 without [archives](store-layout.md), and took 236 to 269 MB. Its memory had not been a leak: the parallel collector kept promoted blobs until its heap was full, and G1 frees them. A coordinator's files rose from 31 to 53 with the first snapshots, and then stayed at 53 to 57, because a small state store is compacted after each checkpoint. Replay and batch confirmed all 1,849 windows; [late rows](late-rows.md) explains why batch had failed.

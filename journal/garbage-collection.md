@@ -35,9 +35,34 @@ double; against the last one, which is the fair comparison, p99 is 1.6 to 3.8 ti
 Two further runs on unpinned cores were starved: 100,000 blobs took 206 s to stage and 34 s to reclaim
 while commits fell more than a minute behind, and a run of a million was abandoned.
 
+## Pacing
+
+The benchmark now commits 21,000 windows flat out before its baseline, so that the baselines before and after agree.
+Verdicts are limited to 40,000 a second. A committed blob is asked about whenever its age has doubled, from a queue
+instead of a scan of all blobs each second. Only orphans make a pack with little garbage worth rewriting.
+
+With large orphans the cost is the device's: this file system discards freed blocks, at about 1 ms a MB, and three stores
+share one disk. Packs are therefore truncated in pieces, at the lowest rate that meets a deadline. The runs had 8 reserved
+vCPUs, but shared the disk with other work.
+
+| Orphans | Deletion | 99% reclaimed | Commit p99 ms: before | reclaiming | after |
+|---|---|---|---|---|---|
+| 1,000,000 of 1 kB | whole packs, 512 MiB/s | 32.8 s | 22.7 | 28.0 | 18.4 |
+| the same | 1 MiB pieces, within 35 s | 38.1 s | 19.1 | 25.6 | 17.2 |
+| the same | the same | 38.6 s | 9.6 | 20.2 | 10.4 |
+| 20.5 GB on disk | whole packs, 512 MiB/s | 14.1 s | 9.7 | 29.8 | 10.0 |
+| the same | 512 KiB pieces, within 48 s | 47.7 s | 14.8 | 32.4 | 6.5 |
+| the same | 1 MiB pieces, within 35 s | 34.6 s | 11.7 | 29.3 | 9.7 |
+| the same | the same | 34.7 s | 15.8 | 15.9 | 14.1 |
+
+Slower deletion took the median while reclaiming from 7.9 ms to between 4.7 and 6.4, but I was wrong that it would
+decide the p99. In the run with p99 15.9 ms, a separate process timed small fsyncs, and only 11 exceeded 8 ms while the
+stores reclaimed. Other users of the disk may therefore explain the worse runs, but that is not established. With a
+million orphans, the three stores' young collections of 5 to 14 ms cover 1% of the time, which is enough to move a p99.
+
 ## Heap
 
-Three stores held 3.15 million copies in 990 MB after a full collection: 314 bytes a blob. The index is
+Three stores held 3.15 million copies in 990 MB after a full collection: 314 bytes a blob, and 276 with a list instead of a set for each pack. The index is
 ordinary objects in three collections; primitive arrays for each attempt would need about a tenth.
 
 ## Retired blobs

@@ -76,7 +76,7 @@ With a file for each large blob, 30 minutes of feed left 387 files, and a day wo
 |---|---|
 | larger segments | a reader downloads whole segments |
 | append large blobs to shared packs at once | half of them die within a minute, and their space needs a rewrite or hole punching, which Java lacks |
-| move the survivors to 2 GiB packs later | chosen: the same format and the same code as reclaiming. It writes the recording once more, for 0.004 cores a store |
+| move the survivors to 2 GiB packs later | chosen: the same format and the same code as reclaiming. It writes every surviving blob once more, for 0.005 cores a store under the feed and 8% of a store's CPU time under the desk's load |
 
 ## Repair
 
