@@ -42,7 +42,47 @@ scans locally on threads of its own. In 4 minutes on four saturated 8-core machi
 and 4 paused, no stream stopped and the greatest lag was 6.8 s. The hardware and the length differ from the
 full run's, so this does not measure the change's own gain.
 
-## What is left
+## The tail under faults
 
-- Every worker with a stream or a standby folds the whole feed.
-- Flows share bars but no later node, so each run of a sweep computes `cs_rank(ret)` again.
+One fault a minute touches more than 1% of the runs unless it is over in under a second, so p99 is set by
+detection and by what a restarted worker does. The runs below used `--trades 50000000` for 80 to 170 s. Each
+also contains others' gains in stage 2, the live folder and the transport, so no row isolates one change.
+
+| commit | machine | per-instrument runs | interactive p50, p99 | sweeps | lag p99 |
+|---|---|---|---|---|---|
+| 789a365 | about 25 of 32 cores free | 5% | 0.24, 1.58 s | 13 s | 940 ms |
+| d52c574 | about 19 free | 10% | 0.56, 3.52 s | 40, 8 s | 256 ms |
+| e97c627, with a 30 ms pause target | about 17 free | 10% | 1.31, 5.32 s | 108, 44 s | 7.0 s |
+| 88922a8, three runs | idle | 10% | 0.25-0.29, 2.08-2.52 s | 16-23 s | 156-290 ms |
+| 6d18545: [merged sweeps](sweep-groups.md) | partly shared | 5% | 0.16, 0.72 s | 3-4 s | 1.4 s |
+
+In the third and the last row a worker failed in the same second as the scheduler's coordinator. A new
+scheduler waits 3 s for a worker that it has never heard from.
+
+- **Report timeouts** (eb3b551). A paused worker lost its leases after 0.33 to 0.5 s instead of 1.5 s. My first
+  version lowered the timeout with wall time, so an idle worker earned the minimum without evidence: a cold
+  run over 3 billion rows lost 55 healthy leases and failed. Only time covered by reports lowers it now.
+  On an overloaded machine a few healthy leases are still revoked each minute, at the cost of a short task.
+- **The revocation budget** (dc4f287). It was spent once a tick, not once a worker, so the last leases of one
+  paused worker waited 2.0 s.
+- **Cold workers.** A restarted worker is several times slower for 10 to 15 s. Revoking its stragglers
+  (eb3b551) left 3 of the 15 slowest runs waiting 2 to 2.9 s for the revocation, and missed the slowest. With
+  warm-up copies instead (e97c627) it takes no range task until it has computed 30. Speculative duplicates
+  were not built: they need new rules in the gate, and a run would still wait for the threshold.
+- **Scan order** (789a365). Scanning a flow's earliest bars first overlaps staging with scanning. It also put
+  the retry of a late window behind the whole run, and so past its deadline; retries now have priority.
+- **Not measured alone:** asking all three owners for a cached block, longer tasks under contention, and
+  spreading 50 streams over about 4 workers instead of 2.
+
+## Workers' pauses
+
+Young collections of 100 to 800 ms looked like copying. They were 85 to 95% system time: the first touch of
+memory is slow on these virtual machines. A 30 ms pause target and a smaller young generation therefore did
+not help. Shenandoah takes those faults outside its pauses. Three alternating runs each on an idle machine:
+
+| collector | interactive p99 | lag p99 | CPU seconds |
+|---|---|---|---|
+| **G1** | 2.52, 2.09, 2.08 s | 193, 290, 156 ms | 3,226, 2,825, 2,973 |
+| Shenandoah (`FENCELINE_WORKER_JAVA_OPTIONS=-XX:+UseShenandoahGC`) | 2.49, 2.22, 2.15 s | 159, 105, 278 ms | 3,151, 3,109, 3,133 |
+
+There is no difference beyond the noise, so G1 stays.
