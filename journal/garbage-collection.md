@@ -54,6 +54,7 @@ vCPUs, but shared the disk with other work.
 | the same | 512 KiB pieces, within 48 s | 47.7 s | 14.8 | 32.4 | 6.5 |
 | the same | 1 MiB pieces, within 35 s | 34.6 s | 11.7 | 29.3 | 9.7 |
 | the same | the same | 34.7 s | 15.8 | 15.9 | 14.1 |
+| the same | the same | 34.6 s | 20.7 | 38.9 | 37.5 |
 
 Slower deletion took the median while reclaiming from 7.9 ms to between 4.7 and 6.4, but I was wrong that it would
 decide the p99. In the run with p99 15.9 ms, a separate process timed small fsyncs, and only 11 exceeded 8 ms while the
