@@ -15,6 +15,10 @@ public record FlowSpec(
     this(dataset, barMillis, delayMillis, lookback, offset, List.of());
   }
 
+  public FlowSpec withOffset(int newOffset) {
+    return new FlowSpec(dataset, barMillis, delayMillis, lookback, newOffset, keys);
+  }
+
   public boolean readsKey(String key) {
     return keys.isEmpty() || keys.contains(key);
   }
@@ -40,11 +44,12 @@ public record FlowSpec(
     input "%s" as d%s
     bar %dms
     delay %dms
+    param offset = %d
     output total = ts_sum(sum(d.value), %d, min_count = 1)
     output record_count = count(d.value)
     output last_value = last(d.value)
-    output excess = total - cs_max(total) + %d
+    output excess = total - cs_max(total) + offset
     """
-        .formatted(offset, dataset, keyClause, barMillis, delayMillis, lookback, offset);
+        .formatted(offset, dataset, keyClause, barMillis, delayMillis, offset, lookback);
   }
 }

@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Runs flows over sealed snapshots in every mode, and reads their results. Not thread-safe. */
 final class Analyst {
   private static final int READ_WINDOW_COUNT = 60;
   private static final int MAX_WINDOW_COUNT_BITS = 14;
   private static final int MAX_FOLLOWED_WINDOW_COUNT = 200;
+  private static final int SWEEP_RUN_COUNT = 4;
+  private static final int SWEEP_WINDOW_COUNT = 4_000;
   private static final double PACED_REPLAY_SECONDS = 3;
 
   private final SplittableRandom random;
@@ -73,6 +76,29 @@ final class Analyst {
       run.readProvenance(readTo);
       run.readAttempts(to);
     });
+  }
+
+  /** Sweeps new flows that differ only in their offset, so that workers evaluate them together. */
+  void runSweep(DatasetClient dataset, Seal snapshot) {
+    var flow = new FlowSpec(dataset.name(), 200, 0, random.nextInt(1, 200), random.nextInt(1_000));
+    List<Integer> offsets =
+        IntStream.range(flow.offset(), flow.offset() + SWEEP_RUN_COUNT).boxed().toList();
+    long to = flow.alignTime(snapshot.frontier());
+    long from = to - SWEEP_WINDOW_COUNT * flow.getBarNanos();
+    long readFrom =
+        from + random.nextInt(SWEEP_WINDOW_COUNT - READ_WINDOW_COUNT) * flow.getBarNanos();
+    long readTo = readFrom + READ_WINDOW_COUNT * flow.getBarNanos();
+    for (RunClient run :
+        RunClient.submitSweep(
+            dataset, flow, offsets, from, to, Map.of("snapshot_id", snapshot.snapshotId()))) {
+      run.awaitSuccess();
+      run.readHashes(readFrom, readTo);
+      run.readRows(readFrom, readTo);
+      finalReads.add(() -> {
+        run.readHashes(readFrom, readTo);
+        run.readAttempts(to);
+      });
+    }
   }
 
   private Map<String, Object> drawOptions(Seal snapshot, long durationNanos) {

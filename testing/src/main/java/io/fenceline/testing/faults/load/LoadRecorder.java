@@ -89,6 +89,8 @@ public final class LoadRecorder {
     List<Seal> snapshots = new CopyOnWriteArrayList<>(List.of(importer.get()));
     startLoop(Duration.ofSeconds(2), () -> snapshots.add(importer.get()));
     startAnalysts(importedDataset, snapshots, snapshots::getLast, startTime);
+    var sweeper = new Analyst(random.split(), finalReads);
+    startLoop(Duration.ofSeconds(1), () -> sweeper.runSweep(importedDataset, snapshots.getLast()));
   }
 
   private void startLiveLoad() {

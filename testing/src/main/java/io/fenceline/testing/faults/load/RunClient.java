@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -46,19 +47,66 @@ final class RunClient {
       long from,
       @Nullable Long to,
       Map<String, Object> options) {
+    this(dataset, flow, from, to, options, null);
+  }
+
+  private RunClient(
+      DatasetClient dataset,
+      FlowSpec flow,
+      long from,
+      @Nullable Long to,
+      Map<String, Object> options,
+      @Nullable String submittedRunId) {
     api = dataset.api();
     history = dataset.history();
     this.flow = flow;
     this.from = from;
     this.to = to;
-    request = new HashMap<>(options);
+    request = createRequest(flow, from, to, options, idempotencyKey);
+    runId = submittedRunId == null ? submitRun().runId() : submittedRunId;
+  }
+
+  /** Submits {@code flow} with each of {@code offsets}. Its runs cannot use {@link #submitRun}. */
+  static List<RunClient> submitSweep(
+      DatasetClient dataset,
+      FlowSpec flow,
+      List<Integer> offsets,
+      long from,
+      long to,
+      Map<String, Object> options) {
+    Map<String, Object> run = createRequest(flow, from, to, options, UUID.randomUUID().toString());
+    JsonNode runs =
+        dataset
+            .api()
+            .post("sweeps", Map.of("run", run, "grid", Map.of("offset", offsets)))
+            .parseJson()
+            .get("runs");
+    return IntStream.range(0, offsets.size())
+        .mapToObj(index ->
+            new RunClient(
+                dataset,
+                flow.withOffset(offsets.get(index)),
+                from,
+                to,
+                options,
+                getText(runs.get(index), "run_id")))
+        .toList();
+  }
+
+  private static Map<String, Object> createRequest(
+      FlowSpec flow,
+      long from,
+      @Nullable Long to,
+      Map<String, Object> options,
+      String idempotencyKey) {
+    Map<String, Object> request = new HashMap<>(options);
     request.put("flow", Map.of("text", flow.formatSource()));
     request.put("idempotency_key", idempotencyKey);
     request.put("from", Times.format(from));
     if (to != null) {
       request.put("to", Times.format(to));
     }
-    runId = submitRun().runId();
+    return request;
   }
 
   /** Every call after the first is a repeat with the same idempotency key. */
