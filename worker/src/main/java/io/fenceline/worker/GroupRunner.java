@@ -26,7 +26,7 @@ record GroupRunner(PlanCache plans, BatchDriver driver, LongAdder groupedAttempt
                   .toList());
       var task = new TaskContext(attempts, flows.plan());
       var output = new GroupOutput(attempts);
-      driver.evaluateFlows(task, flows, output, task.getOutput().getLastWindow());
+      evaluateFlows(task, flows, output);
       groupedAttemptCount.add(attempts.size());
       output.commitWindows();
     } catch (RuntimeException | Error e) {
@@ -36,6 +36,15 @@ record GroupRunner(PlanCache plans, BatchDriver driver, LongAdder groupedAttempt
               "The joint evaluation of %d runs failed: %s".formatted(attempts.size(), e),
               e);
       attempts.forEach(attempt -> attempt.reportFailure(failure));
+    }
+  }
+
+  private void evaluateFlows(TaskContext task, MergedPlan flows, GroupOutput output) {
+    try {
+      driver.evaluateFlows(task, flows, output, task.getOutput().getLastWindow());
+    } catch (FencelineException e) {
+      driver.manifests().invalidateManifests(flows.plan());
+      throw e;
     }
   }
 }
