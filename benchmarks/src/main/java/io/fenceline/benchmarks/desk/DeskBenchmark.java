@@ -16,7 +16,6 @@ import io.fenceline.ingest.market.MarketOptions;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +27,7 @@ import java.util.function.ObjDoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -63,11 +63,7 @@ public final class DeskBenchmark implements Callable<Integer> {
           "The runs that publish a value per instrument, about 130 MB on disk each. The others publish a backtest's summary.")
   private double perKeyFraction = 0.1;
 
-  @Option(names = "--instruments", description = "The instruments in the history and the feed.")
-  private int instrumentCount = 8_000;
-
-  @Option(names = "--trades", description = "The trades in the year that minute flows read.")
-  private long tradeCount = 100_000_000;
+  @Mixin private HistoryOptions historyOptions = new HistoryOptions();
 
   @Option(names = "--feed-rate", description = "Live trades and quotes a second.")
   private double eventRate = 150_000;
@@ -133,11 +129,16 @@ public final class DeskBenchmark implements Callable<Integer> {
     System.out.println("Importing the history into " + clientConfigFile);
     ClientConfig config = ClientConfig.read(clientConfigFile);
     var client = new FencelineClient(config);
-    var history = new DeskHistory(instrumentCount, tradeCount);
+    DeskHistory history = historyOptions.createHistory();
     var analysts = new Analysts(config, history.importDatasets(client), serialNumber);
     var market =
         new MarketOptions(
-            seed, instrumentCount, eventRate, 0.5, TimeSource.SYSTEM.getWallNanos(), Times.HOUR);
+            seed,
+            history.instrumentCount(),
+            eventRate,
+            0.5,
+            TimeSource.SYSTEM.getWallNanos(),
+            Times.HOUR);
     List<MeasuredStream> streams;
     DeskReport report;
     long originTime;
@@ -155,7 +156,7 @@ public final class DeskBenchmark implements Callable<Integer> {
               index -> index % STREAMS_PER_FULL_STREAM == 0 ? 0 : NARROW_STREAM_KEY_COUNT);
       originTime = TimeSource.SYSTEM.getWallNanos() + warmUpSeconds * Times.SECOND;
       System.out.println("The measurement starts at " + Times.format(originTime));
-      applyLoad(analysts, faultTarget);
+      applyLoad(analysts, history, faultTarget);
       report = new DeskReport(analysts.listMeasuredOutcomes());
       try {
         streams.forEach(stream -> stream.stopAfter(originTime + durationSeconds * Times.SECOND));
@@ -170,9 +171,9 @@ public final class DeskBenchmark implements Callable<Integer> {
     return report.countFailures() == 0 ? 0 : 1;
   }
 
-  private void applyLoad(Analysts analysts, @Nullable TestCluster faultTarget) {
+  private void applyLoad(
+      Analysts analysts, DeskHistory history, @Nullable TestCluster faultTarget) {
     var clock = new LoadClock(System.nanoTime() + warmUpSeconds * Times.SECOND);
-    var history = new DeskHistory(instrumentCount, tradeCount);
     var random = new SplittableRandom(seed);
     ObjDoubleConsumer<Runnable> scheduler =
         (task, second) ->
@@ -189,7 +190,7 @@ public final class DeskBenchmark implements Callable<Integer> {
         second += random.nextExponential() / getRunRate(second)) {
       DeskRun run =
           DeskRun.generate(
-              selectKind(index++),
+              Kind.selectKind(index++),
               random.nextDouble() < perKeyFraction,
               ++serialNumber,
               history,
@@ -217,13 +218,6 @@ public final class DeskBenchmark implements Callable<Integer> {
    */
   private double getRunRate(double second) {
     return second >= 0 ? runRate : runRate * Math.clamp(2 + 2 * second / warmUpSeconds, 0.2, 1);
-  }
-
-  static Kind selectKind(int runIndex) {
-    if (runIndex % 100 == 10) {
-      return Kind.YEAR;
-    }
-    return runIndex % 100 % 7 == 6 ? Kind.MONTH : Kind.INTERACTIVE;
   }
 
   private void printReport(DeskReport report, long originTime) {
@@ -268,14 +262,12 @@ public final class DeskBenchmark implements Callable<Integer> {
       DeskHistory history,
       DeskReport report,
       List<MeasuredStream> streams) {
-    Collection<RunOutcome> samples = report.selectSamples();
-    List.copyOf(samples).parallelStream()
-        .forEach(sample -> sample.verifyLastWindow(client, history));
+    int sampleCount = report.verifySamples(client, history);
     ContentHash snapshotId = client.sealSnapshot(List.of("trades", "quotes"), null).snapshotId();
     List<MeasuredStream> sampledStreams = streams.stream().limit(3).toList();
     sampledStreams.forEach(stream -> stream.verifyWindows(Run.Mode.BATCH, snapshotId));
     System.out.printf(
         "Verified the last window of %d runs against the reference evaluator, and %d streams against batch%n",
-        samples.size(), sampledStreams.size());
+        sampleCount, sampledStreams.size());
   }
 }

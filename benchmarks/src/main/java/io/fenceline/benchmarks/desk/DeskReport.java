@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.fenceline.benchmarks.desk.DeskRun.Kind;
 import io.fenceline.benchmarks.live.LatencyLog;
+import io.fenceline.client.FencelineClient;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
-/** Prints the latencies of the measured runs. */
+/** Prints the latencies of the measured runs, and verifies a sample of them. */
 record DeskReport(List<RunOutcome> outcomes) {
   void printTable() {
     System.out.println("| measure | result |\n|---|---|");
@@ -81,8 +82,15 @@ record DeskReport(List<RunOutcome> outcomes) {
     return formatSeconds(selectOutcomes(kind).filter(filter).mapToDouble(RunOutcome::seconds));
   }
 
+  /** Compares sampled runs' last windows with the reference evaluator, and returns their count. */
+  int verifySamples(FencelineClient client, DeskHistory history) {
+    List<RunOutcome> samples = List.copyOf(selectSamples());
+    samples.parallelStream().forEach(sample -> sample.verifyLastWindow(client, history));
+    return samples.size();
+  }
+
   /** Selects, of each kind and output shape, the successful run that lost the most leases. */
-  Collection<RunOutcome> selectSamples() {
+  private Collection<RunOutcome> selectSamples() {
     return outcomes.stream()
         .filter(outcome -> outcome.published() != null)
         .collect(

@@ -20,6 +20,14 @@ record DeskRun(Kind kind, String flow, int lastSession, int sessionCount, boolea
     MONTH,
     YEAR;
 
+    /** Of every 100 consecutive runs, 85 are interactive, 14 cover a month and 1 covers a year. */
+    static Kind selectKind(int runIndex) {
+      if (runIndex % 100 == 10) {
+        return YEAR;
+      }
+      return runIndex % 100 % 7 == 6 ? MONTH : INTERACTIVE;
+    }
+
     boolean isDaily() {
       return this == INTERACTIVE || this == SWEEP;
     }

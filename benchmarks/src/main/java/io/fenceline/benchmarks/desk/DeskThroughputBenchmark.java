@@ -6,7 +6,6 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.core.Times;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -15,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -26,7 +26,6 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class DeskThroughputBenchmark implements Callable<Integer> {
-  private static final int INSTRUMENT_COUNT = 8_000;
   private static final int INTERVAL_COUNT = 3;
 
   @Option(names = "--config", required = true, description = "The cluster's client.json.")
@@ -46,8 +45,7 @@ public final class DeskThroughputBenchmark implements Callable<Integer> {
       description = "The runs that publish a value per instrument.")
   private double perKeyFraction = 0.02;
 
-  @Option(names = "--trades", description = "The trades in the year that minute flows read.")
-  private long tradeCount = 100_000_000;
+  @Mixin private HistoryOptions historyOptions = new HistoryOptions();
 
   /** Differs between benchmark runs, so that they can share a cluster but no published window. */
   private final long firstSerialNumber = new SplittableRandom().nextLong(1L << 52);
@@ -63,7 +61,7 @@ public final class DeskThroughputBenchmark implements Callable<Integer> {
   public Integer call() {
     ClientConfig config = ClientConfig.read(configFile);
     var client = new FencelineClient(config);
-    var history = new DeskHistory(INSTRUMENT_COUNT, tradeCount);
+    DeskHistory history = historyOptions.createHistory();
     var analysts = new Analysts(config, history.importDatasets(client), firstSerialNumber);
     System.out.println("The load starts at " + Instant.now());
     var clock = new LoadClock(System.nanoTime() + warmUpSeconds * Times.SECOND);
@@ -76,8 +74,7 @@ public final class DeskThroughputBenchmark implements Callable<Integer> {
     }
     var report = new DeskReport(analysts.listOutcomes());
     printRates(report);
-    List.copyOf(report.selectSamples()).parallelStream()
-        .forEach(sample -> sample.verifyLastWindow(client, history));
+    report.verifySamples(client, history);
     System.out.printf(
         "%d of %d runs failed; the sampled windows equal the reference evaluator's%n",
         report.countFailures(), report.outcomes().size());
@@ -92,7 +89,7 @@ public final class DeskThroughputBenchmark implements Callable<Integer> {
       var random = new SplittableRandom(index);
       DeskRun run =
           DeskRun.generate(
-              DeskBenchmark.selectKind(index),
+              Kind.selectKind(index),
               random.nextDouble() < perKeyFraction,
               firstSerialNumber + index,
               history,

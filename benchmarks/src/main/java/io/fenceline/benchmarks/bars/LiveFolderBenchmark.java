@@ -1,10 +1,9 @@
-package io.fenceline.benchmarks;
+package io.fenceline.benchmarks.bars;
 
 import static io.fenceline.benchmarks.bars.AggregateSet.LOOKBACK_BARS;
 import static io.fenceline.benchmarks.bars.TickShape.START_TIME;
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.benchmarks.bars.AggregateSet;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.EncodedSegment;

@@ -1,7 +1,5 @@
-package io.fenceline.benchmarks;
+package io.fenceline.benchmarks.bars;
 
-import io.fenceline.benchmarks.bars.AggregateSet;
-import io.fenceline.benchmarks.bars.TickShape;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentWriter;
