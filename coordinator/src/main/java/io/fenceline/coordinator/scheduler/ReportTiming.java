@@ -5,7 +5,8 @@ import io.fenceline.rpc.gate.SchedulerRequest;
 
 /**
  * How long one worker may be silent. The timeout follows the longest recent gap between its
- * reports, so it is short for a punctual worker, and long for a new or overloaded one.
+ * reports, so it is short for a worker that reports regularly, and long for a new or overloaded
+ * one.
  */
 final class ReportTiming {
   static final long MAX_TIMEOUT_NANOS = 1_500 * Times.MILLISECOND;

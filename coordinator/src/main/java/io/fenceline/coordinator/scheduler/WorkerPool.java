@@ -81,7 +81,9 @@ final class WorkerPool {
         if (task.kind() == TaskKind.RANGE
             && cost - CACHE_WEIGHT < bestCost
             && cacheLookupCount++ < MAX_CACHE_LOOKUP_COUNT) {
-          cost -= CACHE_WEIGHT * worker.getCachedFraction(flow.inputKey(), task.windows());
+          cost -=
+              CACHE_WEIGHT
+                  * worker.cachedWindows.getCachedFraction(flow.inputKey(), task.windows());
         }
         if (cost < bestCost) {
           bestWorker = worker;

@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.scheduler;
 
-import io.fenceline.coordinator.gate.WindowSet;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
@@ -12,7 +11,6 @@ import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.gate.WorkerCapacity;
 import io.fenceline.rpc.lease.Lease;
 import java.util.ArrayList;
@@ -21,7 +19,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkerState {
   private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of(), 0);
-  private static final int MAX_CACHED_INPUT_COUNT = 16;
-  private static final int MAX_CACHED_RANGE_COUNT = 64;
   private static final int MAX_ASSIGNMENTS_PER_REPLY = 8;
   private static final int WARM_TASK_COUNT = 30;
 
@@ -43,6 +38,7 @@ final class WorkerState {
   final NodeId workerId;
   final WorkerStandbys standbys = new WorkerStandbys();
   final ReportTiming reportTiming = new ReportTiming();
+  final CachedWindows cachedWindows = new CachedWindows();
   long incarnation;
   long lastContactNanos;
   long completedTaskCount;
@@ -58,7 +54,6 @@ final class WorkerState {
   private final Map<Lease, Placement> attempts = new LinkedHashMap<>();
   private final Map<Lease, Placement> undeliveredAttempts = new LinkedHashMap<>();
   private final List<Lease> endedLeases = new ArrayList<>();
-  private final SequencedMap<ContentHash, WindowSet> cachedWindowsByInput = new LinkedHashMap<>();
   private final Map<ContentHash, Integer> streamCountByInput = new HashMap<>();
   private List<Assignment> warmUpTasks = List.of();
   private int usedSlotCount;
@@ -76,7 +71,7 @@ final class WorkerState {
 
   void recordPoll(PollDirectives poll, long nowNanos) {
     if (incarnation != poll.incarnation()) {
-      cachedWindowsByInput.clear();
+      cachedWindows.clear();
       completedTaskCount = 0;
       reportTiming.resetTimeout();
     }
@@ -178,20 +173,11 @@ final class WorkerState {
     return streamCountByInput.containsKey(inputKey);
   }
 
-  /** Returns the fraction of {@code windows} whose inputs this worker has read for other tasks. */
-  double getCachedFraction(ContentHash inputKey, WindowRange windows) {
-    WindowSet cachedWindows = cachedWindowsByInput.get(inputKey);
-    return cachedWindows == null
-        ? 0
-        : (double) cachedWindows.countWindows(windows) / windows.getWindowCount();
-  }
-
   Collection<Placement> listAttempts() {
     return attempts.values();
   }
 
   void addPlacement(Placement placement) {
-
     if (placement.kind == TaskKind.STREAM) {
       removeStandby(placement.run.spec.runId());
     }
@@ -203,13 +189,12 @@ final class WorkerState {
       attempts.put(placement.attempt.lease(), placement);
       undeliveredAttempts.put(placement.attempt.lease(), placement);
       if (placement.kind == TaskKind.RANGE) {
-        recordCachedWindows(placement.run.spec.flow().inputKey(), placement.windows);
+        cachedWindows.addWindows(placement.run.spec.flow().inputKey(), placement.windows);
       }
     }
   }
 
   void removePlacement(Placement placement) {
-
     if (placement.attempt != null) {
       attempts.remove(placement.attempt.lease());
       undeliveredAttempts.remove(placement.attempt.lease());
@@ -284,17 +269,5 @@ final class WorkerState {
   private static <K> void addCount(Map<K, Integer> counts, K key, int count) {
     counts.merge(key, count, Integer::sum);
     counts.remove(key, 0);
-  }
-
-  private void recordCachedWindows(ContentHash inputKey, WindowRange windows) {
-    WindowSet cachedWindows = cachedWindowsByInput.remove(inputKey);
-    if (cachedWindows == null || cachedWindows.listRanges().size() >= MAX_CACHED_RANGE_COUNT) {
-      cachedWindows = new WindowSet();
-    }
-    cachedWindows.add(windows);
-    cachedWindowsByInput.put(inputKey, cachedWindows);
-    if (cachedWindowsByInput.size() > MAX_CACHED_INPUT_COUNT) {
-      cachedWindowsByInput.pollFirstEntry();
-    }
   }
 }

@@ -43,12 +43,4 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
       }
     }
   }
-
-  @Override
-  public @Nullable Entry findFloor(byte[] minKey, byte[] maxKey) {
-    var entry = entries.floorEntry(maxKey);
-    return entry == null || Arrays.compareUnsigned(entry.getKey(), minKey) < 0
-        ? null
-        : new Entry(entry.getKey(), entry.getValue());
-  }
 }

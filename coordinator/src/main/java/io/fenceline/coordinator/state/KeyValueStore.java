@@ -22,7 +22,4 @@ public interface KeyValueStore {
    * returns false. The visitor may read the store, but must not write to it.
    */
   void scan(byte[] fromKey, byte[] toKey, Predicate<Entry> visitor);
-
-  /** Returns the entry with the greatest key in [{@code minKey}, {@code maxKey}]. */
-  @Nullable Entry findFloor(byte[] minKey, byte[] maxKey);
 }

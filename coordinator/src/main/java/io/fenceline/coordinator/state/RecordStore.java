@@ -42,10 +42,4 @@ public final class RecordStore {
         entry -> values.add(StateCodec.decode(entry.value(), type)) && values.size() < maxCount);
     return values;
   }
-
-  /** Returns the value with the greatest key in [{@code minKey}, {@code maxKey}]. */
-  public <V> Optional<V> findFloor(Key minKey, Key maxKey, Class<V> type) {
-    return Optional.ofNullable(store.findFloor(minKey.getBytes(), maxKey.getBytes()))
-        .map(entry -> StateCodec.decode(entry.value(), type));
-  }
 }

@@ -50,7 +50,7 @@ class RevocationTest {
   }
 
   @Test
-  void punctualWorkerLosesTaskSoonAfterPause() {
+  void regularlyReportingWorkerLosesTaskSoonAfterPause() {
     cluster.advanceMillis(20_000);
 
     pauseVictim(400);

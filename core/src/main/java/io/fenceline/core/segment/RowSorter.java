@@ -6,8 +6,8 @@ import static io.fenceline.core.segment.PackedLongsEncoder.getBitLength;
  * Sorts row indexes stably by their rows' values. Not thread-safe.
  *
  * <p>A slice is distributed over about one bucket per row, spread evenly over its own range of
- * values. Crowded buckets are distributed again, and one insertion sort finishes. Uniform values
- * take one level; every level resolves at least 5 bits, so no input takes more than 13.
+ * values. Large buckets are distributed again, and one insertion sort finishes. Uniform values take
+ * one level; every level resolves at least 5 bits, so no input takes more than 13.
  */
 public final class RowSorter {
   private static final int MAX_INSERTION_ROW_COUNT = 16;

@@ -10,7 +10,7 @@ public enum RowStorage {
   STORED,
   /** In the rows of the argument, of which the node is a lag. */
   SHIFTED,
-  /** Nowhere: its only reader computes them when it needs them. */
+  /** Not stored: its only reader computes them when it needs them. */
   INLINED;
 
   /** Bounds the recursion when a node is read. */

@@ -89,7 +89,7 @@ class SharedFolderTest {
       return streams.stream().mapToInt(stream -> stream.checkWindows(folder.getTime())).sum();
     }
 
-    /** Keeps most aggregates, and draws the keys of each input and the lookbacks anew. */
+    /** Keeps most aggregates, and draws new lookbacks and new keys for each input. */
     private String generateVariant(String flow) {
       var text = new StringBuilder();
       for (String line : flow.lines().toList()) {

@@ -113,29 +113,11 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       iterator.seek(fromKey);
       EntryCursor cursor =
           pipeline.applyWrites(
-              new StoredCursor(iterator, iterator::next),
-              batch -> batch.subMap(fromKey, true, toKey, false));
+              new StoredCursor(iterator), batch -> batch.subMap(fromKey, true, toKey, false));
       Entry entry = cursor.readEntry();
       while (entry != null && visitor.test(entry)) {
         entry = cursor.readEntry();
       }
-    }
-  }
-
-  @Override
-  public @Nullable Entry findFloor(byte[] minKey, byte[] maxKey) {
-    if (Arrays.compareUnsigned(minKey, maxKey) > 0) {
-      return null;
-    }
-    try (var bound = new Slice(minKey);
-        ReadOptions readOptions = new ReadOptions().setIterateLowerBound(bound);
-        RocksIterator iterator = getDatabase().newIterator(readOptions)) {
-      iterator.seekForPrev(maxKey);
-      return pipeline
-          .applyWrites(
-              new StoredCursor(iterator, iterator::prev),
-              batch -> batch.subMap(minKey, true, maxKey, true).descendingMap())
-          .readEntry();
     }
   }
 
@@ -186,21 +168,19 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     }
   }
 
-  /** Reads a positioned iterator, which {@code step} advances. */
+  /** Reads a positioned iterator. */
   private final class StoredCursor implements EntryCursor {
     private final RocksIterator iterator;
-    private final Runnable step;
     private boolean isStarted;
 
-    StoredCursor(RocksIterator iterator, Runnable step) {
+    StoredCursor(RocksIterator iterator) {
       this.iterator = iterator;
-      this.step = step;
     }
 
     @Override
     public @Nullable Entry readEntry() {
       if (isStarted) {
-        step.run();
+        iterator.next();
       }
       isStarted = true;
       if (iterator.isValid()) {

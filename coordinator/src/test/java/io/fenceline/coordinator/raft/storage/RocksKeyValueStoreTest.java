@@ -106,9 +106,7 @@ class RocksKeyValueStoreTest {
 
   private static List<Object> readRange(RecordStore store, Key first, Key second) {
     return List.of(
-        store.find(first, Integer.class),
-        store.listRange(first, second, 7, Integer.class),
-        store.findFloor(first, second, Integer.class));
+        store.find(first, Integer.class), store.listRange(first, second, 7, Integer.class));
   }
 
   private Key createKey() {

@@ -50,10 +50,6 @@ public enum Step {
     return name() + (isAfter ? " exit" : " entry");
   }
 
-  String getClassName() {
-    return className;
-  }
-
   String getMethodId() {
     return className + "." + methodName;
   }
