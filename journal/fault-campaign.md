@@ -1,8 +1,8 @@
 # Checking the promises from clients' histories
 
 The simulation drives the state machines, but not JRaft, RocksDB, the sockets, the pack files or the
-engine. The promises are about what clients see from all of them together. This check was written by
-someone who wrote none of the system.
+engine. The promises are about what clients see from all of them together. This check was written
+by a model that wrote none of the system.
 
 ## What is promised
 

@@ -43,7 +43,7 @@ at 40 to 46 MB and the CPU time at 97 to 114 µs a commit, without a trend. Late
 that the run could get: p50 was 23 to 25 ms at 15 and at 25 million on 8 pinned cores, and up to
 125 ms on shared ones. The restart after SIGKILL took 12.4 s.
 
-# Second round
+## Batching and fewer thread hand-offs
 
 Most of the "not tried" list above. The machine's other cores again had a load average of 35 to 130.
 Three runs of one build gave 143 to 175 µs a commit, so a difference under 15% in a cluster run is
@@ -52,7 +52,7 @@ from the profile before the change, and is an upper bound of its gain.
 
 | version, 8 shards and 1,000 streams on 8 cores | commits/s | coordinators' CPU, µs a commit |
 |---|---|---|
-| c918ec4 (first round's figures) | 20,600 to 25,000 | 220 to 320 |
+| c918ec4 (the figures above) | 20,600 to 25,000 | 220 to 320 |
 | ce73c3a, five runs | 28,400 to 39,200 | 143 to 188 |
 | with G1, less inlining, uncompressed log tables and a type test for scalars in the codec | 29,900 to 34,600 | 162 to 164 |
 | followers apply every 25 ms (f9c9a5b) | 35,000 to 42,300 | 142 to 162 |

@@ -48,8 +48,8 @@ silence timeout.
 
 ## Distance to the roofline
 
-One write took 2.9 to 4.3 ms at the median, and a linearizable read 1.5 to 2.2 ms. From the earlier
-studies' figures, two loopback round trips and one fsync would be about 0.7 ms. A write crosses about
+One write took 2.9 to 4.3 ms at the median, and a linearizable read 1.5 to 2.2 ms. From the
+prototypes' figures, two loopback round trips and one fsync would be about 0.7 ms. A write crosses about
 14 threads, which is the suspected cost; it was not profiled.
 
 ## Reads without JRaft's read index
