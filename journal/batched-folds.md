@@ -78,6 +78,22 @@ Not built:
 - Front coding of a block's keys. It would shrink a one-bar block from 144 to about 88 KB, but block
   transfers are only a few percent of a `daily` run.
 
+## Result
+
+| Case | c918ec4 | 12c0cd0 |
+|---|---|---|
+| `intraday` | 1.67 | 1.15 |
+| `daily` | 1.38 | 0.86 |
+| `intraday` with a filter | 2.60 | 1.08 |
+| 20% revisions, 10M rows | 0.59 | 0.47 |
+| sparse minute bars | 1.12 | 0.77 |
+| `latest` over those | 1.23 | 0.76 |
+| the desk's daily aggregates | 1.74 | 0.89 |
+
+With the other changes up to f435088, the main job ran at 3.43, 2.98 and 3.51 times the speed of Polars for
+`intraday`, and 3.65, 3.13 and 3.49 for `daily`. My goal of 4 was missed. `RandomTicksTest` ran 60,000 seeds
+against the reference evaluator and replay, 40,000 of them on the final code, and found no difference.
+
 ## Roofline and what is left
 
 The floor of 0.4 s in [segment-scan](segment-scan.md) stands. The best passes took 0.97 s for `intraday`
