@@ -15,6 +15,7 @@ import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.disk.RateLimiter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,6 +49,12 @@ final class Replicator {
 
   private static final int BATCH_SIZE = 4_000;
 
+  /** The share of the backlog that one round checks. See journal/scale-out.md. */
+  static final int MIN_BACKLOG_BLOBS_PER_ROUND = 1_000;
+
+  /** A store with many blobs raises that share, which bounds the duration of a repair. */
+  private static final int MAX_BACKLOG_ROUND_COUNT = 300;
+
   private static final long MAX_COPY_BYTES_PER_SECOND = 128 << 20;
 
   /** A copy's fixed cost, as the number of bytes that cost as much. */
@@ -61,6 +69,12 @@ final class Replicator {
   private final LongAdder repairedBlobCount;
   private final RateLimiter limiter = new RateLimiter(MAX_COPY_BYTES_PER_SECOND);
   private final Set<BlobId> uncheckedBlobIds = ConcurrentHashMap.newKeySet();
+
+  /** The unchecked blobs that were committed after the last round. They bypass the backlog. */
+  private final Set<BlobId> newBlobIds = ConcurrentHashMap.newKeySet();
+
+  /** The rest of the current pass over the unchecked blobs. */
+  private final Queue<BlobId> backlog = new ArrayDeque<>();
 
   /** The unchecked blobs with a copy in every failure domain, which must wait for another one. */
   private final Set<BlobId> deferredBlobIds = new HashSet<>();
@@ -79,11 +93,11 @@ final class Replicator {
   /** Thread-safe. */
   void scheduleCheck(BlobId blobId) {
     uncheckedBlobIds.add(blobId);
+    newBlobIds.add(blobId);
   }
 
   /** Returns the blobs not known to be fully replicated. A draining store can be removed at 0. */
   long countPendingBlobs() {
-
     if (!context.isDraining()) {
       return uncheckedBlobIds.size();
     }
@@ -95,14 +109,38 @@ final class Replicator {
   /** Runs one round. Confined to one thread. */
   void repairBlobs() {
     List<NodeInfo> stores = refreshView();
-    List<BlobId> blobIds = new ArrayList<>(uncheckedBlobIds);
     deferredBlobIds.retainAll(disk.getBlobIds());
-    blobIds.removeIf(deferredBlobIds::contains);
-    // The holders of a blob work in different orders, so they seldom send the same copy.
-    Collections.shuffle(blobIds);
-    blobIds.stream()
+    Set<BlobId> blobIds = new HashSet<>(newBlobIds);
+    newBlobIds.removeAll(blobIds);
+    blobIds.addAll(pollBacklog());
+    shufflePendingBlobs(blobIds).stream()
         .gather(Gatherers.windowFixed(BATCH_SIZE))
         .forEach(batch -> repairBatch(batch, stores));
+  }
+
+  private List<BlobId> pollBacklog() {
+    if (backlog.isEmpty()) {
+      backlog.addAll(shufflePendingBlobs(uncheckedBlobIds));
+    }
+    int maxCount =
+        Math.max(MIN_BACKLOG_BLOBS_PER_ROUND, disk.getBlobIds().size() / MAX_BACKLOG_ROUND_COUNT);
+    List<BlobId> blobIds = new ArrayList<>();
+    while (blobIds.size() < maxCount && !backlog.isEmpty()) {
+      blobIds.add(backlog.remove());
+    }
+    return blobIds;
+  }
+
+  /**
+   * Returns those of {@code blobIds} that are unchecked and not deferred. The holders of a blob
+   * work in different orders, so they seldom send the same copy.
+   */
+  private List<BlobId> shufflePendingBlobs(Set<BlobId> blobIds) {
+    List<BlobId> pendingBlobIds = new ArrayList<>(blobIds);
+    pendingBlobIds.retainAll(uncheckedBlobIds);
+    pendingBlobIds.removeAll(deferredBlobIds);
+    Collections.shuffle(pendingBlobIds);
+    return pendingBlobIds;
   }
 
   private List<NodeInfo> refreshView() {

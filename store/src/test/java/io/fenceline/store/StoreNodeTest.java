@@ -15,6 +15,7 @@ import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
+import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
 import io.fenceline.rpc.transport.ClusterSecret;
 import io.fenceline.rpc.transport.Payload;
@@ -126,6 +127,26 @@ class StoreNodeTest {
 
     assertThat(blob.receipts()).hasSize(2);
     waitUntil(() -> assertThat(fixture.listHolders(BLOB_ID)).containsExactly("a", "b", "c"));
+  }
+
+  @Test
+  void repairsMoreBlobsThanOneRoundChecks() throws IOException {
+    List<BlobId> blobIds =
+        IntStream.range(0, 2 * Replicator.MIN_BACKLOG_BLOBS_PER_ROUND + 1)
+            .mapToObj(part -> createId(StoreFixture.CURRENT_TOKEN, part))
+            .toList();
+    blobIds.parallelStream().forEach(this::commitBlob);
+    for (String name : List.of("a", "b")) {
+      waitUntil(() ->
+          assertThat(fixture.getContext(name).getMetrics().readValues())
+              .containsEntry("staged_bytes", 0L)
+              .containsEntry("repair_pending_count", 0L));
+    }
+
+    fixture.stopStore("c");
+    fixture.startStore("c", "c");
+
+    waitUntil(() -> assertThat(fixture.callStore("c", new FindBlobs(blobIds))).containsOnly(true));
   }
 
   @Test
