@@ -92,7 +92,31 @@ With the cheaper commit path of 9b71f87, 1,000 nodes held 4,000 runs/s. So the f
   worst second. After a further store machine was destroyed, the stores' CPU rose by half and their pauses
   from 50 to 240 ms, and the workers' CPU by 80%; coordinators changed little. Our guess is that pauses
   above the 120 ms ping limit make workers stage extra copies. Only the copies are paced, not the check of
-  all blobs, whose set of pending ids is probably what the collector copies. Neither was tried.
+  all blobs, whose set of pending ids is probably what the collector copies.
+
+## Pacing the repair
+
+In 466a454 a round, about one a second, checks the newly committed blobs and 1,000 of the rest. That also
+shrinks the bursts of copies. A limit on all checks would be simpler, but a store that commits faster than
+the limit would never catch up. A store with over 300,000 blobs checks 1/300 of them a round.
+
+We repeated the destruction at 3,100 runs/s, with that change on 9bc92af and the same topology.
+
+| period | seconds below 90% | most in a row | worst second | worst 10 s |
+|---|---|---|---|---|
+| before the fault | 10 of 63 | 3 | 66% | 92% |
+| from the fault until repair starts | 4 of 31 | 3 | 0% | 86% |
+| the repair of 784,260 copies | 20 of 266 | 4 | 72% | 94% |
+| after it | 4 of 48 | 1 | 89% | 98% |
+
+The repair no longer stands out from the variation without it. None of 2,646,500 runs failed, and the
+checker found no violation. The cost is that the repair ends 295 s after the fault instead of 100 s, also
+on an idle cluster; until then some blobs have 2 copies. Sampled store pauses reached 147 ms on one
+machine and 78 ms on the others.
+
+This is one run, on other machines than the unpaced one, and we tried no other rate. It does not show
+whether the checks or the bursts of copies did the harm. The set of pending ids is as large as before, so
+it was not the cause. A rate that follows the store's load would shorten an idle cluster's repair.
 
 ## Cold runs over 3 billion rows, again
 
