@@ -52,6 +52,13 @@ workers.
 through 4 partitions, a power loss of one machine, and 3 of all machines that dropped unsynced writes.
 It found no violation or warning in 6,859 commits, and the longest recovery took 19.6 s.
 
+After the changes to the stores and the log, one run of 330 s on the same kind of machines (commit 466a454)
+had 4 partitions of 20 s, two of them one-way, and 3 power losses of all servers. It found no violation or
+warning in 3,835 commits. The longest recovery from the end of a lease took 18.5 s. The longest gap in a
+subscription was 47 s; `cluster up` took 26 to 32 s after a power loss. In one restart a [log
+copy](vote-gate.md) and an election used the same term. JRaft logged that as an error about two leaders,
+the copy stopped, and the group elected its leader again 1.5 s later.
+
 ## Findings
 
 No run showed a wrong value, a lost or repeated input, a changed result or an accepted stale write.
@@ -95,7 +102,7 @@ No run showed a wrong value, a lost or repeated input, a changed result or an ac
 
 ## Not covered
 
-- SIGKILL keeps the page cache, so only those 4 power losses could have shown a missing fsync.
+- SIGKILL keeps the page cache, so only those 7 power losses could have shown a missing fsync.
 - Full, slow and failing disks are injected at the write calls, not in the file system.
 - Workers' cache files are unlinked, so the campaign cannot damage them. [Mapped files](mapped-files.md)
   has their checks and tests.

@@ -116,7 +116,7 @@ machine and 78 ms on the others.
 
 This is one run, on other machines than the unpaced one, and we tried no other rate. It does not show
 whether the checks or the bursts of copies did the harm. The set of pending ids is as large as before, so
-it was not the cause. A rate that follows the store's load would shorten an idle cluster's repair.
+it was not the sole cause. A rate that follows the store's load would shorten an idle cluster's repair.
 
 ## Cold runs over 3 billion rows, again
 
