@@ -86,3 +86,10 @@ not help. Shenandoah takes those faults outside its pauses. Three alternating ru
 | Shenandoah (`FENCELINE_WORKER_JAVA_OPTIONS=-XX:+UseShenandoahGC`) | 2.49, 2.22, 2.15 s | 159, 105, 278 ms | 3,151, 3,109, 3,133 |
 
 There is no difference beyond the noise, so G1 stays.
+
+## The full run, repeated (commit 6df257d)
+
+With twice the trades and five times the per-instrument runs of the first: interactive p50 0.15 s and p99
+0.84 s, sweeps of 2.4 to 8.4 s, and lag p99 117 ms. No healthy lease was revoked after the warm-up. Leases sum
+to 0.73 s for the median run, against about 0.35 s of stage 2 on one thread; the rest is lookbacks, staging and
+slower shared cores. The p99 target holds at 12 runs a second and breaks at 18.
