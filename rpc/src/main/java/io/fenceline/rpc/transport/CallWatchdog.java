@@ -3,10 +3,9 @@ package io.fenceline.rpc.transport;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -52,10 +51,13 @@ final class CallWatchdog {
     }
   }
 
+  private record Check(long dueNanos, Future<?> task) {}
+
   private final Peer peer;
-  private final Set<Call> calls = new HashSet<>();
-  private @Nullable Future<?> nextCheck;
-  private long nextCheckNanos;
+  private final Set<Call> calls = ConcurrentHashMap.newKeySet();
+
+  /** A check clears this before it reads {@link #calls}, so it sees each call that relied on it. */
+  private volatile @Nullable Check nextCheck;
 
   CallWatchdog(Peer peer) {
     this.peer = peer;
@@ -63,38 +65,41 @@ final class CallWatchdog {
 
   void watchCall(Request<?> request, CompletableFuture<?> reply) {
     var call = new Call(request, reply);
-    synchronized (this) {
-      calls.add(call);
-      scheduleCheck(call.checkNanos);
+    calls.add(call);
+    reply.whenComplete((_, _) -> calls.remove(call));
+    scheduleCheck(call.checkNanos);
+  }
+
+  /** Takes no lock in the usual case, in which an earlier check is scheduled. */
+  private void scheduleCheck(long dueNanos) {
+    if (hasCheckBy(dueNanos)) {
+      return;
     }
-    reply.whenComplete((_, _) -> removeCall(call));
-  }
-
-  private synchronized void removeCall(Call call) {
-    calls.remove(call);
-  }
-
-  private synchronized void scheduleCheck(long checkNanos) {
-    if (nextCheck != null) {
-      if (checkNanos - nextCheckNanos >= 0) {
+    synchronized (this) {
+      if (hasCheckBy(dueNanos)) {
         return;
       }
-      nextCheck.cancel(false);
+      if (nextCheck != null) {
+        nextCheck.task().cancel(false);
+      }
+      long minDelayNanos = MIN_CHECK_DELAY_NANOS + calls.size() * CHECK_DELAY_NANOS_PER_CALL;
+      long delayNanos = Math.max(dueNanos - System.nanoTime(), minDelayNanos);
+      nextCheck =
+          new Check(dueNanos, TIMER.schedule(this::checkCalls, delayNanos, TimeUnit.NANOSECONDS));
     }
-    long minDelayNanos = MIN_CHECK_DELAY_NANOS + calls.size() * CHECK_DELAY_NANOS_PER_CALL;
-    long delayNanos = Math.max(checkNanos - System.nanoTime(), minDelayNanos);
-    nextCheckNanos = checkNanos;
-    nextCheck = TIMER.schedule(this::checkCalls, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private boolean hasCheckBy(long dueNanos) {
+    Check check = nextCheck;
+    return check != null && dueNanos - check.dueNanos() >= 0;
   }
 
   private void checkCalls() {
-    List<Call> currentCalls;
     synchronized (this) {
       nextCheck = null;
-      currentCalls = List.copyOf(calls);
     }
     long nowNanos = System.nanoTime();
-    for (Call call : currentCalls) {
+    for (Call call : calls) {
       if (nowNanos - call.checkNanos >= 0) {
         checkCall(call, nowNanos - call.startNanos);
       } else {
@@ -113,7 +118,7 @@ final class CallWatchdog {
                       call.requestType.getSimpleName(),
                       peer.getAddress(),
                       elapsedNanos / Times.MILLISECOND));
-      removeCall(call);
+      calls.remove(call);
       Thread.startVirtualThread(() -> call.reply.completeExceptionally(failure));
       return;
     }

@@ -3,7 +3,7 @@ package io.fenceline.rpc.transport;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -29,8 +29,7 @@ final class FrameWriter {
   private record QueuedFrame(Frame frame, BooleanSupplier isObsolete) {}
 
   private final Consumer<String> closer;
-  private final BlockingQueue<QueuedFrame> queue =
-      new LinkedBlockingQueue<>(MAX_QUEUED_FRAME_COUNT);
+  private final BlockingQueue<QueuedFrame> queue = new LinkedTransferQueue<>();
 
   /** The queued frames, and the one that the writer thread has taken. */
   private final AtomicInteger unwrittenFrameCount = new AtomicInteger();
@@ -55,11 +54,13 @@ final class FrameWriter {
   /** Writes or queues {@code frame}. A queued frame is dropped if it is obsolete at its turn. */
   void sendFrame(Frame frame, BooleanSupplier isObsolete) {
     try {
-      if (!tryWriteDirectly(frame)) {
-        unwrittenFrameCount.incrementAndGet();
-        if (!queue.offer(new QueuedFrame(frame, isObsolete))) {
-          closer.accept("more than %d frames are queued".formatted(MAX_QUEUED_FRAME_COUNT));
-        }
+      if (tryWriteDirectly(frame)) {
+        return;
+      }
+      if (unwrittenFrameCount.incrementAndGet() <= MAX_QUEUED_FRAME_COUNT) {
+        queue.add(new QueuedFrame(frame, isObsolete));
+      } else {
+        closer.accept("more than %d frames are queued".formatted(MAX_QUEUED_FRAME_COUNT));
       }
     } catch (IOException e) {
       closer.accept(e.toString());

@@ -18,8 +18,8 @@ final class Peer {
   private final Address address;
   private final NodeCredentials credentials;
   private final CallWatchdog watchdog = new CallWatchdog(this);
-  private @Nullable ClientConnection controlConnection;
-  private @Nullable ClientConnection bulkConnection;
+  private volatile @Nullable ClientConnection controlConnection;
+  private volatile @Nullable ClientConnection bulkConnection;
   private volatile long lastActivityNanos = System.nanoTime();
   private volatile boolean hasAnswered;
   private volatile boolean isUnreachable;
@@ -109,7 +109,12 @@ final class Peer {
     return controlConnection != null && controlConnection.isClosed();
   }
 
-  private synchronized ClientConnection getConnection(boolean isBulk) {
+  private ClientConnection getConnection(boolean isBulk) {
+    ClientConnection connection = isBulk ? bulkConnection : controlConnection;
+    return connection == null || connection.isClosed() ? openConnection(isBulk) : connection;
+  }
+
+  private synchronized ClientConnection openConnection(boolean isBulk) {
     if (isBulk) {
       bulkConnection = reopenIfClosed(bulkConnection);
       return bulkConnection;
