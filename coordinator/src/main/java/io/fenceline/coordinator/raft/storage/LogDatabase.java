@@ -4,6 +4,7 @@ import io.fenceline.coordinator.state.Key;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -38,7 +39,7 @@ public final class LogDatabase implements AutoCloseable {
   private final Path directory;
   // Entries are deleted soon after they reach a table file, so they are not worth compressing.
   private final Options options =
-      RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT)
+      RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT, Map.of())
           .setCompressionType(CompressionType.NO_COMPRESSION);
   private final WriteOptions writeOptions = new WriteOptions().setSync(true);
   private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
