@@ -16,6 +16,7 @@ import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -54,7 +55,8 @@ final class CommitCommands {
 
   CommitResult commitOutput(CommitOutput commit, LogTime time) {
     WindowRange windows = joinWindows(commit.parts());
-    List<StagedBlob> blobs = commit.parts().stream().map(OutputPart::blob).toList();
+    List<StagedBlob> blobs = new ArrayList<>(commit.parts().size());
+    commit.parts().forEach(part -> blobs.add(part.blob()));
     Task task;
     try {
       task = requireNextWindows(commit.lease(), windows, time);
@@ -78,7 +80,6 @@ final class CommitCommands {
     if (unverifiedWindows.isEmpty()) {
       finishWindows(run, task, windows, time);
     } else {
-      state.runs.saveRun(run);
       runCommands.completeFinishedRuns(state.runs.getFlow(run), time);
     }
     return result;
@@ -176,7 +177,6 @@ final class CommitCommands {
     if (!run.spec.reusesPublications()) {
       run.finishedWindows.add(windows);
     }
-    state.runs.saveRun(run);
     transitions.advanceTask(task, windows.end(), time);
     runCommands.completeFinishedRuns(state.runs.getFlow(run), time);
   }

@@ -5,7 +5,6 @@ import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
 import io.fenceline.coordinator.state.KeyValueStore;
 import io.fenceline.coordinator.state.RecordStore;
-import io.fenceline.coordinator.state.WriteBackRecords;
 import io.fenceline.core.GroupId;
 
 /** The tables of one shard. Confined to its state machine. */
@@ -18,24 +17,25 @@ final class GateState {
   final TaskTable tasks;
   final GateCounters counters;
   final AttemptHistory history;
-  private final WriteBackRecords hotRecords;
+
   GateObserver observer = GateObserver.NONE;
 
   GateState(GroupId groupId, KeyValueStore store, ReceiptPolicy receiptPolicy) {
     records = new RecordStore(store);
-    hotRecords = new WriteBackRecords(records);
     counters = new GateCounters(records);
     leases = new LeaseTable(groupId, store);
     blobs = new BlobLedger(store, leases, receiptPolicy);
-    publications = new PublicationIndex(records, hotRecords);
-    runs = new RunTable(records, hotRecords, publications);
-    tasks = new TaskTable(hotRecords);
+    publications = new PublicationIndex(records);
+    runs = new RunTable(records, publications);
+    tasks = new TaskTable(records);
     history = new AttemptHistory(records, counters);
   }
 
+  /** Stores the tables that are on the heap. Nearly every commit changes them. */
   void flushTables() {
     counters.saveCounters();
     leases.flushState();
-    hotRecords.flushRecords();
+    runs.flushState();
+    tasks.flushState();
   }
 }

@@ -2,7 +2,6 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.RecordStore;
-import io.fenceline.coordinator.state.WriteBackRecords;
 import io.fenceline.core.ContentHash;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.WindowRange;
@@ -20,19 +19,25 @@ final class PublicationIndex {
   private record PublishedWindows(List<WindowRange> ranges) {}
 
   private final RecordStore records;
-  private final WriteBackRecords hotRecords;
 
-  PublicationIndex(RecordStore records, WriteBackRecords hotRecords) {
-    this.hotRecords = hotRecords;
+  PublicationIndex(RecordStore records) {
     this.records = records;
   }
 
   WindowSet loadPublishedWindows(ContentHash flowId) {
     return WindowSet.of(
-        hotRecords
+        records
             .find(GateKeys.PUBLISHED_WINDOWS.add(flowId), PublishedWindows.class)
             .map(PublishedWindows::ranges)
             .orElse(List.of()));
+  }
+
+  void savePublishedWindows(ActiveFlow flow) {
+    if (!flow.publishedWindows().isEmpty()) {
+      records.put(
+          GateKeys.PUBLISHED_WINDOWS.add(flow.flowId()),
+          new PublishedWindows(flow.publishedWindows().listRanges()));
+    }
   }
 
   void insertPublication(ActiveFlow flow, Publication publication) {
@@ -44,9 +49,6 @@ final class PublicationIndex {
     }
     publishedWindows.add(publication.windows());
     records.put(createKey(flow.flowId(), publication.windows().end()), publication);
-    hotRecords.put(
-        GateKeys.PUBLISHED_WINDOWS.add(flow.flowId()),
-        new PublishedWindows(publishedWindows.listRanges()));
   }
 
   void replacePublications(ContentHash flowId, List<Publication> originals, Publication rollUp) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.RecordStore;
-import io.fenceline.coordinator.state.WriteBackRecords;
 import io.fenceline.core.ContentHash;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.RunId;
@@ -20,20 +19,21 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All runs of a shard. Running runs are also on the heap; ended ones are only in the store. */
+/**
+ * All runs of a shard. Ended runs are only in the store. Running runs and their flows are on the
+ * heap, and are stored when they end and by {@link #flushState}.
+ */
 final class RunTable {
   private final RecordStore records;
-  private final WriteBackRecords hotRecords;
   private final PublicationIndex publications;
   private final Map<RunId, Run> runningRuns = new HashMap<>();
   private final Map<ContentHash, ActiveFlow> activeFlows = new HashMap<>();
   private long opaqueByteCount;
 
-  RunTable(RecordStore records, WriteBackRecords hotRecords, PublicationIndex publications) {
+  RunTable(RecordStore records, PublicationIndex publications) {
     this.records = records;
-    this.hotRecords = hotRecords;
     this.publications = publications;
-    hotRecords
+    records
         .listPrefix(GateKeys.RUNNING_RUNS, Run.Stored.class)
         .forEach(stored -> indexRun(loadRun(stored)));
   }
@@ -112,13 +112,13 @@ final class RunTable {
     records.put(GateKeys.RUN_SPECS.add(spec.runId().text()), spec);
     var run = new Run(spec, time.wallNanos());
     indexRun(run);
-    saveRun(run);
     return run;
   }
 
-  /** Stores the changed fields of a running run. */
-  void saveRun(Run run) {
-    hotRecords.put(GateKeys.RUNNING_RUNS.add(run.spec.runId().text()), run.toStored());
+  void flushState() {
+    runningRuns.forEach(
+        (runId, run) -> records.put(GateKeys.RUNNING_RUNS.add(runId.text()), run.toStored()));
+    activeFlows.values().forEach(publications::savePublishedWindows);
   }
 
   void markEnded(Run run, RunState state, @Nullable RunFailure failure, LogTime time) {
@@ -127,13 +127,14 @@ final class RunTable {
     flow.runs().remove(run);
     if (flow.runs().isEmpty()) {
       activeFlows.remove(flow.flowId());
+      publications.savePublishedWindows(flow);
     }
     runningRuns.remove(runId);
     opaqueByteCount -= countOpaqueBytes(run.spec);
     run.state = state;
     run.failure = failure;
     run.finishTime = time.wallNanos();
-    hotRecords.delete(GateKeys.RUNNING_RUNS.add(runId.text()));
+    records.delete(GateKeys.RUNNING_RUNS.add(runId.text()));
     records.put(GateKeys.ENDED_RUNS.add(runId.text()), run.toStored());
     listIndexKeys(run).forEach(key -> records.put(key, runId));
   }
@@ -145,7 +146,6 @@ final class RunTable {
     run.failure = null;
     run.finishTime = null;
     indexRun(run);
-    saveRun(run);
   }
 
   private Run loadRun(Run.Stored stored) {

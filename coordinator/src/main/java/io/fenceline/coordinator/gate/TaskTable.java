@@ -2,7 +2,7 @@ package io.fenceline.coordinator.gate;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.coordinator.state.WriteBackRecords;
+import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
@@ -15,11 +15,10 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
-/** The unfinished tasks of a shard, all of which are also on the heap. */
+/** The unfinished tasks of a shard, all on the heap. {@link #flushState} stores them. */
 final class TaskTable {
-  private final WriteBackRecords records;
+  private final RecordStore records;
   private final Map<RunId, NavigableMap<Long, Task>> tasksByRun = new HashMap<>();
   private final Map<Long, Task> tasksByToken = new HashMap<>();
   private final NavigableSet<Task> recoveringTasks =
@@ -28,15 +27,14 @@ final class TaskTable {
               .thenComparingLong(Task::taskId));
   private long nextTaskId;
 
-  TaskTable(WriteBackRecords records) {
+  TaskTable(RecordStore records) {
     this.records = records;
     nextTaskId = records.find(GateKeys.NEXT_TASK_ID, Long.class).orElse(1L);
-    records.listPrefix(GateKeys.TASKS, Task.class).forEach(this::indexTask);
+    records.listPrefix(GateKeys.TASKS, Task.class).forEach(this::putTask);
   }
 
-  /** Returns a task with a new id, which {@link #putTask} must store. */
+  /** Returns a task with a new id, which {@link #putTask} must add. */
   Task createTask(RunId runId, TaskKind kind, WindowRange windows) {
-    records.put(GateKeys.NEXT_TASK_ID, nextTaskId + 1);
     return new Task(nextTaskId++, runId, kind, windows, null, null);
   }
 
@@ -60,22 +58,11 @@ final class TaskTable {
   }
 
   void putTask(Task task) {
-    indexTask(task);
-    records.put(GateKeys.TASKS.add(task.taskId()), task);
-  }
-
-  void deleteTask(Task task) {
-    NavigableMap<Long, Task> tasks = requireNonNull(tasksByRun.get(task.runId()));
-    unindexTask(tasks.remove(task.taskId()));
-    if (tasks.isEmpty()) {
-      tasksByRun.remove(task.runId());
+    Task previous =
+        tasksByRun.computeIfAbsent(task.runId(), _ -> new TreeMap<>()).put(task.taskId(), task);
+    if (previous != null) {
+      unindexTask(previous);
     }
-    records.delete(GateKeys.TASKS.add(task.taskId()));
-  }
-
-  private void indexTask(Task task) {
-    unindexTask(
-        tasksByRun.computeIfAbsent(task.runId(), _ -> new TreeMap<>()).put(task.taskId(), task));
     if (task.attempt() != null) {
       tasksByToken.put(task.attempt().lease().fenceToken(), task);
     }
@@ -84,11 +71,27 @@ final class TaskTable {
     }
   }
 
-  private void unindexTask(@Nullable Task task) {
-    if (task != null && task.attempt() != null) {
+  void deleteTask(Task task) {
+    NavigableMap<Long, Task> tasks = requireNonNull(tasksByRun.get(task.runId()));
+    unindexTask(requireNonNull(tasks.remove(task.taskId())));
+    if (tasks.isEmpty()) {
+      tasksByRun.remove(task.runId());
+    }
+    records.delete(GateKeys.TASKS.add(task.taskId()));
+  }
+
+  void flushState() {
+    records.put(GateKeys.NEXT_TASK_ID, nextTaskId);
+    for (Map<Long, Task> tasks : tasksByRun.values()) {
+      tasks.forEach((taskId, task) -> records.put(GateKeys.TASKS.add(taskId), task));
+    }
+  }
+
+  private void unindexTask(Task task) {
+    if (task.attempt() != null) {
       tasksByToken.remove(task.attempt().lease().fenceToken());
     }
-    if (task != null && task.recovery() != null) {
+    if (task.recovery() != null) {
       recoveringTasks.remove(task);
     }
   }

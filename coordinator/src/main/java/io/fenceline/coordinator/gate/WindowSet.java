@@ -2,14 +2,19 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** A set of window indexes, held as disjoint ranges that do not touch. Not thread-safe. */
 public final class WindowSet {
-  private final NavigableMap<Long, WindowRange> rangesByEnd = new TreeMap<>();
+  /**
+   * The start and end of each range, strictly ascending. A window index is a member if the number
+   * of bounds up to it is odd.
+   */
+  private long[] bounds = new long[2];
+
+  private int boundCount;
 
   public static WindowSet of(Collection<WindowRange> ranges) {
     var set = new WindowSet();
@@ -18,29 +23,15 @@ public final class WindowSet {
   }
 
   public void add(WindowRange range) {
-    if (range.isEmpty()) {
-      return;
-    }
-    long start = range.start();
-    long end = range.end();
-    for (WindowRange neighbor : listIntersecting(start - 1, end + 1)) {
-      rangesByEnd.remove(neighbor.end());
-      start = Math.min(start, neighbor.start());
-      end = Math.max(end, neighbor.end());
-    }
-    putRange(start, end);
+    setMembership(range, true);
   }
 
   public void remove(WindowRange range) {
-    for (WindowRange member : listIntersecting(range.start(), range.end())) {
-      rangesByEnd.remove(member.end());
-      putRange(member.start(), range.start());
-      putRange(range.end(), member.end());
-    }
+    setMembership(range, false);
   }
 
   public boolean isEmpty() {
-    return rangesByEnd.isEmpty();
+    return boundCount == 0;
   }
 
   public boolean contains(WindowRange range) {
@@ -49,15 +40,16 @@ public final class WindowSet {
 
   /** Returns the smallest index at or after {@code windowIndex} that is not in the set. */
   public long findFirstAbsent(long windowIndex) {
-    var entry = rangesByEnd.higherEntry(windowIndex);
-    return entry != null && entry.getValue().contains(windowIndex) ? entry.getKey() : windowIndex;
+    int boundIndex = countBoundsUpTo(windowIndex);
+    return isEnd(boundIndex) ? bounds[boundIndex] : windowIndex;
   }
 
   /** Returns the number of members inside {@code range}. */
   public long countWindows(WindowRange range) {
     long windowCount = 0;
-    for (WindowRange member : listIntersecting(range.start(), range.end())) {
-      windowCount += member.intersect(range).getWindowCount();
+    for (int index = findRange(range.start()); startsBefore(index, range.end()); index += 2) {
+      windowCount +=
+          Math.min(bounds[index + 1], range.end()) - Math.max(bounds[index], range.start());
     }
     return windowCount;
   }
@@ -66,11 +58,11 @@ public final class WindowSet {
   public List<WindowRange> listGaps(WindowRange range) {
     List<WindowRange> gaps = new ArrayList<>();
     long start = range.start();
-    for (WindowRange member : listIntersecting(start, range.end())) {
-      if (member.start() > start) {
-        gaps.add(new WindowRange(start, member.start()));
+    for (int index = findRange(start); startsBefore(index, range.end()); index += 2) {
+      if (bounds[index] > start) {
+        gaps.add(new WindowRange(start, bounds[index]));
       }
-      start = member.end();
+      start = bounds[index + 1];
     }
     if (start < range.end()) {
       gaps.add(new WindowRange(start, range.end()));
@@ -79,22 +71,52 @@ public final class WindowSet {
   }
 
   public List<WindowRange> listRanges() {
-    return List.copyOf(rangesByEnd.values());
+    var ranges = new WindowRange[boundCount / 2];
+    Arrays.setAll(ranges, index -> new WindowRange(bounds[2 * index], bounds[2 * index + 1]));
+    return List.of(ranges);
   }
 
-  private List<WindowRange> listIntersecting(long start, long end) {
-    List<WindowRange> members = new ArrayList<>();
-    for (var entry = rangesByEnd.higherEntry(start);
-        entry != null && entry.getValue().start() < end && start != end;
-        entry = rangesByEnd.higherEntry(entry.getKey())) {
-      members.add(entry.getValue());
+  /**
+   * Replaces the bounds that {@code range} covers or touches with those of its own that it needs.
+   */
+  private void setMembership(WindowRange range, boolean isMember) {
+    if (range.isEmpty()) {
+      return;
     }
-    return members;
+    int prefixLength = countBoundsUpTo(range.start() - 1);
+    int suffixIndex = countBoundsUpTo(range.end());
+    boolean needsStart = isEnd(prefixLength) != isMember;
+    boolean needsEnd = isEnd(suffixIndex) != isMember;
+    int newSuffixIndex = prefixLength + (needsStart ? 1 : 0) + (needsEnd ? 1 : 0);
+    int suffixLength = boundCount - suffixIndex;
+    boundCount = newSuffixIndex + suffixLength;
+    if (boundCount > bounds.length) {
+      bounds = Arrays.copyOf(bounds, 2 * bounds.length);
+    }
+    System.arraycopy(bounds, suffixIndex, bounds, newSuffixIndex, suffixLength);
+    if (needsStart) {
+      bounds[prefixLength] = range.start();
+    }
+    if (needsEnd) {
+      bounds[newSuffixIndex - 1] = range.end();
+    }
   }
 
-  private void putRange(long start, long end) {
-    if (start < end) {
-      rangesByEnd.put(end, new WindowRange(start, end));
-    }
+  /** Returns the index of the start of the first range that ends after {@code windowIndex}. */
+  private int findRange(long windowIndex) {
+    return countBoundsUpTo(windowIndex) & ~1;
+  }
+
+  private boolean startsBefore(int boundIndex, long windowIndex) {
+    return boundIndex < boundCount && bounds[boundIndex] < windowIndex;
+  }
+
+  private int countBoundsUpTo(long windowIndex) {
+    int index = Arrays.binarySearch(bounds, 0, boundCount, windowIndex);
+    return index >= 0 ? index + 1 : -index - 1;
+  }
+
+  private static boolean isEnd(int boundIndex) {
+    return boundIndex % 2 == 1;
   }
 }

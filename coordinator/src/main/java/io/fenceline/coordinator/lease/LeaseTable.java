@@ -6,7 +6,6 @@ import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.KeyValueStore;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.RecordStore;
-import io.fenceline.coordinator.state.WriteBackRecords;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -46,18 +45,21 @@ public final class LeaseTable {
   private record TokenState(long nextToken, List<SkippedTokens> skippedTokens) {}
 
   private final GroupId groupId;
-  private final WriteBackRecords records;
+  private final RecordStore records;
   private final Map<Long, Entry> entriesByToken = new HashMap<>();
   private final Map<String, Lease> leasesByResource = new HashMap<>();
+
+  /** The {@code nextPart} of these entries can be outdated. */
   private final NavigableSet<Entry> entriesByExpiry =
       new TreeSet<>(
           Comparator.comparingLong(Entry::expiryNanos)
               .thenComparingLong(entry -> entry.lease().fenceToken()));
+
   private TokenState tokens;
 
   public LeaseTable(GroupId groupId, KeyValueStore store) {
     this.groupId = groupId;
-    records = new WriteBackRecords(new RecordStore(store));
+    records = new RecordStore(store);
     tokens = records.find(TOKENS, TokenState.class).orElse(new TokenState(1, List.of()));
     records.listPrefix(LEASES, Entry.class).forEach(this::indexEntry);
   }
@@ -76,7 +78,7 @@ public final class LeaseTable {
               .formatted(resource, existing.holder(), existing.fenceToken()));
     }
     var lease = new Lease(groupId, resource, holder, tokens.nextToken());
-    saveTokens(new TokenState(tokens.nextToken() + 1, tokens.skippedTokens()));
+    tokens = new TokenState(tokens.nextToken() + 1, tokens.skippedTokens());
     extendLease(lease, time);
     return lease;
   }
@@ -112,9 +114,13 @@ public final class LeaseTable {
     }
   }
 
-  /** Must be called from the state machine's {@code flushState}. */
+  /**
+   * Stores the table, which is on the heap. Must be called from the state machine's {@code
+   * flushState}.
+   */
   public void flushState() {
-    records.flushRecords();
+    records.put(TOKENS, tokens);
+    entriesByToken.forEach((fenceToken, entry) -> records.put(LEASES.add(fenceToken), entry));
   }
 
   /** Returns whether the leader should log an entry that calls {@link #expireLeases}. */
@@ -177,7 +183,7 @@ public final class LeaseTable {
     long nextToken = Math.max(tokens.nextToken() + MIN_EPOCH_STEP, time.wallNanos() / 1_000);
     List<SkippedTokens> skippedTokens = new ArrayList<>(tokens.skippedTokens());
     skippedTokens.add(new SkippedTokens(tokens.nextToken(), nextToken));
-    saveTokens(new TokenState(nextToken, skippedTokens));
+    tokens = new TokenState(nextToken, skippedTokens);
   }
 
   /**
@@ -200,7 +206,7 @@ public final class LeaseTable {
 
   void setNextPart(long fenceToken, long nextPart) {
     Entry entry = requireNonNull(entriesByToken.get(fenceToken));
-    saveEntry(new Entry(entry.lease(), entry.expiryNanos(), nextPart));
+    entriesByToken.put(fenceToken, new Entry(entry.lease(), entry.expiryNanos(), nextPart));
   }
 
   private Optional<Lease> findCurrentLease(long fenceToken, LogTime time) {
@@ -211,29 +217,15 @@ public final class LeaseTable {
 
   private void extendLease(Lease lease, LogTime time) {
     long nextPart = isHeld(lease.fenceToken()) ? getNextPart(lease.fenceToken()) : 0;
-    saveEntry(new Entry(lease, time.elapsedNanos() + Lease.DURATION.toNanos(), nextPart));
-  }
-
-  private void saveEntry(Entry entry) {
-    indexEntry(entry);
-    records.put(LEASES.add(entry.lease().fenceToken()), entry);
+    indexEntry(new Entry(lease, time.elapsedNanos() + Lease.DURATION.toNanos(), nextPart));
   }
 
   private void indexEntry(Entry entry) {
     Entry previous = entriesByToken.put(entry.lease().fenceToken(), entry);
-    // Only the lease and expiry of an element of entriesByExpiry are read.
-    if (previous != null && previous.expiryNanos() == entry.expiryNanos()) {
-      return;
-    }
     if (previous != null) {
       entriesByExpiry.remove(previous);
     }
     entriesByExpiry.add(entry);
     leasesByResource.put(entry.lease().resource(), entry.lease());
-  }
-
-  private void saveTokens(TokenState state) {
-    tokens = state;
-    records.put(TOKENS, state);
   }
 }
