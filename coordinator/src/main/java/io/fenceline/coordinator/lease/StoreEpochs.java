@@ -46,9 +46,10 @@ final class StoreEpochs {
   }
 
   void verifyReceipts(StagedBlob blob) {
+    verifySignatures(blob);
     Set<String> failureDomains = new HashSet<>();
     for (Receipt receipt : blob.receipts()) {
-      verifyReceipt(blob, receipt);
+      verifyEpoch(blob, receipt);
       failureDomains.add(receipt.failureDomain());
     }
     if (failureDomains.size() < policy.minCopyCount()) {
@@ -59,13 +60,18 @@ final class StoreEpochs {
     }
   }
 
-  private void verifyReceipt(StagedBlob blob, Receipt receipt) {
-    if (!receipt.isValidFor(blob, policy.secret())) {
+  private void verifySignatures(StagedBlob blob) {
+    Receipt invalidReceipt = Receipt.findInvalidReceipt(blob, policy.secret()).orElse(null);
+    if (invalidReceipt != null) {
       throw new FencelineException(
           ErrorCode.INVALID_RECEIPT,
           "The receipt of %s does not match blob %s with contentHash=%s and byteCount=%d"
-              .formatted(receipt.storeId(), blob.blobId(), blob.contentHash(), blob.byteCount()));
+              .formatted(
+                  invalidReceipt.storeId(), blob.blobId(), blob.contentHash(), blob.byteCount()));
     }
+  }
+
+  private void verifyEpoch(StagedBlob blob, Receipt receipt) {
     long currentEpoch = getEpoch(receipt.storeId()).epoch();
     if (receipt.storeEpoch() != currentEpoch) {
       throw new FencelineException(

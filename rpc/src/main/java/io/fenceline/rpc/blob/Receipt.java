@@ -4,6 +4,7 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.NodeId;
 import io.fenceline.rpc.transport.ClusterSecret;
+import java.util.Optional;
 
 /**
  * A store's signed statement that it holds a blob durably, and that the blob's fence token was
@@ -21,29 +22,42 @@ public record Receipt(
       BlobId blobId,
       ContentHash contentHash,
       int byteCount) {
-    String statement =
-        String.join(
-            "\n",
-            "receipt",
-            storeId.name(),
-            failureDomain,
-            Long.toString(storeEpoch),
-            contentHash.toString(),
-            Integer.toString(byteCount),
-            blobId.toString());
-    return new Receipt(storeId, failureDomain, storeEpoch, secret.signMessage(statement));
+    String subject = describeBlob(blobId, contentHash, byteCount);
+    return new Receipt(
+        storeId,
+        failureDomain,
+        storeEpoch,
+        secret.signMessage(formatStatement(storeId, failureDomain, storeEpoch, subject)));
+  }
+
+  /** Returns the first receipt of {@code blob} that fails {@link #isValidFor}. */
+  public static Optional<Receipt> findInvalidReceipt(StagedBlob blob, ClusterSecret secret) {
+    String subject = describeBlob(blob.blobId(), blob.contentHash(), blob.byteCount());
+    for (Receipt receipt : blob.receipts()) {
+      if (!receipt.hasSignatureFor(subject, secret)) {
+        return Optional.of(receipt);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns whether this receipt was signed for the id, content hash and size of {@code blob}. */
   public boolean isValidFor(StagedBlob blob, ClusterSecret secret) {
-    return equals(
-        sign(
-            secret,
-            storeId,
-            failureDomain,
-            storeEpoch,
-            blob.blobId(),
-            blob.contentHash(),
-            blob.byteCount()));
+    return hasSignatureFor(
+        describeBlob(blob.blobId(), blob.contentHash(), blob.byteCount()), secret);
+  }
+
+  private boolean hasSignatureFor(String subject, ClusterSecret secret) {
+    return signature.equals(
+        secret.signMessage(formatStatement(storeId, failureDomain, storeEpoch, subject)));
+  }
+
+  private static String formatStatement(
+      NodeId storeId, String failureDomain, long storeEpoch, String subject) {
+    return "receipt\n" + storeId.name() + "\n" + failureDomain + "\n" + storeEpoch + "\n" + subject;
+  }
+
+  private static String describeBlob(BlobId blobId, ContentHash contentHash, int byteCount) {
+    return contentHash + "\n" + byteCount + "\n" + blobId;
   }
 }
