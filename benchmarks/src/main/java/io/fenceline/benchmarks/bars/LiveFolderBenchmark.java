@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BlockBarSource;
@@ -19,6 +20,8 @@ import io.fenceline.ingest.market.MarketOptions;
 import io.fenceline.testing.generator.TestSegments;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,7 +29,8 @@ import java.util.Map;
 /**
  * Times the live folder over a recording of 150,000 trades a second in batches of 10 ms, and checks
  * the last lookback against blocks. Arguments: the recording's length in seconds, the bar duration,
- * then one or more {@link AggregateSet}s.
+ * then one or more {@link AggregateSet}s. {@code -Dfenceline.mappedDirectory} keeps the records in
+ * mapped files there.
  */
 public final class LiveFolderBenchmark {
   private static final long BATCH_INTERVAL = 10 * Times.MILLISECOND;
@@ -105,7 +109,10 @@ public final class LiveFolderBenchmark {
 
   private MemorySegment allocate(long byteCount, long byteAlignment) {
     allocatedBytes += byteCount;
-    return Arena.ofAuto().allocate(byteCount, byteAlignment);
+    String directory = System.getProperty("fenceline.mappedDirectory");
+    SegmentAllocator allocator =
+        directory == null ? Arena.ofAuto() : new ScratchMemory(Path.of(directory));
+    return allocator.allocate(byteCount, byteAlignment);
   }
 
   private record Cell(int aggregateIndex, int barOffset, String key) {}

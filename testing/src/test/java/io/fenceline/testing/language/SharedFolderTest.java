@@ -3,6 +3,7 @@ package io.fenceline.testing.language;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.LiveBarSource;
@@ -11,11 +12,14 @@ import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.TestSegments;
 import java.lang.foreign.Arena;
+import java.lang.foreign.SegmentAllocator;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Compares streams with batch, bit for bit, while streams over other keys and lookbacks join and
@@ -28,11 +32,12 @@ class SharedFolderTest {
   private static final int ACTION_COUNT = 80;
 
   @Test
-  void streamsThatShareScansAgreeWithBatch() {
+  void streamsThatShareScansAgreeWithBatch(@TempDir Path directory) {
     int rowCount = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       try (Arena arena = Arena.ofConfined()) {
-        var scenario = new Scenario(new RandomTicks(seed), arena);
+        SegmentAllocator allocator = seed % 3 == 0 ? new ScratchMemory(directory) : arena;
+        var scenario = new Scenario(new RandomTicks(seed), allocator);
         for (int index = 0; index < ACTION_COUNT; index++) {
           scenario.changeStreams();
           rowCount += scenario.advanceAndCheck();
@@ -53,12 +58,13 @@ class SharedFolderTest {
     private final Schedule schedule;
     private final List<CheckedStream> streams = new ArrayList<>();
 
-    Scenario(RandomTicks ticks, Arena arena) {
+    Scenario(RandomTicks ticks, SegmentAllocator allocator) {
       this.ticks = ticks;
       random = ticks.random;
       segments = TestSegments.partitionRandomly(ticks.catalog, random);
       folder =
-          new LiveFolder(ticks.startTime + random.nextLong(ticks.duration / 2), segments, arena);
+          new LiveFolder(
+              ticks.startTime + random.nextLong(ticks.duration / 2), segments, allocator);
       segments
           .getManifests()
           .forEach((name, manifest) -> manifest.forEach(segment -> folder.append(name, segment)));

@@ -128,7 +128,7 @@ final class DatasetView {
         int rowCount = pool.getRowCount(page);
         result += pool.getFirstEventTime(page) + pool.getPreviousPage(page);
         for (int distance = 1; distance <= PREFETCH_ROW_COUNT; distance++) {
-          result += pool.getField(page, Math.max(0, rowCount - distance), EVENT_TIME);
+          result += pool.prefetchField(page, Math.max(0, rowCount - distance), EVENT_TIME);
         }
       }
     }
@@ -146,7 +146,8 @@ final class DatasetView {
         previousSlot = slot;
         int page = lastPages[slot];
         int row = Math.min(pool.getRowCount(page), ROWS_PER_PAGE - 1);
-        result += pool.getField(page, row, EVENT_TIME) + pool.getField(page, row, lastField);
+        result +=
+            pool.prefetchField(page, row, EVENT_TIME) + pool.prefetchField(page, row, lastField);
       }
     }
     prefetchResult = result;
@@ -172,11 +173,14 @@ final class DatasetView {
 
   /** Reports the event time of each of a key's versions that became known after {@code time}. */
   void listChangedTimes(int slot, long time, LongConsumer consumer) {
+    int fieldCount = pool.getFieldCount();
+    long[] fields = new long[ROWS_PER_PAGE * fieldCount];
     int page = findPage(slot, Long.MAX_VALUE);
     for (; page != NO_PAGE; page = pool.getPreviousPage(page)) {
+      pool.readRows(page, 0, pool.getRowCount(page), fields, 0);
       for (int row = 0; row < pool.getRowCount(page); row++) {
-        if (pool.getField(page, row, KNOWN_TIME) > time) {
-          consumer.accept(pool.getField(page, row, EVENT_TIME));
+        if (fields[row * fieldCount + KNOWN_TIME] > time) {
+          consumer.accept(fields[row * fieldCount + EVENT_TIME]);
         }
       }
     }

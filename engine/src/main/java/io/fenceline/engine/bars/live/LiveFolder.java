@@ -134,6 +134,7 @@ public final class LiveFolder {
     while (time < frontier) {
       long nextTime = Math.min(frontier, scans.findNextAsOfTime());
       for (LiveDataset dataset : datasets.values()) {
+        dataset.getView().getPool().checkUndamaged();
         dataset.updateBounds(time);
         dataset.applyPendingRows(nextTime);
       }

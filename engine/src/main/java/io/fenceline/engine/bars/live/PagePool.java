@@ -13,7 +13,10 @@ import java.util.Arrays;
 /**
  * Pages of record versions outside the heap. A row's 64-bit fields are adjacent, because a feed
  * batch has one or two rows for each key: an append then misses the cache once, not once a field.
- * Released pages are reused, so the memory stays at its high-water mark. Not thread-safe.
+ * Released pages are reused, so the memory stays at its high-water mark.
+ *
+ * <p>Invariant: a faulty disk can change a mapped slab at any time, so its pages are read only
+ * through verified copies. Reads may run concurrently, but not with a change.
  */
 final class PagePool {
   // Rows are ordered by these four fields.
@@ -38,6 +41,11 @@ final class PagePool {
   private final SegmentAllocator allocator;
   private final int fieldCount;
   private final IntArrayList freePages = new IntArrayList();
+  private final PageChecksums checksums = new PageChecksums();
+
+  /** The fields of the rows that {@link #removeRowsFrom} removed last. */
+  private final long[] removedFields;
+
   private MemorySegment[] slabs = {};
   private byte[] rowCounts = {};
   private int[] previousPages = {};
@@ -48,6 +56,7 @@ final class PagePool {
   PagePool(SegmentAllocator allocator, int fieldCount) {
     this.allocator = allocator;
     this.fieldCount = fieldCount;
+    removedFields = new long[ROWS_PER_PAGE * fieldCount];
   }
 
   int getFieldCount() {
@@ -61,6 +70,9 @@ final class PagePool {
     }
     int page = freePages.popInt();
     previousPages[page] = previousPage;
+    if (isMapped(page)) {
+      checksums.clearPage(page);
+    }
     return page;
   }
 
@@ -85,67 +97,109 @@ final class PagePool {
     previousPages[page] = previousPage;
   }
 
+  /** Throws a retryable error if a read on any thread has found a damaged page. */
+  void checkUndamaged() {
+    checksums.checkUndamaged();
+  }
+
   long getField(int page, int row, int field) {
+    return isMapped(page)
+        ? readVerifiedPage(page)[row * fieldCount + field]
+        : getSlab(page).get(JAVA_LONG_UNALIGNED, getOffset(page, row, field));
+  }
+
+  /** Loads a field into the CPU cache. The result has no meaning. */
+  long prefetchField(int page, int row, int field) {
     return getSlab(page).get(JAVA_LONG_UNALIGNED, getOffset(page, row, field));
   }
 
   void markSuperseded(int page, int row) {
-    long flags = getField(page, row, ORDINAL_AND_FLAGS) | SUPERSEDED;
-    getSlab(page).set(JAVA_LONG_UNALIGNED, getOffset(page, row, ORDINAL_AND_FLAGS), flags);
+    int removedCount = removeRowsFrom(page, row);
+    removedFields[ORDINAL_AND_FLAGS] |= SUPERSEDED;
+    appendRows(page, removedFields, 0, removedCount);
   }
 
   /** Returns the number of a page's rows with an event time of at most {@code time}. */
   int countRowsThrough(int page, long time) {
-    int count = rowCounts[page];
-    while (count > 0 && getField(page, count - 1, EVENT_TIME) > time) {
-      count--;
+    long[] verifiedFields = isMapped(page) ? readVerifiedPage(page) : null;
+    for (int row = rowCounts[page] - 1; row >= 0; row--) {
+      long eventTime =
+          verifiedFields == null
+              ? getField(page, row, EVENT_TIME)
+              : verifiedFields[row * fieldCount + EVENT_TIME];
+      if (eventTime <= time) {
+        return row + 1;
+      }
     }
-    return count;
+    return 0;
   }
 
   /** Inserts the fields from {@code offset} on as a row of a page that is not full. */
   void insertRow(int page, int row, long[] fields, int offset) {
-    if (row < rowCounts[page]) {
-      copyRows(page, row, page, row + 1);
-    }
-    rowCounts[page]++;
-    if (row == 0) {
-      firstEventTimes[page] = fields[offset + EVENT_TIME];
-    }
-    writeRows(page, row, fields, offset, 1);
+    int removedCount = removeRowsFrom(page, row);
+    appendRows(page, fields, offset, 1);
+    appendRows(page, removedFields, 0, removedCount);
   }
 
-  /** Appends the fields from {@code offset} on to a page that is not empty, and has room. */
+  /** Appends the fields from {@code offset} on to a page that has room for them. */
   void appendRows(int page, long[] fields, int offset, int rowCount) {
-    writeRows(page, rowCounts[page], fields, offset, rowCount);
+    int firstRow = rowCounts[page];
+    if (firstRow == 0) {
+      firstEventTimes[page] = fields[offset + EVENT_TIME];
+    }
+    int wordCount = rowCount * fieldCount;
+    MemorySegment.copy(
+        fields,
+        offset,
+        getSlab(page),
+        JAVA_LONG_UNALIGNED,
+        getOffset(page, firstRow, 0),
+        wordCount);
+    if (isMapped(page)) {
+      checksums.addWords(page, firstRow * fieldCount, fields, offset, wordCount);
+    }
     rowCounts[page] += (byte) rowCount;
   }
 
   /** Moves the rows from {@code row} on, at least one, to a new page, and returns that page. */
   int splitPage(int page, int row) {
     int newPage = allocatePage(page);
-    copyRows(page, row, newPage, 0);
-    firstEventTimes[newPage] = getField(page, row, EVENT_TIME);
-    rowCounts[newPage] = (byte) (rowCounts[page] - row);
-    rowCounts[page] = (byte) row;
+    appendRows(newPage, removedFields, 0, removeRowsFrom(page, row));
     return newPage;
   }
 
   /** Copies all fields of {@code rowCount} rows to {@code target}, from {@code offset} on. */
   void readRows(int page, int fromRow, int rowCount, long[] target, int offset) {
-    MemorySegment.copy(
-        getSlab(page),
-        JAVA_LONG_UNALIGNED,
-        getOffset(page, fromRow, 0),
-        target,
-        offset,
-        rowCount * fieldCount);
+    if (isMapped(page)) {
+      System.arraycopy(
+          readVerifiedPage(page), fromRow * fieldCount, target, offset, rowCount * fieldCount);
+    } else {
+      copyRows(page, fromRow, rowCount, target, offset);
+    }
   }
 
-  private void writeRows(int page, int row, long[] fields, int offset, int rowCount) {
-    long rowOffset = getOffset(page, row, 0);
+  /** Moves the rows from {@code row} on to {@link #removedFields}, and returns their count. */
+  private int removeRowsFrom(int page, int row) {
+    int removedCount = rowCounts[page] - row;
+    readRows(page, row, removedCount, removedFields, 0);
+    if (isMapped(page)) {
+      checksums.removeWords(page, row * fieldCount, removedFields, removedCount * fieldCount);
+    }
+    rowCounts[page] = (byte) row;
+    return removedCount;
+  }
+
+  private long[] readVerifiedPage(int page) {
+    long[] fields = new long[rowCounts[page] * fieldCount];
+    copyRows(page, 0, rowCounts[page], fields, 0);
+    checksums.verifyPage(page, fields);
+    return fields;
+  }
+
+  private void copyRows(int page, int fromRow, int rowCount, long[] target, int offset) {
+    long rowOffset = getOffset(page, fromRow, 0);
     MemorySegment.copy(
-        fields, offset, getSlab(page), JAVA_LONG_UNALIGNED, rowOffset, rowCount * fieldCount);
+        getSlab(page), JAVA_LONG_UNALIGNED, rowOffset, target, offset, rowCount * fieldCount);
   }
 
   private void addSlab() {
@@ -161,13 +215,8 @@ final class PagePool {
     }
   }
 
-  private void copyRows(int page, int fromRow, int targetPage, int targetRow) {
-    MemorySegment.copy(
-        getSlab(page),
-        getOffset(page, fromRow, 0),
-        getSlab(targetPage),
-        getOffset(targetPage, targetRow, 0),
-        8L * fieldCount * (rowCounts[page] - fromRow));
+  private boolean isMapped(int page) {
+    return getSlab(page).isMapped();
   }
 
   private MemorySegment getSlab(int page) {
