@@ -1,15 +1,13 @@
 package io.fenceline.client.ingest;
 
 import io.fenceline.client.http.GatewayConnection;
+import io.fenceline.client.ingest.RowQueue.Slice;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
-import io.fenceline.core.record.Schema;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,17 +21,15 @@ import org.jspecify.annotations.Nullable;
  * load. After a failure that retries could not overcome, every call throws it. Thread-safe.
  */
 public final class FeedProducer implements AutoCloseable {
-  private static final int MAX_BATCH_ROW_COUNT = 1 << 16;
   private static final int MAX_UNACKNOWLEDGED_ROW_COUNT = 1 << 20;
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
-  /** Rows of a caller's batch. Only its last slice has the caller's {@code acknowledgement}. */
-  private record Slice(
-      RecordBatch batch, int fromRow, int toRow, CompletableFuture<Long> acknowledgement) {}
+  /** A larger batch must take under a second at the previous batch's rate, to keep its lease. */
+  private static final int MIN_BATCH_ROW_LIMIT = 1 << 16;
 
   private final ProducerSession session;
 
-  private final Deque<Slice> unacknowledgedSlices = new ArrayDeque<>();
+  private final RowQueue unacknowledgedRows = new RowQueue();
   private final CompletableFuture<?> sender;
   private long appendedRowCount;
   private long acknowledgedRowCount;
@@ -63,16 +59,12 @@ public final class FeedProducer implements AutoCloseable {
     if (isClosed) {
       throw new IllegalStateException("The producer is closed");
     }
-    var acknowledgement = CompletableFuture.completedFuture(acknowledgedRowCount);
-    int sliceRowCount = getBatchRowLimit(batch.schema());
-    for (int fromRow = 0; fromRow < batch.rowCount(); fromRow += sliceRowCount) {
-      int toRow = Math.min(batch.rowCount(), fromRow + sliceRowCount);
-      acknowledgement = new CompletableFuture<>();
-      unacknowledgedSlices.add(new Slice(batch, fromRow, toRow, acknowledgement));
+    if (batch.rowCount() == 0) {
+      return CompletableFuture.completedFuture(acknowledgedRowCount);
     }
     appendedRowCount += batch.rowCount();
     notifyAll();
-    return acknowledgement;
+    return unacknowledgedRows.addBatch(batch);
   }
 
   /** Blocks until every row appended so far is durable. */
@@ -111,14 +103,21 @@ public final class FeedProducer implements AutoCloseable {
 
   private void runSender() {
     try {
-      for (List<Slice> slices = awaitSlices(); slices != null; slices = awaitSlices()) {
-        long startNanos = System.nanoTime();
+      long rowLimit = MIN_BATCH_ROW_LIMIT;
+      while (true) {
+        List<Slice> slices = awaitSlices(rowLimit);
+        if (slices == null) {
+          break;
+        }
         if (slices.isEmpty()) {
           session.renewLease();
-        } else {
-          sendSlices(slices);
-          Thread.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - startNanos));
+          continue;
         }
+        long startNanos = System.nanoTime();
+        int rowCount = sendSlices(slices);
+        long elapsedNanos = Math.max(1, System.nanoTime() - startNanos);
+        rowLimit = Math.max(MIN_BATCH_ROW_LIMIT, rowCount * Times.SECOND / elapsedNanos);
+        Thread.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(elapsedNanos));
       }
       session.releaseLease();
     } catch (InterruptedException | RuntimeException | Error e) {
@@ -127,34 +126,28 @@ public final class FeedProducer implements AutoCloseable {
   }
 
   /** Returns the next batch's slices, none if the lease needs a renewal, or null when closed. */
-  private synchronized @Nullable List<Slice> awaitSlices() throws InterruptedException {
+  private synchronized @Nullable List<Slice> awaitSlices(long rowLimit)
+      throws InterruptedException {
     long deadline = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
-    while (unacknowledgedSlices.isEmpty() && !isClosed && deadline - System.nanoTime() > 0) {
+    while (unacknowledgedRows.isEmpty() && !isClosed && deadline - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
     }
-    if (unacknowledgedSlices.isEmpty()) {
-      return isClosed ? null : List.of();
-    }
-    Schema schema = unacknowledgedSlices.getFirst().batch().schema();
-    List<Slice> slices = new ArrayList<>();
-    int rowCount = 0;
-    for (Slice slice : unacknowledgedSlices) {
-      rowCount += slice.toRow() - slice.fromRow();
-      if (rowCount > getBatchRowLimit(schema) || !slice.batch().schema().equals(schema)) {
-        break;
-      }
-      slices.add(slice);
-    }
-    return slices;
+    return unacknowledgedRows.isEmpty() && isClosed
+        ? null
+        : unacknowledgedRows.peekSlices(rowLimit);
   }
 
-  private void sendSlices(List<Slice> slices) {
-    int rowCount = slices.stream().mapToInt(slice -> slice.toRow() - slice.fromRow()).sum();
+  /** Sends {@code slices} as one batch, and returns its row count. */
+  private int sendSlices(List<Slice> slices) {
+    int rowCount = slices.stream().mapToInt(Slice::getRowCount).sum();
     var builder = new RecordBatchBuilder(slices.getFirst().batch().schema(), rowCount);
     slices.forEach(slice -> builder.addRows(slice.batch(), slice.fromRow(), slice.toRow()));
     sendBatch(builder.build());
-    long totalRowCount = recordAcknowledgement(slices.size(), rowCount);
-    slices.forEach(slice -> slice.acknowledgement().complete(totalRowCount));
+    long totalRowCount = recordAcknowledgement(slices, rowCount);
+    slices.stream()
+        .filter(Slice::endsBatch)
+        .forEach(slice -> slice.acknowledgement().complete(totalRowCount));
+    return rowCount;
   }
 
   /** Halves a batch that long strings make too large. */
@@ -170,10 +163,8 @@ public final class FeedProducer implements AutoCloseable {
         new RecordBatchBuilder(batch.schema()).addRows(batch, middleRow, batch.rowCount()).build());
   }
 
-  private synchronized long recordAcknowledgement(int sliceCount, int rowCount) {
-    for (int index = 0; index < sliceCount; index++) {
-      unacknowledgedSlices.removeFirst();
-    }
+  private synchronized long recordAcknowledgement(List<Slice> slices, int rowCount) {
+    unacknowledgedRows.removeSlices(slices);
     acknowledgedRowCount += rowCount;
     notifyAll();
     return acknowledgedRowCount;
@@ -181,11 +172,7 @@ public final class FeedProducer implements AutoCloseable {
 
   private synchronized void recordFailure(FencelineException cause) {
     failure = cause;
-    unacknowledgedSlices.forEach(slice -> slice.acknowledgement().completeExceptionally(cause));
+    unacknowledgedRows.failAcknowledgements(cause);
     notifyAll();
-  }
-
-  private static int getBatchRowLimit(Schema schema) {
-    return Math.min(MAX_BATCH_ROW_COUNT, FeedApi.getMaxBatchRowCount(schema));
   }
 }

@@ -1,0 +1,74 @@
+package io.fenceline.client.ingest;
+
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The rows that a producer has accepted and that are not yet durable, in order. Not thread-safe.
+ */
+final class RowQueue {
+  /** Rows of a caller's batch, whose {@code acknowledgement} is due after its last row. */
+  record Slice(RecordBatch batch, int fromRow, int toRow, CompletableFuture<Long> acknowledgement) {
+    int getRowCount() {
+      return toRow - fromRow;
+    }
+
+    boolean endsBatch() {
+      return toRow == batch.rowCount();
+    }
+
+    private Slice withRows(int newFromRow, int newToRow) {
+      return new Slice(batch, newFromRow, newToRow, acknowledgement);
+    }
+  }
+
+  private final Deque<Slice> slices = new ArrayDeque<>();
+
+  CompletableFuture<Long> addBatch(RecordBatch batch) {
+    slices.add(new Slice(batch, 0, batch.rowCount(), new CompletableFuture<>()));
+    return slices.getLast().acknowledgement;
+  }
+
+  boolean isEmpty() {
+    return slices.isEmpty();
+  }
+
+  /** Returns the first rows of equal schema, up to {@code rowLimit} and the limit of one append. */
+  List<Slice> peekSlices(long rowLimit) {
+    if (slices.isEmpty()) {
+      return List.of();
+    }
+    Schema schema = slices.getFirst().batch.schema();
+    int freeRowCount = (int) Math.min(rowLimit, FeedApi.getMaxBatchRowCount(schema));
+    List<Slice> selected = new ArrayList<>();
+    for (Slice slice : slices) {
+      if (freeRowCount == 0 || !slice.batch.schema().equals(schema)) {
+        break;
+      }
+      int rowCount = Math.min(freeRowCount, slice.getRowCount());
+      selected.add(slice.withRows(slice.fromRow, slice.fromRow + rowCount));
+      freeRowCount -= rowCount;
+    }
+    return selected;
+  }
+
+  /** Removes the rows that {@link #peekSlices} returned. */
+  void removeSlices(List<Slice> selected) {
+    for (Slice slice : selected) {
+      slices.removeFirst();
+      if (!slice.endsBatch()) {
+        slices.addFirst(slice.withRows(slice.toRow, slice.batch.rowCount()));
+      }
+    }
+  }
+
+  void failAcknowledgements(FencelineException cause) {
+    slices.forEach(slice -> slice.acknowledgement.completeExceptionally(cause));
+  }
+}
