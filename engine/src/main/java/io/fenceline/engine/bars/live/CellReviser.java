@@ -6,7 +6,7 @@ import io.fenceline.engine.bars.fold.CellSummary;
 import io.fenceline.engine.bars.fold.KeyFolder;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -24,8 +24,11 @@ final class CellReviser {
   private final List<CellRow> cells;
   private final KeyFolder folder;
   private final SummaryCache summaries;
-  private final Int2ObjectOpenHashMap<LongOpenHashSet> changedTimesBySlot =
+
+  /** The last changed time of a bar reaches every cell that its earlier ones do. */
+  private final Int2ObjectOpenHashMap<LongArrayList> changedTimesBySlot =
       new Int2ObjectOpenHashMap<>();
+
   private int changeCount;
 
   /** The newest value of each aggregate, for the cells revised since the last step. */
@@ -35,17 +38,19 @@ final class CellReviser {
     this.schedule = schedule;
     cells = aggregates.stream().map(_ -> new CellRow()).toList();
     folder = views.createFolder(aggregates, cells, schedule, new BitSet(), false);
-    summaries = new SummaryCache(schedule, folder);
+    summaries = new SummaryCache(folder);
   }
 
   /** Notes a change before the view applies it. */
   void markChanged(int slot, long eventTime) {
-    LongOpenHashSet times = changedTimesBySlot.computeIfAbsent(slot, _ -> new LongOpenHashSet(2));
-    if (changeCount < MAX_CHANGE_COUNT && times.add(eventTime)) {
-      summaries.applyRecords(slot, eventTime, false);
-      if (++changeCount == MAX_CHANGE_COUNT) {
-        discardSummaries();
-      }
+    long bar = schedule.findBar(eventTime);
+    summaries.markChanged(slot, bar, eventTime);
+    LongArrayList times = changedTimesBySlot.computeIfAbsent(slot, _ -> new LongArrayList(2));
+    if (!times.isEmpty() && schedule.findBar(times.topLong()) == bar) {
+      times.push(Math.max(times.popLong(), eventTime));
+    } else if (changeCount < MAX_CHANGE_COUNT) {
+      times.push(eventTime);
+      changeCount++;
     }
   }
 
@@ -76,9 +81,7 @@ final class CellReviser {
 
   private void reviseKey(int slot, long[] changedTimes, long firstBar, long endBar) {
     Arrays.sort(changedTimes);
-    for (long time : changedTimes) {
-      summaries.applyRecords(slot, time, true);
-    }
+
     long bar = firstBar;
     while (changeCount == MAX_CHANGE_COUNT && bar < endBar) {
       reviseCell(slot, bar++);
@@ -95,7 +98,7 @@ final class CellReviser {
 
   /** Records a cell's new values. Later bars depend on no record up to the returned time. */
   private long reviseCell(int slot, long bar) {
-    CellSummary summary = summaries.findValidSummary(slot, bar);
+    CellSummary summary = summaries.updateSummary(slot, bar);
     if (summary == null) {
       folder.foldKey(slot, new BarRange(schedule, bar, 1, 0));
       summaries.recordFold(slot, bar);

@@ -1,12 +1,13 @@
 package io.fenceline.engine.bars.live;
 
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.CellSummary;
 import io.fenceline.engine.bars.fold.KeyFolder;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class SummaryCache {
   private static final int MIN_ROW_COUNT = 256;
 
-  private final Schedule schedule;
-  private final KeyFolder folder;
-  private final NavigableMap<Long, Int2ObjectMap<CellSummary>> summariesByBar = new TreeMap<>();
+  /** Bounds an entry's memory. A cell with more changes at once is folded again. */
+  private static final int MAX_CHANGE_COUNT = 256;
 
-  SummaryCache(Schedule schedule, KeyFolder folder) {
-    this.schedule = schedule;
+  /** The records at {@code changedTimes} have been subtracted from {@code summary}. */
+  private record Entry(CellSummary summary, LongSet changedTimes) {}
+
+  private final KeyFolder folder;
+  private final Long2ObjectSortedMap<Int2ObjectMap<Entry>> entriesByBar =
+      new Long2ObjectAVLTreeMap<>();
+
+  SummaryCache(KeyFolder folder) {
     this.folder = folder;
   }
 
@@ -29,36 +35,46 @@ final class SummaryCache {
   void recordFold(int slot, long bar) {
     CellSummary summary = folder.summarizeCell(MIN_ROW_COUNT);
     if (summary != null) {
-      summariesByBar.computeIfAbsent(bar, _ -> new Int2ObjectOpenHashMap<>()).put(slot, summary);
+      entriesByBar
+          .computeIfAbsent(bar, _ -> new Int2ObjectOpenHashMap<>())
+          .put(slot, new Entry(summary, new LongArraySet()));
     }
   }
 
-  /**
-   * Adds or subtracts the view's records at one event time. Each changed time is subtracted once
-   * before the view changes, and added once after all the step's changes.
-   */
-  void applyRecords(int slot, long eventTime, boolean isAdded) {
-    Int2ObjectMap<CellSummary> summaries = summariesByBar.get(schedule.findBar(eventTime));
-    if (summaries == null) {
+  /** Subtracts the view's records at {@code eventTime}, before the view changes them. */
+  void markChanged(int slot, long bar, long eventTime) {
+    Entry entry = findEntry(slot, bar);
+    if (entry == null) {
       return;
     }
-    CellSummary summary = summaries.get(slot);
-    if (summary != null && summary.covers(eventTime)) {
-      folder.updateSummary(summary, slot, eventTime, isAdded);
-    } else {
-      summaries.remove(slot);
+    if (!entry.summary.covers(eventTime) || entry.changedTimes.size() == MAX_CHANGE_COUNT) {
+      entriesByBar.get(bar).remove(slot);
+    } else if (entry.changedTimes.add(eventTime)) {
+      folder.updateSummary(entry.summary, slot, eventTime, false);
     }
   }
 
-  /** Returns a cell's summary if it is valid, and otherwise drops it. */
-  @Nullable CellSummary findValidSummary(int slot, long bar) {
-    Int2ObjectMap<CellSummary> summaries = summariesByBar.get(bar);
-    return summaries == null
-        ? null
-        : summaries.computeIfPresent(slot, (_, summary) -> summary.isValid() ? summary : null);
+  /** Adds a cell's changed records again. Returns its summary if it is valid, or else drops it. */
+  @Nullable CellSummary updateSummary(int slot, long bar) {
+    Entry entry = findEntry(slot, bar);
+    if (entry == null) {
+      return null;
+    }
+    entry.changedTimes.forEach(time -> folder.updateSummary(entry.summary, slot, time, true));
+    entry.changedTimes.clear();
+    if (entry.summary.isValid()) {
+      return entry.summary;
+    }
+    entriesByBar.get(bar).remove(slot);
+    return null;
   }
 
   void discardBefore(long bar) {
-    summariesByBar.headMap(bar).clear();
+    entriesByBar.headMap(bar).clear();
+  }
+
+  private @Nullable Entry findEntry(int slot, long bar) {
+    Int2ObjectMap<Entry> entries = entriesByBar.get(bar);
+    return entries == null ? null : entries.get(slot);
   }
 }
