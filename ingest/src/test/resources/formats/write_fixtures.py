@@ -85,8 +85,34 @@ def write_page_fixtures() -> None:
         )
 
 
+def write_decimal_fixtures() -> None:
+    table = pa.table(
+        {
+            "symbol": pa.array([Decimal(12345678)], pa.decimal128(38, 0)),
+            "event_time": [Decimal("1476272000.123456789")],
+            "known_time": pa.array([date(2016, 10, 16)], pa.date64()),
+            "record_id": pa.array([Decimal(2**60 + 1)], pa.decimal128(38, 0)),
+            "float_id": [2.0**53],
+            "untyped": pa.nulls(1),
+        }
+    )
+    pq.write_table(table, DIRECTORY / "decimals.parquet")
+    with pa.ipc.new_file(DIRECTORY / "decimals.arrow", table.schema) as writer:
+        writer.write_table(table)
+
+
+def write_delta_fixture() -> None:
+    table = build_table("us", TIMES)
+    options = pa.ipc.IpcWriteOptions(emit_dictionary_deltas=True)
+    with pa.ipc.new_file(DIRECTORY / "deltas.arrow", table.schema, options=options) as writer:
+        writer.write_table(table[:1].set_column(0, "symbol", pa.array(["NA"]).dictionary_encode()))
+        writer.write_table(table[1:])
+
+
 def main() -> None:
     write_page_fixtures()
+    write_decimal_fixtures()
+    write_delta_fixture()
     for unit, codec in [("ms", "gzip"), ("us", "lz4"), ("ns", "snappy")]:
         pq.write_table(build_table(unit, TIMES), DIRECTORY / f"{unit}.parquet", compression=codec)
     table = build_table("us", TIMES)

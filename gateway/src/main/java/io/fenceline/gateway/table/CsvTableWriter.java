@@ -62,6 +62,6 @@ final class CsvTableWriter extends TextTableWriter {
         return true;
       }
     }
-    return value.startsWith(" ") || value.endsWith(" ");
+    return value.strip().length() < value.length();
   }
 }

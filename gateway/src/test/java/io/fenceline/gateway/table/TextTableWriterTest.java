@@ -29,7 +29,7 @@ class TextTableWriterTest {
             3,
             List.of(
                 new ValueColumn(
-                    ColumnType.STRING, codes, null, new String[] {"0700", "a,\"b\"", "=1+1"}),
+                    ColumnType.STRING, codes, null, new String[] {"0700\u3000", "a,\"b\"", "=1+1"}),
                 new ValueColumn(ColumnType.INT64, new long[] {0, 0, 1}, null),
                 new ValueColumn(ColumnType.FLOAT64, prices, new boolean[] {false, true, false}),
                 new ValueColumn(
@@ -50,7 +50,7 @@ class TextTableWriterTest {
     assertThat(formatTable(TableFormat.CSV).lines())
         .containsExactly(
             "key,time,price,note",
-            "0700,1970-01-01T00:00:00Z,0.30000000000000004,\"\"",
+            "\"0700\u3000\",1970-01-01T00:00:00Z,0.30000000000000004,\"\"",
             "\"a,\"\"b\"\"\",1970-01-01T00:00:00Z,,\"é",
             "\"",
             "=1+1,1970-01-01T00:00:00.000000001Z,-1.0E-300,");

@@ -2,23 +2,21 @@ package io.fenceline.ingest.history;
 
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.mapping.ColumnNotes;
 import io.fenceline.ingest.mapping.KnownTimeRule;
 import io.fenceline.ingest.mapping.SchemaResolver;
 import io.fenceline.ingest.table.SourceChunk;
-import io.fenceline.ingest.table.SourceColumn;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.stream.Stream;
 
 /**
  * What a file's header and first chunk tell.
  *
  * @param typesByIndex the types of the value columns, if the chunk decides them
- * @param localTimeNames the time columns that declare no time zone
  * @param rowCount present if the file has no second chunk
  */
 record FileSample(
@@ -26,7 +24,7 @@ record FileSample(
     ColumnMapping mapping,
     KnownTimeRule knownTimeRule,
     Map<Integer, ColumnType> typesByIndex,
-    List<String> localTimeNames,
+    List<String> notes,
     OptionalInt rowCount) {
 
   /** Does not change {@code resolver}, so files can be read in parallel. */
@@ -38,6 +36,9 @@ record FileSample(
       SourceChunk chunk = table.readChunk(mapping.listSelectedIndexes());
       if (chunk == null) {
         return new FileSample(file, mapping, rule, Map.of(), List.of(), OptionalInt.of(0));
+      }
+      if (table.suggestsDecimalComma()) {
+        resolver.refuseAmbiguousPoints(mapping, chunk);
       }
       Map<Integer, ColumnType> types = new HashMap<>();
       for (int index : mapping.valueIndexes()) {
@@ -52,18 +53,8 @@ record FileSample(
           mapping,
           rule,
           types,
-          listLocalTimeNames(mapping, chunk),
+          ColumnNotes.listNotes(mapping, chunk, rules.options()),
           isWholeFile ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty());
     }
-  }
-
-  private static List<String> listLocalTimeNames(ColumnMapping mapping, SourceChunk chunk) {
-    return Stream.of(mapping.eventTimeIndex(), mapping.knownTimeIndex())
-        .filter(index ->
-            index >= 0
-                && chunk.decoder().apply(index) instanceof SourceColumn.Timestamps timestamps
-                && timestamps.isLocal())
-        .map(mapping.names()::get)
-        .toList();
   }
 }

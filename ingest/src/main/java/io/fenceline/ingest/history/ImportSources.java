@@ -172,11 +172,7 @@ final class ImportSources {
   }
 
   private void addNotes(Source source) {
-    if (rules.options().timezone() == null) {
-      for (String name : source.sample().localTimeNames()) {
-        notes.add("Column '%s' declares no time zone and was read as UTC".formatted(name));
-      }
-    }
+    notes.addAll(source.sample().notes());
     ColumnMapping mapping = source.sample().mapping();
     source
         .valueIndexesByName()

@@ -12,6 +12,11 @@ import java.util.function.IntToLongFunction;
 record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
   private static final int MAX_QUOTED_LENGTH = 80;
 
+  static ColumnCells decode(ColumnMapping mapping, SourceChunk chunk, int columnIndex) {
+    return new ColumnCells(
+        mapping.names().get(columnIndex), chunk.decoder().apply(columnIndex), chunk);
+  }
+
   /** Applies {@code converter} to every row, and locates the {@link CellException} it throws. */
   long[] convertCells(IntToLongFunction converter) {
     long[] values = new long[chunk.rowCount()];

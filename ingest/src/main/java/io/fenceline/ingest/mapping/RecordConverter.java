@@ -62,7 +62,7 @@ public final class RecordConverter {
   public RecordBatch convertChunk(SourceChunk chunk, long firstOrdinal) {
     int rowCount = chunk.rowCount();
     ValueColumn keys = convertKeys(chunk);
-    ColumnCells eventCells = decodeCells(chunk, mapping.eventTimeIndex());
+    ColumnCells eventCells = ColumnCells.decode(mapping, chunk, mapping.eventTimeIndex());
     long[] eventTimes = timeConverter.convertTimes(eventCells);
     return new RecordBatch(
         schema,
@@ -85,11 +85,6 @@ public final class RecordConverter {
     return ordinals;
   }
 
-  private ColumnCells decodeCells(SourceChunk chunk, int columnIndex) {
-    return new ColumnCells(
-        mapping.names().get(columnIndex), chunk.decoder().apply(columnIndex), chunk);
-  }
-
   private ValueColumn convertKeys(SourceChunk chunk) {
     String fileKey = mapping.fileKey();
     ValueColumn keys =
@@ -100,7 +95,7 @@ public final class RecordConverter {
     int remainingCount = mapping.keyIndexes().size();
     for (int index : mapping.keyIndexes()) {
       remainingCount--;
-      keys = appendKeyPart(keys, decodeCells(chunk, index), remainingCount == 0);
+      keys = appendKeyPart(keys, ColumnCells.decode(mapping, chunk, index), remainingCount == 0);
     }
     return requireNonNull(keys);
   }
@@ -147,7 +142,7 @@ public final class RecordConverter {
     if (mapping.recordIdIndex() < 0) {
       return new long[chunk.rowCount()];
     }
-    ColumnCells cells = decodeCells(chunk, mapping.recordIdIndex());
+    ColumnCells cells = ColumnCells.decode(mapping, chunk, mapping.recordIdIndex());
     ValueColumn ids = valueConverter.convertValues(cells, ColumnType.INT64);
     int nullRow = findNull(ids, chunk.rowCount());
     if (nullRow >= 0) {
@@ -161,7 +156,8 @@ public final class RecordConverter {
     return switch (knownTimeRule) {
       case KnownTimeRule.Arrival _ -> new long[eventTimes.length];
       case KnownTimeRule.Recorded(long frontier) -> {
-        ColumnCells cells = decodeCells(eventCells.chunk(), mapping.knownTimeIndex());
+        ColumnCells cells =
+            ColumnCells.decode(mapping, eventCells.chunk(), mapping.knownTimeIndex());
         yield requireAfter(frontier, timeConverter.convertTimes(cells), cells);
       }
       case KnownTimeRule.Delayed(long delayNanos, long frontier) ->
@@ -190,7 +186,7 @@ public final class RecordConverter {
     if (mapping.deletedIndex() < 0) {
       return new boolean[chunk.rowCount()];
     }
-    ColumnCells cells = decodeCells(chunk, mapping.deletedIndex());
+    ColumnCells cells = ColumnCells.decode(mapping, chunk, mapping.deletedIndex());
     boolean[] deleted = valueConverter.convertValues(cells, ColumnType.BOOLEAN).findTrueRows();
     boolean isDelayed = knownTimeRule instanceof KnownTimeRule.Delayed;
     for (int row = 0; isDelayed && row < chunk.rowCount(); row++) {
@@ -207,7 +203,7 @@ public final class RecordConverter {
   private ValueColumn convertValues(SourceChunk chunk, Schema.Column column) {
     Integer index = valueIndexesByName.get(column.name());
     if (index != null) {
-      return valueConverter.convertValues(decodeCells(chunk, index), column.type());
+      return valueConverter.convertValues(ColumnCells.decode(mapping, chunk, index), column.type());
     }
     boolean[] nulls = new boolean[chunk.rowCount()];
     Arrays.fill(nulls, true);

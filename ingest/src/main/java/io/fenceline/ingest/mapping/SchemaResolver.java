@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,23 @@ public final class SchemaResolver {
   /** Returns null if the column holds only nulls of no declared type. Thread-safe. */
   public @Nullable ColumnType inferType(SourceChunk chunk, int columnIndex) {
     return TypeInference.inferType(chunk.decoder().apply(columnIndex), chunk.rowCount(), spelling);
+  }
+
+  /**
+   * Refuses a new column whose points could separate thousands, unless an option describes its
+   * numbers. Thread-safe while no file is added.
+   */
+  public void refuseAmbiguousPoints(ColumnMapping mapping, SourceChunk chunk) {
+    if (options.decimalComma() || options.thousandsSeparator() != null) {
+      return;
+    }
+    List<String> typedNames =
+        Stream.concat(fixedTypes.keySet().stream(), options.types().keySet().stream()).toList();
+    for (int index : mapping.valueIndexes()) {
+      if (ColumnNames.findMatches(typedNames, mapping.names().get(index)).isEmpty()) {
+        TypeInference.refuseAmbiguousPoints(ColumnCells.decode(mapping, chunk, index), spelling);
+      }
+    }
   }
 
   /** As {@link #inferTypes}, with the result of {@link #inferType} for each column index. */

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.record.ColumnType;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Set;
@@ -45,6 +47,25 @@ final class TextValues {
       return !isLiteral && (text.equals("null") || text.equals("NULL"));
     }
     return text.length() <= 4 && NULL_WORDS.contains(text.toLowerCase(Locale.ROOT));
+  }
+
+  /**
+   * Returns the numbers among the {@code --null-value}s as a FLOAT64 or INT64 column stores them,
+   * so that -999 also matches the text -999.0 and a binary format's number.
+   */
+  LongSet listNullNumbers(ColumnType type) {
+    var numbers = new LongArraySet();
+    for (String text : extraNullValues) {
+      try {
+        numbers.add(
+            type == ColumnType.INT64
+                ? parseLong(text)
+                : Double.doubleToRawLongBits(parseDouble(text)));
+      } catch (CellException e) {
+        // A null value that is not a number matches only text.
+      }
+    }
+    return numbers;
   }
 
   static boolean parseBoolean(String text) {

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.mapping;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
@@ -12,12 +14,14 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class TimeConverter {
   private static final long MIN_TIME = Times.parse("1678-01-01");
   private static final long MAX_TIME = Times.parse("2262-01-01") - 1;
+  private static final List<ChronoField> TIME_FIELDS =
+      List.of(ChronoField.HOUR_OF_DAY, ChronoField.HOUR_OF_AMPM, ChronoField.MINUTE_OF_HOUR);
+  private static final List<DateTimeFormatter> ZONE_NAMES =
+      List.of(
+          DateTimeFormatter.ofPattern("zzz", Locale.US),
+          DateTimeFormatter.ofPattern("zzzz", Locale.US));
   private static final Pattern EPOCH_NUMBER = Pattern.compile("[+-]?\\d{1,30}(\\.\\d{1,30})?");
 
   private final @Nullable ZoneId zone;
@@ -114,7 +124,7 @@ final class TimeConverter {
   private long parseTime(String text) {
     TemporalAccessor fields = formatter == null ? null : TimeFormats.tryParse(formatter, text);
     if (fields != null) {
-      return resolveFields(fields);
+      return resolveFields(fields, text);
     }
     if (text.indexOf('-') <= 0 && EPOCH_NUMBER.matcher(text).matches()) {
       return parseEpochNumber(text);
@@ -125,7 +135,7 @@ final class TimeConverter {
     }
     // Beside --time-format, only a complete ISO time cannot be a misspelling of that format.
     if (fields != null && (pattern == null || fields.query(TemporalQueries.zone()) != null)) {
-      return resolveFields(fields);
+      return resolveFields(fields, text);
     }
     throw new CellException(
         pattern != null
@@ -151,29 +161,47 @@ final class TimeConverter {
     return nanos.longValue();
   }
 
-  private long resolveFields(TemporalAccessor fields) {
+  private long resolveFields(TemporalAccessor fields, String text) {
     LocalDate date = fields.query(TemporalQueries.localDate());
     LocalTime time = fields.query(TemporalQueries.localTime());
     if (date == null) {
       throw new CellException("has no year, month and day in --time-format '" + pattern + "'");
     }
-    if (time == null
-        && (fields.isSupported(ChronoField.HOUR_OF_AMPM)
-            || fields.isSupported(ChronoField.MINUTE_OF_HOUR))) {
-      throw new CellException("has no hour of the day in --time-format '" + pattern + "'");
+    if (time == null && TIME_FIELDS.stream().anyMatch(fields::isSupported)) {
+      throw new CellException("has no complete time of day in --time-format '" + pattern + "'");
     }
     if (date.getYear() < 1677 || date.getYear() > 2262) {
       throw createRangeError();
     }
-    ZoneId ownZone = fields.query(TemporalQueries.offset());
-    ownZone = ownZone != null ? ownZone : fields.query(TemporalQueries.zoneId());
-    ZoneId effectiveZone = ownZone != null ? ownZone : zone;
-    if (effectiveZone == null) {
+    ZoneOffset offset = fields.query(TemporalQueries.offset());
+    if (offset != null) {
+      return toNanos(date.atTime(requireNonNullElse(time, LocalTime.MIDNIGHT)).toInstant(offset));
+    }
+    ZoneId ownZone = fields.query(TemporalQueries.zoneId());
+    if (ownZone != null && text.contains(ownZone.getId())) {
+      return resolveTime(date, time, ownZone);
+    }
+    if (zone == null) {
       throw new CellException(
           "has no UTC offset. Name its time zone, as in --timezone UTC or --timezone"
               + " America/New_York");
     }
-    return resolveTime(date, time, effectiveZone);
+    long nanos = resolveTime(date, time, zone);
+    if (ownZone != null) {
+      checkZoneName(text, Times.toInstant(nanos).atZone(zone));
+    }
+    return nanos;
+  }
+
+  /** A name such as IST or CST stands for several zones, so it can only confirm --timezone. */
+  private static void checkZoneName(String text, ZonedDateTime time) {
+    String upperCaseText = text.toUpperCase(Locale.ROOT);
+    if (ZONE_NAMES.stream()
+        .noneMatch(name -> upperCaseText.contains(name.format(time).toUpperCase(Locale.ROOT)))) {
+      throw new CellException(
+          "names another time zone than --timezone %s, which is %s at that time"
+              .formatted(time.getZone(), ZONE_NAMES.getFirst().format(time)));
+    }
   }
 
   private static long resolveTime(LocalDate date, @Nullable LocalTime time, ZoneId zone) {

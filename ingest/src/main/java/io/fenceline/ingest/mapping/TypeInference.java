@@ -1,5 +1,6 @@
 package io.fenceline.ingest.mapping;
 
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.table.SourceColumn;
 import java.math.BigInteger;
@@ -22,6 +23,8 @@ final class TypeInference {
           "[(+\\-\\u2212]?\\p{Sc}?\\h?-?[.,]?\\d[\\d.,'\\h]*+([eE][+-]?\\d+)?[%\\p{Sc})-]?"
               + "|[+-]?(?i:inf(inity)?)");
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d{1,19}");
+  private static final Pattern POINT_GROUPED_INTEGER =
+      Pattern.compile("0|[+-]?[1-9]\\d{0,2}(\\.\\d{3})?");
   private static final int MAX_SAMPLE_COUNT = 10_000;
 
   private TypeInference() {}
@@ -30,24 +33,49 @@ final class TypeInference {
   static @Nullable ColumnType inferType(SourceColumn column, int rowCount, TextValues spelling) {
     return switch (column) {
       case SourceColumn.Typed typed -> typed.column().type();
+      case SourceColumn.Decimals _ -> ColumnType.FLOAT64;
       case SourceColumn.Timestamps _ -> ColumnType.STRING;
       case SourceColumn.Text text -> inferTextType(text, rowCount, spelling);
     };
+  }
+
+  /** Refuses numbers such as 165 and 2.055, in which every point could separate thousands. */
+  static void refuseAmbiguousPoints(ColumnCells cells, TextValues spelling) {
+    int firstPointRow = -1;
+    for (int row = 0; row < cells.chunk().rowCount(); row++) {
+      String text = cells.column().getText(row);
+      if (text != null && !spelling.isNull(text, false, ColumnType.FLOAT64)) {
+        if (!POINT_GROUPED_INTEGER.matcher(text).matches()) {
+          return;
+        }
+        firstPointRow = firstPointRow < 0 && text.contains(".") ? row : firstPointRow;
+      }
+    }
+    if (firstPointRow >= 0) {
+      throw cells.createError(
+          ErrorCode.INVALID_INPUT,
+          firstPointRow,
+          "is ambiguous. If the point separates thousands, pass --decimal-comma --thousands-separator '.'; if it is a decimal point, pass --thousands-separator ','");
+    }
   }
 
   private static @Nullable ColumnType inferTextType(
       SourceColumn.Text column, int rowCount, TextValues spelling) {
     List<String> samples = new ArrayList<>();
     int literalCount = 0;
+    boolean hasLiteralNull = false;
     for (int row = 0; row < rowCount && samples.size() + literalCount < MAX_SAMPLE_COUNT; row++) {
       String text = column.getText(row);
-      if (column.isLiteral()[row]) {
+      if (text == null || spelling.isNull(text, false, ColumnType.FLOAT64)) {
+        // Some writers spell a missing number "", which must not outvote a sparse column's numbers.
+        hasLiteralNull |= column.isLiteral()[row];
+      } else if (column.isLiteral()[row]) {
         literalCount++;
-      } else if (text != null && !spelling.isNull(text, false, ColumnType.FLOAT64)) {
+      } else {
         samples.add(text);
       }
     }
-    if (literalCount > samples.size()) {
+    if (literalCount > samples.size() || (samples.isEmpty() && hasLiteralNull)) {
       return ColumnType.STRING;
     }
     return samples.isEmpty() ? null : classifySamples(samples);

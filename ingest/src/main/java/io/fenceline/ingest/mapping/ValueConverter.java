@@ -6,7 +6,10 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.ingest.table.SourceColumn;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.math.BigDecimal;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a file's column to a dataset's type, or refuses its first unfit cell. Thread-safe. */
 final class ValueConverter {
@@ -19,20 +22,52 @@ final class ValueConverter {
   }
 
   ValueColumn convertValues(ColumnCells cells, ColumnType type) {
-    if (cells.column() instanceof SourceColumn.Typed(ValueColumn source)) {
+    ValueColumn column =
+        switch (cells.column()) {
+          case SourceColumn.Typed(ValueColumn source) -> convertTyped(cells, source, type);
+          case SourceColumn.Decimals decimals when type == ColumnType.FLOAT64 ->
+              roundDecimals(decimals.cells());
+          default -> parseCells(cells, type);
+        };
+    boolean isNumeric = type == ColumnType.FLOAT64 || type == ColumnType.INT64;
+    return isNumeric ? markNulls(column, spelling.listNullNumbers(type)) : column;
+  }
+
+  private ValueColumn convertTyped(ColumnCells cells, ValueColumn source, ColumnType type) {
+    if (source.type() == type && (type != ColumnType.STRING || canKeepStrings(source))) {
+      return source;
+    }
+    if (source.type() == ColumnType.INT64 && type == ColumnType.FLOAT64) {
       long[] values = source.values();
-      if (source.type() == type && (type != ColumnType.STRING || hasValidStrings(source))) {
-        return source;
-      }
-      if (source.type() == ColumnType.INT64 && type == ColumnType.FLOAT64) {
-        long[] bits = cells.convertCells(row -> Double.doubleToRawLongBits((double) values[row]));
-        return new ValueColumn(type, bits, source.nulls());
-      }
-      if (source.type() == ColumnType.FLOAT64 && type == ColumnType.INT64) {
-        return convertWholeFloats(cells, source);
-      }
+      long[] bits = cells.convertCells(row -> Double.doubleToRawLongBits((double) values[row]));
+      return new ValueColumn(type, bits, source.nulls());
+    }
+    if (source.type() == ColumnType.FLOAT64 && type == ColumnType.INT64) {
+      return convertWholeFloats(cells, source);
     }
     return parseCells(cells, type);
+  }
+
+  private static ValueColumn roundDecimals(@Nullable BigDecimal[] decimals) {
+    long[] bits = new long[decimals.length];
+    boolean[] nulls = new boolean[decimals.length];
+    for (int row = 0; row < bits.length; row++) {
+      BigDecimal decimal = decimals[row];
+      nulls[row] = decimal == null;
+      bits[row] = decimal == null ? 0 : Double.doubleToRawLongBits(decimal.doubleValue());
+    }
+    return new ValueColumn(ColumnType.FLOAT64, bits, nulls);
+  }
+
+  private static ValueColumn markNulls(ValueColumn column, LongSet nullValues) {
+    if (nullValues.isEmpty()) {
+      return column;
+    }
+    boolean[] nulls = new boolean[column.values().length];
+    for (int row = 0; row < nulls.length; row++) {
+      nulls[row] = column.isNull(row) || nullValues.contains(column.values()[row]);
+    }
+    return new ValueColumn(column.type(), column.values(), nulls);
   }
 
   /** UTF-8 cannot hold half a surrogate pair, which a JSON escape can spell. */
@@ -55,9 +90,11 @@ final class ValueConverter {
     return text;
   }
 
-  private static boolean hasValidStrings(ValueColumn column) {
+  private boolean canKeepStrings(ValueColumn column) {
     return Arrays.stream(column.dictionary())
-        .allMatch(text -> isValidString(text, MAX_STRING_LENGTH));
+        .allMatch(text ->
+            isValidString(text, MAX_STRING_LENGTH)
+                && !spelling.isNull(text, true, ColumnType.STRING));
   }
 
   /** Data frames turn an integer column with missing values into floats with NaN. */
@@ -67,8 +104,12 @@ final class ValueConverter {
         cells.convertCells(row -> {
           double value = Double.longBitsToDouble(source.values()[row]);
           nulls[row] = source.isNull(row) || Double.isNaN(value);
-          if (!nulls[row] && (value != Math.rint(value) || Math.abs(value) >= 0x1p63)) {
+          if (!nulls[row] && value != Math.rint(value)) {
             throw TextValues.createIntegerError();
+          }
+          if (!nulls[row] && Math.abs(value) >= 0x1p53) {
+            throw new CellException(
+                "is a float of 2^53 or more, so it may have lost digits. Write the column as int64");
           }
           return (long) value;
         });

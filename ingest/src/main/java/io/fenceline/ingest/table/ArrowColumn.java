@@ -1,5 +1,6 @@
 package io.fenceline.ingest.table;
 
+import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
@@ -76,20 +77,16 @@ record ArrowColumn(
                   Double.doubleToRawLongBits(
                       ((FloatingPointVector) values).getValueAsDouble(index))),
               encoder.nulls());
-      case ArrowType.Decimal _ ->
-          encoder.encodeFloats(
-              row -> ((BigDecimal) values.getObject(indexes.applyAsInt(row))).doubleValue());
+      case ArrowType.Decimal decimal ->
+          encoder.encodeDecimals(
+              decimal.getScale(), row -> (BigDecimal) values.getObject(indexes.applyAsInt(row)));
       case ArrowType.Bool _ ->
           encoder.encodeBooleans(row -> ((BitVector) values).get(indexes.applyAsInt(row)) != 0);
-      case ArrowType.Timestamp timestamp ->
-          decodeTimes(
-              ((TimeStampVector) values)::get, getUnit(timestamp), timestamp.getTimezone() == null);
+      case ArrowType.Timestamp timestamp -> decodeTimestamps(timestamp);
       case ArrowType.Date _ ->
-          values instanceof DateDayVector days
-              ? decodeTimes(days::get, ChronoUnit.DAYS, true)
-              : decodeTimes(((DateMilliVector) values)::get, ChronoUnit.MILLIS, true);
-      case ArrowType.Null _ ->
-          new SourceColumn.Text(new String[encoder.rowCount()], new boolean[encoder.rowCount()]);
+          new SourceColumn.Timestamps(
+              encoder.collectValues(this::getEpochDay), encoder.nulls(), ChronoUnit.DAYS, true);
+      case ArrowType.Null _ -> SourceColumn.Text.ofNulls(encoder.rowCount());
       case ArrowType _ when values instanceof VariableWidthFieldVector strings ->
           decodeStrings(strings);
       default -> throw FormatReader.createTypeError(file, encoder.columnName(), type);
@@ -113,8 +110,17 @@ record ArrowColumn(
     return encoder.collectValues(row -> getValue.applyAsLong(indexes.applyAsInt(row)));
   }
 
-  private SourceColumn decodeTimes(IntToLongFunction getCount, ChronoUnit unit, boolean isLocal) {
-    return new SourceColumn.Timestamps(collectValues(getCount), encoder.nulls(), unit, isLocal);
+  private SourceColumn decodeTimestamps(ArrowType.Timestamp type) {
+    boolean isLocal = type.getTimezone() == null || type.getTimezone().isEmpty();
+    return new SourceColumn.Timestamps(
+        collectValues(((TimeStampVector) values)::get), encoder.nulls(), getUnit(type), isLocal);
+  }
+
+  private long getEpochDay(int row) {
+    int index = indexes.applyAsInt(row);
+    return values instanceof DateDayVector days
+        ? days.get(index)
+        : Math.floorDiv(((DateMilliVector) values).get(index), Times.DAY / Times.MILLISECOND);
   }
 
   private SourceColumn decodeStrings(VariableWidthFieldVector strings) {

@@ -3,6 +3,7 @@ package io.fenceline.ingest.table;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -53,6 +54,17 @@ final class BoundedArrowReaders {
 
   static ArrowReader openFile(SeekableByteChannel channel) {
     return new ArrowFileReader(channel, ALLOCATOR, CODECS) {
+      private int loadedDictionaryCount;
+
+      // The library loads one batch for each dictionary, and omits the deltas that follow.
+      @Override
+      public boolean loadNextBatch() throws IOException {
+        while (getDictionaryBlocks().size() > loadedDictionaryCount) {
+          loadDictionary(readDictionary());
+        }
+        return super.loadNextBatch();
+      }
+
       @Override
       protected void loadRecordBatch(ArrowRecordBatch batch) {
         super.loadRecordBatch(requireValidBatch(batch));
@@ -60,6 +72,7 @@ final class BoundedArrowReaders {
 
       @Override
       protected void loadDictionary(ArrowDictionaryBatch batch) {
+        loadedDictionaryCount++;
         super.loadDictionary(requireValidDictionary(batch));
       }
     };
@@ -69,6 +82,15 @@ final class BoundedArrowReaders {
     var messages =
         new MessageChannelReader(new PrefixCheckingChannel(Channels.newChannel(input)), ALLOCATOR);
     return new ArrowStreamReader(messages, ALLOCATOR, CODECS) {
+      @Override
+      public boolean loadNextBatch() throws IOException {
+        boolean hasBatch = super.loadNextBatch();
+        if (!hasBatch && input.read() >= 0) {
+          throw new IOException("bytes follow the end of the stream; a file holds one stream");
+        }
+        return hasBatch;
+      }
+
       @Override
       protected void loadRecordBatch(ArrowRecordBatch batch) {
         super.loadRecordBatch(requireValidBatch(batch));
@@ -104,9 +126,13 @@ final class BoundedArrowReaders {
     @Override
     public int readFully(ByteBuffer buffer) throws IOException {
       int byteCount = super.readFully(buffer);
-      if (buffer.capacity() == Integer.BYTES
-          && buffer.duplicate().order(ByteOrder.LITTLE_ENDIAN).getInt(0)
-              > MAX_METADATA_BYTE_COUNT) {
+      if (buffer.capacity() != Integer.BYTES || byteCount == 0) {
+        return byteCount;
+      }
+      if (buffer.hasRemaining()) {
+        throw new EOFException("the stream ends within a message");
+      }
+      if (buffer.duplicate().order(ByteOrder.LITTLE_ENDIAN).getInt(0) > MAX_METADATA_BYTE_COUNT) {
         throw new IOException("a message's metadata exceeds " + MAX_METADATA_BYTE_COUNT + " bytes");
       }
       return byteCount;

@@ -4,6 +4,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
+import java.math.BigDecimal;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Builds a typed column from a binary format's cells. It never asks for a null cell's value. */
 record CellEncoder(
     String columnName, int rowCount, boolean @Nullable [] nulls, IntFunction<String> locator) {
+
+  /** Bounds the length of a decimal's text. */
+  private static final int MAX_DECIMAL_SCALE = 1000;
 
   static boolean[] findNulls(int rowCount, IntPredicate isNull) {
     boolean[] nulls = new boolean[rowCount];
@@ -41,6 +45,19 @@ record CellEncoder(
   SourceColumn encodeFloats(IntToDoubleFunction getValue) {
     long[] bits = collectValues(row -> Double.doubleToRawLongBits(getValue.applyAsDouble(row)));
     return SourceColumn.Typed.of(ColumnType.FLOAT64, bits, nulls);
+  }
+
+  SourceColumn encodeDecimals(int scale, IntFunction<BigDecimal> getValue) {
+    if (scale < -MAX_DECIMAL_SCALE || scale > MAX_DECIMAL_SCALE) {
+      throw new IllegalArgumentException("a decimal has the unsupported scale " + scale);
+    }
+    BigDecimal[] cells = new BigDecimal[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      if (hasValue(row)) {
+        cells[row] = getValue.apply(row);
+      }
+    }
+    return new SourceColumn.Decimals(cells);
   }
 
   SourceColumn encodeIntegers(long[] values, boolean isUnsigned) {

@@ -51,6 +51,11 @@ final class DelimitedReader implements FormatReader {
   }
 
   @Override
+  public boolean suggestsDecimalComma() {
+    return header.delimiter() == ';';
+  }
+
+  @Override
   public void close() throws IOException {
     rows.close();
   }

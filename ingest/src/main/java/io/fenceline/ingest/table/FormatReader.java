@@ -16,6 +16,11 @@ interface FormatReader extends Closeable {
    */
   @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount) throws IOException;
 
+  /** Tells whether the layout is that of spreadsheets in locales with a decimal comma. */
+  default boolean suggestsDecimalComma() {
+    return false;
+  }
+
   static FencelineException createTypeError(SourceFile file, String columnName, Object type) {
     return file.createError(
         "column '%s' has the unsupported type %s. Name the other value columns with --columns"

@@ -71,7 +71,10 @@ final class JsonLinesReader implements FormatReader {
           throw file.createLineError(lineNumber, "expected one JSON object a line");
         }
         for (String name = scanner.nextName(); name != null; name = scanner.nextName()) {
-          TableReader.checkColumnCount(file, columnNames.intern(name) + 1);
+          if (columnNames.findCode(name) < 0) {
+            file.checkEncoding(lineNumber, name);
+            TableReader.checkColumnCount(file, columnNames.intern(name) + 1);
+          }
           scanner.nextToken();
           scanner.skipChildren();
         }

@@ -81,8 +81,8 @@ final class ParquetColumn {
   private SourceColumn decodeIntegers(long[] values) {
     return switch (schema.logicalType()) {
       case LogicalType.DecimalType decimal ->
-          encoder.encodeFloats(
-              row -> BigDecimal.valueOf(values[row], decimal.scale()).doubleValue());
+          encoder.encodeDecimals(
+              decimal.scale(), row -> BigDecimal.valueOf(values[row], decimal.scale()));
       case LogicalType.DateType _ ->
           new SourceColumn.Timestamps(values, encoder.nulls(), ChronoUnit.DAYS, true);
       case LogicalType.TimestampType type ->
@@ -91,6 +91,7 @@ final class ParquetColumn {
               encoder.nulls(),
               ChronoUnit.valueOf(type.unit().name()),
               !type.isAdjustedToUTC());
+      case LogicalType.NullType _ -> SourceColumn.Text.ofNulls(values.length);
       case null, default -> encoder.encodeIntegers(values, isUnsigned());
     };
   }
@@ -101,8 +102,8 @@ final class ParquetColumn {
 
   private SourceColumn decodeBinaries() {
     if (schema.logicalType() instanceof LogicalType.DecimalType decimal) {
-      return encoder.encodeFloats(
-          row -> new BigDecimal(new BigInteger(getBinary(row)), decimal.scale()).doubleValue());
+      return encoder.encodeDecimals(
+          decimal.scale(), row -> new BigDecimal(new BigInteger(getBinary(row)), decimal.scale()));
     }
     return encoder.encodeIndexedStrings(words, binaries);
   }

@@ -2,6 +2,7 @@ package io.fenceline.ingest.table;
 
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -19,6 +20,10 @@ public sealed interface SourceColumn {
    * @param isLiteral marks the cells that the file quotes in order to say that they are strings
    */
   record Text(@Nullable String[] cells, boolean[] isLiteral) implements SourceColumn {
+    static Text ofNulls(int rowCount) {
+      return new Text(new String[rowCount], new boolean[rowCount]);
+    }
+
     @Override
     public @Nullable String getText(int row) {
       return cells[row];
@@ -35,6 +40,15 @@ public sealed interface SourceColumn {
     public @Nullable String getText(int row) {
       Object value = column.getValue(row);
       return value == null ? null : value.toString();
+    }
+  }
+
+  /** Decimals keep their digits until their use is known, because a double would round an id. */
+  record Decimals(@Nullable BigDecimal[] cells) implements SourceColumn {
+    @Override
+    public @Nullable String getText(int row) {
+      BigDecimal cell = cells[row];
+      return cell == null ? null : cell.toPlainString();
     }
   }
 

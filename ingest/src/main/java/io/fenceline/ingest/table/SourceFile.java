@@ -14,7 +14,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 import org.apache.commons.io.IOUtils;
 
@@ -48,6 +48,17 @@ public record SourceFile(String name, long lineOffset, Content content) {
     }
   }
 
+  boolean isGzip() throws IOException {
+    try (InputStream input = Channels.newInputStream(content.openChannel())) {
+      return startsWithGzipMagic(input);
+    }
+  }
+
+  private static boolean startsWithGzipMagic(InputStream input) throws IOException {
+    byte[] magic = input.readNBytes(2);
+    return GzipCompressorInputStream.matches(magic, magic.length);
+  }
+
   InputStream openStream() throws IOException {
     return decompressIfGzip(Channels.newInputStream(content.openChannel()));
   }
@@ -57,10 +68,15 @@ public record SourceFile(String name, long lineOffset, Content content) {
     var input = new BufferedInputStream(source, BUFFER_BYTE_COUNT);
     try {
       input.mark(2);
-      boolean isGzip = (input.read() | input.read() << 8) == GZIPInputStream.GZIP_MAGIC;
+      boolean isGzip = startsWithGzipMagic(input);
       input.reset();
+      // GZIPInputStream would take a member with a damaged header for the end of the file.
       return isGzip
-          ? new BufferedInputStream(new GZIPInputStream(input, BUFFER_BYTE_COUNT))
+          ? new BufferedInputStream(
+              GzipCompressorInputStream.builder()
+                  .setInputStream(input)
+                  .setDecompressConcatenated(true)
+                  .get())
           : input;
     } catch (IOException e) {
       input.close();

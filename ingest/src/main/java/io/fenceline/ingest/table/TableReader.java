@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,15 @@ public final class TableReader implements AutoCloseable {
 
   private static final int MAX_CHUNK_CELL_COUNT = 1 << 20;
   private static final int PREFIX_BYTE_COUNT = 256;
+  private static final String PARQUET_MAGIC = "PAR1";
+  private static final Map<String, String> REFUSALS_BY_MAGIC =
+      Map.of(
+          "PK\3\4", "a ZIP archive or a spreadsheet. Extract its files, or save it as CSV",
+          "\320\317\21\340", "a spreadsheet. Save it as CSV",
+          "BZh", "a bzip2 file. Decompress it, or use gzip",
+          "\3757zXZ", "an xz file. Decompress it, or use gzip",
+          "(\265/\375", "a Zstandard file. Decompress it, or use gzip",
+          "FEA1\0", "a Feather file of version 1. Write version 2");
   private static final Pattern JSON_START = Pattern.compile("[\\s\\[]*\\{");
 
   private final SourceFile file;
@@ -56,7 +66,7 @@ public final class TableReader implements AutoCloseable {
   /** Returns the format that a file's first bytes announce. */
   public static InputFormat identifyFormat(byte[] prefix) {
     String magic = new String(prefix, ISO_8859_1);
-    if (magic.startsWith("PAR1")) {
+    if (magic.startsWith(PARQUET_MAGIC)) {
       return InputFormat.PARQUET;
     }
     if (magic.startsWith(ArrowIpcReader.FILE_MAGIC)
@@ -75,6 +85,11 @@ public final class TableReader implements AutoCloseable {
     List<String> names = reader.getColumnNames();
     checkColumnCount(file, names.size());
     return names;
+  }
+
+  /** Tells whether the layout is that of spreadsheets in locales with a decimal comma. */
+  public boolean suggestsDecimalComma() {
+    return reader.suggestsDecimalComma();
   }
 
   /** Returns the next rows, or null at the end. Every call selects the same columns. */
@@ -104,9 +119,15 @@ public final class TableReader implements AutoCloseable {
   private static InputFormat readFormat(SourceFile file) {
     try (InputStream input = file.openStream()) {
       byte[] prefix = input.readNBytes(PREFIX_BYTE_COUNT);
-      if (new String(prefix, ISO_8859_1).startsWith("PK\3\4")) {
-        throw file.createError(
-            "this is a ZIP archive or a spreadsheet. Extract its files, or save it as CSV");
+      String magic = new String(prefix, ISO_8859_1);
+      REFUSALS_BY_MAGIC.forEach((refusedMagic, reason) -> {
+        if (magic.startsWith(refusedMagic)) {
+          throw file.createError("this is " + reason);
+        }
+      });
+      if ((magic.startsWith(PARQUET_MAGIC) || magic.startsWith(ArrowIpcReader.FILE_MAGIC))
+          && file.isGzip()) {
+        throw file.createError("this is a Parquet or Arrow file inside gzip. Decompress it");
       }
       return identifyFormat(prefix);
     } catch (IOException e) {

@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.table.SourceFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BinaryImportTest {
@@ -96,5 +100,65 @@ class BinaryImportTest {
         .hasMessageContainingAll("column 'levels", "--columns");
     assertThat(new ImportFixture("'columns': ['ratio']").importFile(file).getLast())
         .endsWith("|false|0.5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"decimals.parquet", "decimals.arrow"})
+  void keepsEveryDigitOfDecimalKeysTimesAndRecordIds(String name) {
+    var fixture = new ImportFixture("'time_unit': 's', 'timezone': 'America/Sao_Paulo'");
+
+    // The known time is a date on which daylight-saving time skips midnight.
+    assertThat(fixture.importFile(FIXTURES.resolve(name)))
+        .containsExactly(
+            "12345678|2016-10-12T11:33:20.123456789Z|2016-10-16T03:00:00Z|1152921504606846977|false|9.007199254740992E15|null");
+    assertThat(fixture.getSchema().columns().getLast().type()).isEqualTo(ColumnType.FLOAT64);
+  }
+
+  @Test
+  void refusesAFloatRecordIdThatMayHaveLostDigits() {
+    var fixture = new ImportFixture("'time_unit': 's', 'record_id': 'float_id'");
+
+    assertThatThrownBy(() -> fixture.importFile(FIXTURES.resolve("decimals.parquet")))
+        .hasMessageContainingAll("row 1, column 'float_id'", "may have lost digits");
+  }
+
+  @Test
+  void appliesNullValuesToTypedColumns() {
+    var fixture = new ImportFixture("'null_values': ['-2.4307', '4000000000', '0.50', 'null']");
+
+    assertThat(fixture.importFile(FIXTURES.resolve("ns.parquet")))
+        .map(row -> row.substring(row.indexOf("|false|")))
+        .containsExactly("|false|null|null|null|null|null", "|false|null|null|null|true|null");
+  }
+
+  @Test
+  void readsTheDictionaryDeltasOfAnArrowFile() {
+    assertThat(new ImportFixture("").importFile(FIXTURES.resolve("deltas.arrow")))
+        .isEqualTo(new ImportFixture("").importFile(FIXTURES.resolve("lz4.feather")));
+  }
+
+  @Test
+  void refusesAnArrowStreamThatDoesNotEndWithItsFile() throws IOException {
+    byte[] stream = Files.readAllBytes(FIXTURES.resolve("polars.arrows"));
+    byte[] twoStreams = ByteBuffer.allocate(2 * stream.length).put(stream).put(stream).array();
+    byte[] truncated = Arrays.copyOf(stream, stream.length - 2);
+
+    assertThatThrownBy(() -> new ImportFixture("").importBytes("t", twoStreams))
+        .hasMessageContaining("a file holds one stream");
+    assertThatThrownBy(() -> new ImportFixture("").importBytes("t", truncated))
+        .hasMessageContaining("ends within a message");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "504b0304, ZIP archive",
+    "28b52ffd, Zstandard",
+    "fd377a585a00, xz",
+    "1f8b08000000000002030b700c320400a508424204000000, inside gzip"
+  })
+  void namesAnUnsupportedContainer(String hexPrefix, String expectedName) {
+    assertThatThrownBy(
+            () -> new ImportFixture("").importBytes("t", HexFormat.of().parseHex(hexPrefix)))
+        .hasMessageContaining(expectedName);
   }
 }

@@ -38,6 +38,7 @@ final class ImportFixture {
   private Repeats repeats;
   private long frontier = DatasetInfo.NO_FRONTIER;
   private Schema schema = Schema.of();
+  private List<String> notes = List.of();
 
   /** Takes the members of the options' JSON object, with single quotes. */
   ImportFixture(String members) {
@@ -64,12 +65,20 @@ final class ImportFixture {
     return this;
   }
 
+  List<String> getNotes() {
+    return notes;
+  }
+
   Schema getSchema() {
     return schema;
   }
 
   List<String> importText(String text) {
-    return importFiles(List.of(SourceFile.of("t.csv", text.getBytes(UTF_8))));
+    return importBytes("t.csv", text.getBytes(UTF_8));
+  }
+
+  List<String> importBytes(String name, byte[] bytes) {
+    return importFiles(List.of(SourceFile.of(name, bytes)));
   }
 
   List<String> importFile(Path file) {
@@ -104,6 +113,7 @@ final class ImportFixture {
       }
     }
     schema = sources.getSchema();
+    notes = sources.getNotes();
     return List.copyOf(rowsByOrdinal.values());
   }
 

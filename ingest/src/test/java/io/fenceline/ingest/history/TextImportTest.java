@@ -68,6 +68,9 @@ class TextImportTest {
           1704205800250000000           | 'time_unit': 'ns'
           1/2/2024 2:30:00.25 PM        | 'timezone': 'UTC', 'time_format': '%m/%d/%Y %I:%M:%S.%f %p'
           20240102143000250             | 'timezone': 'UTC', 'time_format': '%Y%m%d%H%M%S%f'
+          2024-01-02 20:00:00.25 IST    | 'timezone': 'Asia/Kolkata', 'time_format': 'yyyy-MM-dd HH:mm:ss.SS z'
+          2024-01-02 14:30:00.25 UTC    | 'time_format': 'yyyy-MM-dd HH:mm:ss.SS z'
+          2024-01-02 14:30:00.25 GMT    | 'time_format': 'yyyy-MM-dd HH:mm:ss.SS z'
           02.01.2024 14:30:00.250       | 'timezone': 'UTC', 'time_format': 'dd.MM.yyyy HH:mm:ss.SSS'
           """)
   void readsEverySpellingOfOneInstant(String time, String options) {
@@ -91,7 +94,10 @@ class TextImportTest {
           1.70421E+12          | 'time_unit': 'ms'              | not a valid
           2024-11-03 01:30:00  | 'timezone': 'America/New_York' | is ambiguous
           2024-03-10 02:30:00  | 'timezone': 'America/New_York' | does not exist
-          20240102 2:30        | 'time_format': 'yyyyMMdd h:mm' | no hour of the day
+          20240102 2:30        | 'time_format': 'yyyyMMdd h:mm' | no complete time of day
+          20240102 2:30        | 'time_format': 'yyyyMMdd H:ss' | no complete time of day
+          20240701 10 IST      | 'time_format': 'yyyyMMdd H z'  | --timezone
+          20240701 10 EST      | 'time_format': 'yyyyMMdd H z', 'timezone': 'US/Eastern' | is EDT
           """)
   void refusesTimesThatItWouldHaveToGuess(String time, String options, String expectedCause) {
     var fixture = new ImportFixture(options);
@@ -115,7 +121,8 @@ class TextImportTest {
           9007199254740993 1  | ``                                                | 9007199254740993 1
           1 x                 | 'types': {'x': 'string'}                          | '1' 'x'
           "1.234,5" 7         | 'decimal_comma': true, 'thousands_separator': '.' | 1234.5 7.0
-          -999 3              | 'null_values': ['-999']                           | null 3.0
+          "" "" 3             | ``                                                | null null 3.0
+          -999 -999.0 ? 3     | 'null_values': ['-999', '?']                      | null null null 3.0
           """)
   void infersTheTypeOfValueColumns(String cells, String options, String expectedValues) {
     assertThat(new ImportFixture(options).importText(formatColumn(cells.split(" ", -1))))
@@ -167,18 +174,46 @@ class TextImportTest {
   }
 
   @Test
-  void readsGzipAndRefusesItsTruncation() throws IOException {
+  void readsEveryGzipMemberAndRefusesATruncatedOrDamagedOne() throws IOException {
     var bytes = new ByteArrayOutputStream();
-    try (var gzip = new GZIPOutputStream(bytes)) {
-      gzip.write(
-          formatColumn(Collections.nCopies(70_000, "1").toArray(String[]::new)).getBytes(UTF_8));
-    }
-    var complete = SourceFile.of("t.gz", bytes.toByteArray());
-    var truncated = SourceFile.of("t.gz", Arrays.copyOf(bytes.toByteArray(), bytes.size() / 2));
+    writeGzipMember(formatColumn(Collections.nCopies(70_000, "1").toArray(String[]::new)), bytes);
+    int secondMemberOffset = bytes.size();
+    writeGzipMember("B,@,@,0,1\n".replace("@", TIME), bytes);
+    byte[] damaged = bytes.toByteArray();
+    damaged[secondMemberOffset] = 0;
 
-    assertThat(new ImportFixture("").importFiles(List.of(complete))).hasSize(70_000);
-    assertThatThrownBy(() -> new ImportFixture("").importFiles(List.of(truncated)))
-        .hasMessageStartingWith("t.gz");
+    assertThat(new ImportFixture("").importBytes("t.gz", bytes.toByteArray())).hasSize(70_001);
+    for (byte[] invalid : List.of(damaged, Arrays.copyOf(damaged, secondMemberOffset / 2))) {
+      assertThatThrownBy(() -> new ImportFixture("").importBytes("t.gz", invalid))
+          .hasMessageStartingWith("t.gz");
+    }
+  }
+
+  @Test
+  void refusesPointsThatCouldSeparateThousandsInASemicolonFile() {
+    String text = formatColumn("165", "NA", "2.055").replace(',', ';');
+
+    assertThatThrownBy(() -> new ImportFixture("").importText(text))
+        .hasMessageStartingWith("t.csv, line 4, column 'x': '2.055' is ambiguous");
+    assertThat(
+            new ImportFixture("'decimal_comma': true, 'thousands_separator': '.'")
+                .importText(text)
+                .getLast())
+        .endsWith("|2055.0");
+    assertThat(new ImportFixture("'thousands_separator': ','").importText(text).getLast())
+        .endsWith("|2.055");
+    assertThat(new ImportFixture("").importText(text.replace("165", "1.65")).getLast())
+        .endsWith("|2.055");
+  }
+
+  @Test
+  void notesATimeColumnWithACoarserUnitThanDeclared() {
+    var fixture = new ImportFixture("'time_unit': 'us'");
+
+    fixture.importText(HEADER + "A,1704205800250,1704205800250000,0,1");
+
+    assertThat(fixture.getNotes())
+        .containsExactly("Column 'event_time' has times near 1970-01-01; check --time-unit us");
   }
 
   @Test
@@ -217,5 +252,12 @@ class TextImportTest {
     return IntStream.range(0, cells.length)
         .mapToObj(row -> "A,%s,%s,%d,%s\n".formatted(TIME, TIME, row, cells[row]))
         .collect(Collectors.joining("", HEADER, ""));
+  }
+
+  private static void writeGzipMember(String text, ByteArrayOutputStream output)
+      throws IOException {
+    try (var gzip = new GZIPOutputStream(output)) {
+      gzip.write(text.getBytes(UTF_8));
+    }
   }
 }
