@@ -1,9 +1,11 @@
 package io.fenceline.worker;
 
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.flow.plan.MergedPlan;
+import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.session.TaskAttempt;
 import io.fenceline.worker.driver.Driver;
 import io.fenceline.worker.input.ManifestCache;
@@ -11,26 +13,50 @@ import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskOutput;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs attempts to their end, resuming a driver after the failures that new manifests cure. */
-record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Driver> drivers) {
+record TaskRunner(
+    PlanCache plans,
+    ManifestCache manifests,
+    Function<RunMode, Driver> drivers,
+    LongAdder groupedAttemptCount) {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
   private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 4;
 
   private static final long BACKOFF_NANOS = 250 * Times.MILLISECOND;
 
-  void runAttempt(TaskAttempt attempt) {
+  /** Evaluates one attempt, or those of a sweep's group as one plan. */
+  void runAttempts(List<TaskAttempt> attempts) {
+    boolean isGroup = attempts.size() > 1;
     try {
-      RunSpec run = attempt.getAssignment().run();
-      var task = new TaskContext(List.of(attempt), plans.getPlan(run.flow()));
-      runDriver(drivers.apply(run.mode()), task);
+      var task = new TaskContext(attempts, mergePlans(attempts));
+      runDriver(drivers.apply(task.getRun().mode()), task);
+      groupedAttemptCount.add(isGroup ? attempts.size() : 0);
       task.getOutput().commitWindows();
     } catch (RuntimeException | Error e) {
-      attempt.reportFailure(e);
+      Throwable failure = isGroup ? createGroupFailure(attempts.size(), e) : e;
+      attempts.forEach(attempt -> attempt.reportFailure(failure));
     }
+  }
+
+  private MergedPlan mergePlans(List<TaskAttempt> attempts) {
+    List<Plan> members =
+        attempts.stream()
+            .map(attempt -> plans.getPlan(attempt.getAssignment().run().flow()))
+            .toList();
+    return members.size() == 1 ? MergedPlan.of(members.getFirst()) : MergedPlan.of(members);
+  }
+
+  /** Makes each run retry alone, so that an error fails only the run that causes it. */
+  private static FencelineException createGroupFailure(int runCount, Throwable cause) {
+    return new FencelineException(
+        ErrorCode.UNAVAILABLE,
+        "The joint evaluation of %d runs failed: %s".formatted(runCount, cause),
+        cause);
   }
 
   private void runDriver(Driver driver, TaskContext task) {
@@ -54,11 +80,10 @@ record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Dr
 
   /** Compaction retires segments, and a live folder drops a slow stream or loses the catalog. */
   private static boolean canResume(TaskContext task, FencelineException failure) {
-    return !task.getOutput().hasFailed()
-        && switch (failure.getErrorCode()) {
-          case BLOB_NOT_FOUND, BLOB_UNAVAILABLE -> true;
-          case OVERLOADED, UNAVAILABLE, TIMEOUT -> task.getRun().mode() == RunMode.LIVE;
-          default -> false;
-        };
+    return switch (failure.getErrorCode()) {
+      case BLOB_NOT_FOUND, BLOB_UNAVAILABLE -> true;
+      case OVERLOADED, UNAVAILABLE, TIMEOUT -> task.getRun().mode() == RunMode.LIVE;
+      default -> false;
+    };
   }
 }

@@ -5,12 +5,14 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.WorkerCapacity;
 import io.fenceline.rpc.gate.session.TaskAttempt;
 import io.fenceline.rpc.gate.session.WorkerSession;
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.bars.BarService;
 import io.fenceline.worker.driver.BatchDriver;
+import io.fenceline.worker.driver.Driver;
 import io.fenceline.worker.driver.LiveDriver;
 import io.fenceline.worker.driver.ReplayDriver;
 import io.fenceline.worker.input.InputServices;
@@ -22,9 +24,11 @@ import io.fenceline.worker.live.ViewMemory;
 import io.fenceline.worker.task.BatchThreads;
 import io.fenceline.worker.task.BlobResultFormat;
 import io.fenceline.worker.task.GroupCollector;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 
 /**
  * A worker: computes the tasks and streams that the scheduler assigns to it, each on a thread of
@@ -49,7 +53,6 @@ public final class WorkerNode implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
   private final BarService barService;
   private final TaskRunner runner;
-  private final GroupCollector groups;
   private final WorkerSession session;
 
   private WorkerNode(NodeContext context, WorkerOptions options) {
@@ -62,13 +65,12 @@ public final class WorkerNode implements AutoCloseable {
     var barLoader = new BarLoader(barService, READ_AHEAD_BYTE_COUNT / options.slotCount());
     long maxViewByteCount = Math.max(diskByteLimit, HEAP_BYTE_COUNT);
     var batchDriver = new BatchDriver(inputs.manifests(), barLoader);
-    runner = createRunner(plans, inputs, batchDriver, scratchMemory, maxViewByteCount);
-    var groupRunner =
-        new GroupRunner(
-            plans, batchDriver, context.getMetrics().getCounter("grouped_attempt_count"));
-    groups =
-        new GroupCollector(
-            attempts -> taskThreads.execute(() -> groupRunner.runAttempts(attempts)));
+    runner =
+        new TaskRunner(
+            plans,
+            inputs.manifests(),
+            createDrivers(inputs, batchDriver, scratchMemory, maxViewByteCount),
+            context.getMetrics().getCounter("grouped_attempt_count"));
     session =
         WorkerSession.start(
             context,
@@ -78,7 +80,7 @@ public final class WorkerNode implements AutoCloseable {
                 Set.of(Plan.KERNEL_VERSION),
                 maxViewByteCount),
             new BlobResultFormat(),
-            this::startAttempt);
+            new GroupCollector(this::startAttempts)::addAttempt);
     context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()
@@ -98,13 +100,9 @@ public final class WorkerNode implements AutoCloseable {
     barService.close();
   }
 
-  private void startAttempt(TaskAttempt attempt) {
-    if (attempt.getAssignment().slotTaskCount() > 1) {
-      groups.addAttempt(attempt);
-    } else {
-      (attempt.getAssignment().run().isStream() ? streamThreads : taskThreads)
-          .execute(() -> runner.runAttempt(attempt));
-    }
+  private void startAttempts(List<TaskAttempt> attempts) {
+    boolean isStream = attempts.getFirst().getAssignment().run().isStream();
+    (isStream ? streamThreads : taskThreads).execute(() -> runner.runAttempts(attempts));
   }
 
   private static InputServices createInputServices(
@@ -119,8 +117,7 @@ public final class WorkerNode implements AutoCloseable {
             blobs::read, scratchMemory::mapCopy, diskByteLimit, SMALL_SEGMENT_BYTE_COUNT));
   }
 
-  private static TaskRunner createRunner(
-      PlanCache plans,
+  private static Function<RunMode, Driver> createDrivers(
       InputServices inputs,
       BatchDriver batchDriver,
       ScratchMemory scratchMemory,
@@ -132,14 +129,11 @@ public final class WorkerNode implements AutoCloseable {
         new LiveInputs(
             inputs, new ViewMemory(scratchMemory, LIVE_VIEW_BYTE_COUNT, maxViewByteCount));
     var liveDriver = new LiveDriver(inputs, liveInputs, batchDriver);
-    return new TaskRunner(
-        plans,
-        inputs.manifests(),
-        mode ->
-            switch (mode) {
-              case BATCH -> batchDriver;
-              case REPLAY -> replayDriver;
-              case LIVE -> liveDriver;
-            });
+    return mode ->
+        switch (mode) {
+          case BATCH -> batchDriver;
+          case REPLAY -> replayDriver;
+          case LIVE -> liveDriver;
+        };
   }
 }

@@ -2,12 +2,11 @@ package io.fenceline.worker.driver;
 
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.Evaluator;
-import io.fenceline.flow.plan.MergedPlan;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.task.TaskContext;
-import io.fenceline.worker.task.WindowSink;
+import io.fenceline.worker.task.TaskOutput;
 import java.util.List;
 import java.util.Map;
 
@@ -19,21 +18,14 @@ public record BatchDriver(ManifestCache manifests, BarLoader barLoader) implemen
   }
 
   void computeWindowsThrough(TaskContext task, long lastWindow) {
-    evaluateFlows(task, MergedPlan.of(task.getPlan()), task.getOutput(), lastWindow);
-  }
-
-  /**
-   * Evaluates {@code flows}, whose merged plan is that of {@code task}, through {@code lastWindow}.
-   */
-  public void evaluateFlows(
-      TaskContext task, MergedPlan flows, WindowSink output, long lastWindow) {
+    TaskOutput output = task.getOutput();
     Plan plan = task.getPlan();
     Map<String, List<SegmentRef>> segments =
         manifests.getSegments(plan, plan.getSchedule().getAsOfTime(lastWindow));
     while (output.getNextWindow() <= lastWindow) {
       long firstWindow = output.getNextWindow();
       BarLoader.LoadedBars bars = barLoader.loadBars(task, segments, firstWindow, lastWindow);
-      try (var evaluator = new Evaluator(flows, bars.source())) {
+      try (var evaluator = new Evaluator(task.getFlows(), bars.source())) {
         for (long window = firstWindow; window <= bars.lastWindow(); window++) {
           output.appendResults(evaluator.evaluateFlows(window));
         }

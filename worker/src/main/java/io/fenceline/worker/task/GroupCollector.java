@@ -2,7 +2,6 @@ package io.fenceline.worker.task;
 
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.RunGroup;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.gate.session.TaskAttempt;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupCollector {
   private static final long TIMEOUT_MILLIS = 200;
 
-  private record GroupKey(@Nullable RunGroup group, WindowRange windows) {}
+  private record GroupKey(@Nullable RunGroup group, long endWindow) {}
 
   private final Consumer<List<TaskAttempt>> executor;
   private final Map<GroupKey, List<TaskAttempt>> pendingGroups = new HashMap<>();
@@ -33,7 +32,11 @@ public final class GroupCollector {
 
   public synchronized void addAttempt(TaskAttempt attempt) {
     Assignment assignment = attempt.getAssignment();
-    var key = new GroupKey(assignment.run().group(), assignment.windows());
+    if (assignment.slotTaskCount() == 1) {
+      executor.accept(List.of(attempt));
+      return;
+    }
+    var key = new GroupKey(assignment.run().group(), assignment.windows().end());
     List<TaskAttempt> attempts = pendingGroups.computeIfAbsent(key, _ -> new ArrayList<>());
     attempts.add(attempt);
     if (attempts.size() >= assignment.slotTaskCount()) {

@@ -2,8 +2,8 @@ package io.fenceline.worker.task;
 
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
+import io.fenceline.flow.plan.MergedPlan;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.session.TaskAttempt;
 import java.util.List;
@@ -12,34 +12,39 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
 /**
- * One attempt as its driver sees it: its plan, its output, and waits that end when the attempt is
- * revoked. Confined to the thread that creates it.
+ * The attempts that are evaluated together, as their driver sees them: their plan, their output,
+ * and waits that end when all of them are revoked. Confined to the thread that creates it.
  */
 public final class TaskContext {
   private static final long PROGRESS_INTERVAL_NANOS = 200 * Times.MILLISECOND;
   private static final long MAX_STANDBY_DELAY_NANOS = 200 * Times.MILLISECOND;
 
   private final List<TaskAttempt> attempts;
-  private final TaskAttempt attempt;
-  private final Plan plan;
+  private final MergedPlan flows;
   private final TaskOutput output;
+  private final long firstWindow;
   private final Thread thread = Thread.currentThread();
 
-  /** Stands for the first of {@code attempts}. The others share its work, and so its progress. */
-  public TaskContext(List<TaskAttempt> attempts, Plan plan) {
+  /** {@code flows} has a member for each of {@code attempts}, in the same order. */
+  public TaskContext(List<TaskAttempt> attempts, MergedPlan flows) {
     this.attempts = attempts;
-    attempt = attempts.getFirst();
-    this.plan = plan;
-    output = new TaskOutput(attempt);
-    attempt.onRevoked(() -> LockSupport.unpark(thread));
+    this.flows = flows;
+    output = new TaskOutput(attempts);
+    firstWindow = output.getNextWindow();
+    attempts.forEach(attempt -> attempt.onRevoked(() -> LockSupport.unpark(thread)));
+  }
+
+  public MergedPlan getFlows() {
+    return flows;
   }
 
   public Plan getPlan() {
-    return plan;
+    return flows.plan();
   }
 
+  /** Returns the first attempt's run. The others have the same mode, and read the same bars. */
   public RunSpec getRun() {
-    return attempt.getAssignment().run();
+    return attempts.getFirst().getAssignment().run();
   }
 
   public TaskOutput getOutput() {
@@ -48,18 +53,18 @@ public final class TaskContext {
 
   /** Returns whether it is a retry without a finished window, which the gate gives a deadline. */
   public boolean isRecovering() {
-    Assignment assignment = attempt.getAssignment();
-    return assignment.attemptIndex() > 0 && output.getNextWindow() == assignment.windows().start();
+    return attempts.getFirst().getAssignment().attemptIndex() > 0
+        && output.getNextWindow() == firstWindow;
   }
 
   public void addProgress(long byteCount) {
-    attempts.forEach(each -> each.addProgress(byteCount));
+    attempts.forEach(attempt -> attempt.addProgress(byteCount));
   }
 
   /** Commits a stream's windows, and tells the gate that it waits only for its next as-of time. */
   public void commitBeforeIdling() {
     output.commitWindows();
-    attempt.reportCaughtUp();
+    attempts.forEach(TaskAttempt::reportCaughtUp);
   }
 
   /** Commits a stream's windows, and sleeps until {@code nextStep} is complete. */
@@ -69,8 +74,9 @@ public final class TaskContext {
     while (!nextStep.isDone()) {
       parkThread(Long.MAX_VALUE);
     }
-    attempt.yieldToLeaseHolders(
-        Math.min(MAX_STANDBY_DELAY_NANOS, plan.getSchedule().getBarDuration() / 2));
+    long delayNanos =
+        Math.min(MAX_STANDBY_DELAY_NANOS, getPlan().getSchedule().getBarDuration() / 2);
+    attempts.forEach(attempt -> attempt.yieldToLeaseHolders(delayNanos));
   }
 
   public <T> T await(CompletableFuture<T> future) {
@@ -99,7 +105,7 @@ public final class TaskContext {
   }
 
   private void parkThread(long timeoutNanos) {
-    output.checkNotRevoked();
+    output.checkNotCancelled();
     LockSupport.parkNanos(timeoutNanos);
   }
 }

@@ -2,114 +2,93 @@ package io.fenceline.worker.task;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
-import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.gate.session.TaskAttempt;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
- * Packs an attempt's windows, in order, into parts that are staged while it computes the next.
+ * Receives the windows of the attempts that are evaluated together: one, or one for each run of a
+ * sweep's group. Their last windows are equal, but a retry can start at a later one.
  *
- * <p>A finished part is always offered, even after a revocation: the gate alone decides what is
- * published. Not thread-safe.
+ * <p>An attempt that is revoked, or whose write fails, ends alone. Once all have ended in that way,
+ * appends and commits throw {@code CANCELLED}. Not thread-safe.
  */
-public final class TaskOutput implements WindowSink {
-  private static final int MAX_PART_BYTE_COUNT = 4 << 20;
-  private static final long MAX_PART_NANOS = 500 * Times.MILLISECOND;
+public final class TaskOutput {
+  static final long MAX_UNCOMMITTED_BYTE_COUNT = 32 << 20;
 
-  private final TaskAttempt attempt;
-  private ResultBlobWriter writer = new ResultBlobWriter();
-  private @Nullable InputState liveInputs;
+  private final List<AttemptOutput> outputs;
+  private final long lastWindow;
   private long nextWindow;
-  private long partStartNanos;
-  private boolean hasFailed;
+  private long uncommittedByteCount;
 
-  TaskOutput(TaskAttempt attempt) {
-    this.attempt = attempt;
-    nextWindow = attempt.getAssignment().windows().start();
+  TaskOutput(List<TaskAttempt> attempts) {
+    outputs = attempts.stream().map(AttemptOutput::new).toList();
+    nextWindow = outputs.stream().mapToLong(AttemptOutput::getNextWindow).min().orElseThrow();
+    lastWindow = attempts.getFirst().getAssignment().windows().end() - 1;
   }
 
-  @Override
+  /** Returns the first window that has not been appended. */
   public long getNextWindow() {
     return nextWindow;
   }
 
   public long getLastWindow() {
-    return attempt.getAssignment().windows().end() - 1;
+    return lastWindow;
   }
 
   public boolean isComplete() {
-    return nextWindow > getLastWindow();
-  }
-
-  /** Returns whether staging or a commit has failed, after which the attempt cannot continue. */
-  public boolean hasFailed() {
-    return hasFailed;
+    return nextWindow > lastWindow;
   }
 
   /** Sets the provenance of a live stream's next windows. Other runs have their snapshot's. */
   public void setLiveInputs(InputState inputs) {
-    if (!inputs.equals(liveInputs)) {
-      stagePart();
-      liveInputs = inputs;
-    }
+    outputs.forEach(output -> output.setLiveInputs(inputs));
   }
 
+  /** Appends the next window of the only attempt. */
   public void appendWindow(WindowResult result) {
-    if (result.window() != nextWindow) {
-      throw new IllegalArgumentException(
-          "Got window=%d, expected window=%d".formatted(result.window(), nextWindow));
-    }
-    if (writer.getWindowCount() == 0) {
-      partStartNanos = System.nanoTime();
-    }
-    int oldByteCount = writer.getByteCount();
-    writer.append(result);
-    nextWindow++;
-    attempt.addProgress(writer.getByteCount() - oldByteCount);
-    if (writer.getByteCount() >= MAX_PART_BYTE_COUNT
-        || System.nanoTime() - partStartNanos >= MAX_PART_NANOS
-        || attempt.isRevoked()) {
-      stagePart();
-    }
-    checkNotRevoked();
+    appendResults(List.of(result));
   }
 
-  @Override
+  /** Appends the next window, of which {@code results} has one for each attempt, in order. */
   public void appendResults(List<WindowResult> results) {
-    appendWindow(results.getFirst());
+    for (int index = 0; index < outputs.size(); index++) {
+      WindowResult result = results.get(index);
+      if (result.window() != nextWindow) {
+        throw new IllegalArgumentException(
+            "Got window=%d, expected window=%d".formatted(result.window(), nextWindow));
+      }
+      uncommittedByteCount += outputs.get(index).appendWindow(result);
+    }
+    nextWindow++;
+    checkNotCancelled();
+    if (uncommittedByteCount >= MAX_UNCOMMITTED_BYTE_COUNT) {
+      commitWindows();
+    }
   }
 
-  @Override
+  /** Blocks until every appended window is published or verified. */
   public void commitWindows() {
-    stagePart();
-    hasFailed = true;
-    attempt.commitParts();
-    hasFailed = false;
-  }
-
-  void checkNotRevoked() {
-    if (attempt.isRevoked()) {
-      throw new FencelineException(ErrorCode.CANCELLED, "The attempt's lease has ended");
-    }
-  }
-
-  private void stagePart() {
-    if (writer.getWindowCount() == 0) {
-      return;
-    }
-    var windows = new WindowRange(nextWindow - writer.getWindowCount(), nextWindow);
-    hasFailed = true;
-    if (liveInputs == null) {
-      attempt.stagePart(windows, writer.finish());
+    if (outputs.size() == 1) {
+      outputs.getFirst().commitWindows();
     } else {
-      attempt.stagePart(windows, writer.finish(), liveInputs);
+      try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        outputs.forEach(output -> threads.execute(output::commitWindows));
+      }
     }
-    hasFailed = false;
-    writer = new ResultBlobWriter();
+    uncommittedByteCount = 0;
+    checkNotCancelled();
+  }
+
+  void checkNotCancelled() {
+    for (AttemptOutput output : outputs) {
+      if (!output.hasEnded()) {
+        return;
+      }
+    }
+    throw new FencelineException(ErrorCode.CANCELLED, "Every attempt of the task has ended");
   }
 }

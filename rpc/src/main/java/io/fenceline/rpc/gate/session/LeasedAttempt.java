@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** An attempt that holds its task's lease. */
 final class LeasedAttempt implements TaskAttempt {
-  private static final long MAX_UNCOMMITTED_BYTE_COUNT = 32 << 20;
   private static final int MAX_UNCOMMITTED_PART_COUNT = 64;
   private static final long MAX_UNCOMMITTED_NANOS = 2 * Times.SECOND;
 
@@ -35,8 +34,7 @@ final class LeasedAttempt implements TaskAttempt {
   @Override
   public void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs) {
     committer.addPart(windows, resultBlob, inputs);
-    if (committer.getByteCount() >= MAX_UNCOMMITTED_BYTE_COUNT
-        || committer.getPartCount() >= MAX_UNCOMMITTED_PART_COUNT
+    if (committer.getPartCount() >= MAX_UNCOMMITTED_PART_COUNT
         || System.nanoTime() - lastCommitNanos >= MAX_UNCOMMITTED_NANOS) {
       commitParts();
     }

@@ -46,10 +46,6 @@ final class OutputCommitter {
     return parts.size();
   }
 
-  long getByteCount() {
-    return parts.stream().mapToLong(part -> part.content().length).sum();
-  }
-
   void addPart(WindowRange windows, byte[] content, InputState inputs) {
     var part = new Part(windows, assignment.lease().getBlobId(nextPartNumber++), content, inputs);
     parts.add(part);

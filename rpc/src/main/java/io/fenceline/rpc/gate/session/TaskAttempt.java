@@ -28,8 +28,9 @@ public interface TaskAttempt {
   }
 
   /**
-   * Starts staging {@code resultBlob} in the background. Once the uncommitted parts reach 32 MiB or
-   * the last commit is 2 seconds old, also commits them, which blocks.
+   * Starts staging {@code resultBlob} in the background. Once 64 parts are uncommitted or the last
+   * commit is 2 seconds old, also commits them, which blocks. The bytes stay in memory until their
+   * commit, so the caller must bound them.
    */
   void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs);
 

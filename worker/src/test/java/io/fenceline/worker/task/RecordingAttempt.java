@@ -1,0 +1,69 @@
+package io.fenceline.worker.task;
+
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.gate.session.TaskAttempt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** An attempt without a cluster, which records its windows and its failure. */
+final class RecordingAttempt implements TaskAttempt {
+  final CompletableFuture<Void> revocation = new CompletableFuture<>();
+  final List<Long> stagedWindows = new ArrayList<>();
+  List<Long> committedWindows = List.of();
+  RuntimeException commitFailure;
+  Throwable reportedFailure;
+  private final WindowRange windows;
+
+  RecordingAttempt(long start, long end) {
+    windows = new WindowRange(start, end);
+  }
+
+  @Override
+  public Assignment getAssignment() {
+    return new Assignment(null, TaskKind.RANGE, null, windows, false, 0, 2);
+  }
+
+  @Override
+  public void stagePart(WindowRange part, byte[] resultBlob) {
+    LongStream.range(part.start(), part.end()).forEach(stagedWindows::add);
+  }
+
+  @Override
+  public void stagePart(WindowRange part, byte[] resultBlob, InputState inputs) {
+    stagePart(part, resultBlob);
+  }
+
+  @Override
+  public void commitParts() {
+    if (commitFailure != null) {
+      throw commitFailure;
+    }
+    committedWindows = List.copyOf(stagedWindows);
+  }
+
+  @Override
+  public void reportCaughtUp() {}
+
+  @Override
+  public void addProgress(long workUnitCount) {}
+
+  @Override
+  public boolean isRevoked() {
+    return revocation.isDone();
+  }
+
+  @Override
+  public void onRevoked(Runnable callback) {
+    revocation.thenRun(callback);
+  }
+
+  @Override
+  public void reportFailure(Throwable cause) {
+    reportedFailure = cause;
+  }
+}
