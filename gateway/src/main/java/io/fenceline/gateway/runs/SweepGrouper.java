@@ -22,7 +22,7 @@ final class SweepGrouper {
   private static final int TARGET_RUN_COUNT = 8;
 
   /** One slot's share of a default worker's memory for operator state. */
-  private static final long MAX_MEMORY_BYTES = 125 << 20;
+  static final long MAX_MEMORY_BYTES = 125 << 20;
 
   private static final double MAX_COST_RATIO = 0.9;
 
@@ -45,11 +45,16 @@ final class SweepGrouper {
     Map<RunId, RunGroup> groups = new HashMap<>();
     while (remaining.size() > 1) {
       List<PlannedRun> members = remaining.subList(0, countMembers(remaining));
-      remaining = remaining.subList(members.size(), remaining.size());
       CostEstimate cost = estimateCost(members);
+      while (members.size() > 1 && cost.memoryBytes() > MAX_MEMORY_BYTES) {
+        long fittingCount = members.size() * MAX_MEMORY_BYTES / cost.memoryBytes();
+        members = members.subList(0, Math.clamp(fittingCount, 1, MAX_RUN_COUNT));
+        cost = estimateCost(members);
+      }
+      remaining = remaining.subList(members.size(), remaining.size());
       long separateNanos =
           members.stream().mapToLong(run -> run.spec().flow().cost().windowNanos()).sum();
-      if (cost.windowNanos() < MAX_COST_RATIO * separateNanos) {
+      if (members.size() > 1 && cost.windowNanos() < MAX_COST_RATIO * separateNanos) {
         List<RunId> runIds = members.stream().map(run -> run.spec().runId()).toList();
         var group = new RunGroup(ContentHash.of(runIds.toString()), runIds.size(), cost);
         runIds.forEach(runId -> groups.put(runId, group));
@@ -58,7 +63,10 @@ final class SweepGrouper {
     return runs.stream().map(run -> run.spec().withGroup(groups.get(run.spec().runId()))).toList();
   }
 
-  /** Returns the length of the prefix of {@code runs} that forms the next group. */
+  /**
+   * Returns the length of the prefix of {@code runs} that forms the next group, if it fits in
+   * memory.
+   */
   private static int countMembers(List<PlannedRun> runs) {
     Plan first = runs.getFirst().getPlan();
     int count = 1;
@@ -67,9 +75,7 @@ final class SweepGrouper {
       boolean sharesLess =
           MergedPlan.countEqualLeadingNodes(first, next)
               < MergedPlan.countEqualLeadingNodes(first, runs.get(count - 1).getPlan());
-      if (!MergedPlan.canMerge(first, next)
-          || (count >= TARGET_RUN_COUNT && sharesLess)
-          || estimateCost(runs.subList(0, count + 1)).memoryBytes() > MAX_MEMORY_BYTES) {
+      if (!MergedPlan.canMerge(first, next) || (count >= TARGET_RUN_COUNT && sharesLess)) {
         break;
       }
     }
