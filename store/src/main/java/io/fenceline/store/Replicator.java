@@ -44,7 +44,9 @@ import org.slf4j.LoggerFactory;
 final class Replicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
 
-  /** A store keeps its share through a restart that is shorter than this. */
+  static final String STALL_METRIC = "disk_stall_millis";
+
+  /** A store keeps its share through a restart or a disk stall that is shorter than this. */
   private static final long REPLACEMENT_DELAY_MILLIS = 30_000;
 
   private static final int BATCH_SIZE = 4_000;
@@ -148,7 +150,8 @@ final class Replicator {
     for (NodeStatus store : context.getNodeDirectory().reloadNodes(NodeRole.STORE)) {
       if (!isSelf(store.node())
           && !store.isDraining()
-          && store.silenceMillis() < REPLACEMENT_DELAY_MILLIS) {
+          && Math.max(store.silenceMillis(), store.metrics().getOrDefault(STALL_METRIC, 0L))
+              < REPLACEMENT_DELAY_MILLIS) {
         view.add(
             new StoreState(
                 store.node(), store.metrics().getOrDefault(Scrubber.CORRUPT_BLOB_METRIC, 0L)));

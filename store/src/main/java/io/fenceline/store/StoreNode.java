@@ -4,8 +4,10 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
+import io.fenceline.rpc.blob.StoreProtocol.GetStallNanos;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
@@ -32,6 +34,7 @@ import java.util.concurrent.Executors;
 /** Assembles a store: its disk, request handlers and background tasks. */
 public final class StoreNode implements AutoCloseable {
   private static final int DISK_THREAD_COUNT = 32;
+  private static final long MAX_REPAIR_STALL_MILLIS = 500;
   private static final Duration TASK_INTERVAL = Duration.ofSeconds(1);
 
   /** Packs with little garbage are rewritten seldom, because a rewrite copies their live blobs. */
@@ -98,9 +101,9 @@ public final class StoreNode implements AutoCloseable {
     router.registerAsync(
         ReadBlobs.class,
         (request, _) -> CompletableFuture.completedFuture(listContents(request.blobIds())));
-    router.register(
-        FindBlobs.class,
-        request -> request.blobIds().stream().map(disk.getBlobIds()::contains).toList());
+    router.registerAsync(
+        GetStallNanos.class, (_, _) -> CompletableFuture.completedFuture(disk.getStallNanos()));
+    router.register(FindBlobs.class, request -> findBlobs(request.blobIds()));
     router.register(
         ScrubBlob.class,
         diskExecutor,
@@ -108,6 +111,23 @@ public final class StoreNode implements AutoCloseable {
           scrubber.scrubBlob(request.blobId());
           return Ack.INSTANCE;
         });
+  }
+
+  /**
+   * Fails while the disk is stalled, because a peer's repair would wait for the copies that it
+   * sends.
+   */
+  private List<Boolean> findBlobs(List<BlobId> blobIds) {
+    long stallMillis = getStallMillis();
+    if (stallMillis >= MAX_REPAIR_STALL_MILLIS) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE, "The disk has been stalled for %d ms".formatted(stallMillis));
+    }
+    return blobIds.stream().map(disk.getBlobIds()::contains).toList();
+  }
+
+  private long getStallMillis() {
+    return disk.getStallNanos() / Times.MILLISECOND;
   }
 
   private Payload getContent(BlobId blobId) {
@@ -128,6 +148,7 @@ public final class StoreNode implements AutoCloseable {
     metrics.registerGauge("free_bytes", disk::getFreeByteCount);
     metrics.registerGauge("blob_count", () -> disk.getBlobIds().size());
     metrics.registerGauge("file_count", disk::getFileCount);
+    metrics.registerGauge(Replicator.STALL_METRIC, this::getStallMillis);
     metrics.registerGauge("repair_pending_count", replicator::countPendingBlobs);
     metrics.registerGauge(
         "is_drained", () -> context.isDraining() && replicator.countPendingBlobs() == 0 ? 1 : 0);

@@ -1,7 +1,5 @@
 package io.fenceline.store;
 
-import static org.awaitility.Awaitility.await;
-
 import io.fenceline.core.BlobId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
@@ -35,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Real stores on loopback sockets, with a scripted coordinator. */
 final class StoreFixture implements AutoCloseable {
@@ -47,7 +46,7 @@ final class StoreFixture implements AutoCloseable {
   final NodeContext coordinator;
   private final Path directory;
   private final ClusterSecret secret = new ClusterSecret(ClusterSecret.generateText());
-  private final Map<String, Heartbeat> heartbeats = new ConcurrentHashMap<>();
+  private final Map<String, Heartbeat> heartbeats = new ConcurrentSkipListMap<>();
   private final Map<NodeId, StoreEpoch> epochs = new ConcurrentHashMap<>();
   private final Map<String, Store> stores = new TreeMap<>();
   private ClusterConfig config;
@@ -102,11 +101,9 @@ final class StoreFixture implements AutoCloseable {
   }
 
   void registerStore(NodeContext context) {
+    heartbeats.put(context.getNodeId().name(), new Heartbeat(context.getNodeInfo(), Map.of()));
     context.startHeartbeats();
-    await()
-        .until(() ->
-            coordinator.getNodeDirectory().reloadNodes(NodeRole.STORE).stream()
-                .anyMatch(status -> status.node().equals(context.getNodeInfo())));
+    coordinator.getNodeDirectory().reloadNodes(NodeRole.STORE);
   }
 
   void stopStore(String name) throws IOException {

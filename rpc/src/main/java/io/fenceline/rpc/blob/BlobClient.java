@@ -24,9 +24,11 @@ public final class BlobClient {
   private static final Duration RETRY_BACKOFF = Duration.ofMillis(200);
 
   private final NodeContext context;
+  private final StallDetector stallDetector;
 
   public BlobClient(NodeContext context) {
     this.context = context;
+    stallDetector = new StallDetector(context.getTransport());
   }
 
   /** Stages {@code content}, which must not change afterwards. */
@@ -48,7 +50,8 @@ public final class BlobClient {
           "Blob %s has %d bytes; the limit is %d"
               .formatted(blobId, content.getByteCount(), BlobRef.MAX_BYTE_COUNT));
     }
-    return callStores(stores -> new BlobStager(context, blobId, content).stageBlob(stores));
+    return callStores(
+        stores -> new BlobStager(context, stallDetector, blobId, content).stageBlob(stores));
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to collect a blob's receipts from distinct failure domains. Confined to one thread.
@@ -29,27 +30,35 @@ import java.util.function.Predicate;
 final class BlobStager {
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
 
+  private record FirstReceipt(NodeInfo store, long elapsedNanos) {}
+
   private final NodeContext context;
+  private final StallDetector stallDetector;
   private final BlobId blobId;
   private final Payload content;
   private final Map<String, Receipt> receiptsByDomain = new LinkedHashMap<>();
+  private @Nullable FirstReceipt firstReceipt;
 
-  BlobStager(NodeContext context, BlobId blobId, Payload content) {
+  BlobStager(NodeContext context, StallDetector stallDetector, BlobId blobId, Payload content) {
     this.context = context;
+    this.stallDetector = stallDetector;
     this.blobId = blobId;
     this.content = content;
   }
 
   StagedBlob stageBlob(List<NodeStatus> stores) {
-    List<NodeInfo> candidates =
-        rankCandidates(stores.stream().filter(store -> !store.isDraining()).toList());
+    List<NodeStatus> activeStores = stores.stream().filter(store -> !store.isDraining()).toList();
+    List<NodeInfo> upStores =
+        activeStores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
+    List<NodeInfo> candidates = rankCandidates(activeStores, upStores);
     try (var call =
         new HedgedCall<>(
             context.getTransport(), new StageBlob(blobId, content), candidates, HEDGE_DELAY)) {
       startAttempts(call);
       var expected = new StagedBlob(blobId, computeHash(), content.getByteCount(), List.of());
-      while (isReceiptExpected(call)) {
+      while (isReceiptExpected(call, upStores)) {
         call.pollReply().ifPresent(reply -> recordReceipt(call, reply, expected));
+        probeLateStores(call);
         startAttempts(call);
       }
       if (!hasMinCopyCount()) {
@@ -74,9 +83,7 @@ final class BlobStager {
   }
 
   /** Puts the best store that is up in each failure domain first. */
-  private List<NodeInfo> rankCandidates(List<NodeStatus> stores) {
-    List<NodeInfo> upStores =
-        stores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
+  private List<NodeInfo> rankCandidates(List<NodeStatus> stores, List<NodeInfo> upStores) {
     Set<NodeInfo> ranked =
         new LinkedHashSet<>(BlobPlacement.selectStores(blobId, upStores, upStores.size()));
     stores.forEach(store -> ranked.add(store.node()));
@@ -86,23 +93,66 @@ final class BlobStager {
   private void startAttempts(HedgedCall<Receipt> call) {
     boolean hasStarted;
     do {
-      Set<String> coveredDomains = new HashSet<>(receiptsByDomain.keySet());
-      call.listHealthyPendingStores().forEach(store -> coveredDomains.add(store.failureDomain()));
-      Predicate<NodeInfo> isUncovered = store -> !coveredDomains.contains(store.failureDomain());
-      hasStarted =
-          (coveredDomains.size() < context.getConfig().copyCount()
-                  && call.startAttempt(isUncovered.and(call::isResponsive)))
-              || (coveredDomains.size() < context.getConfig().getMinCopyCount()
-                  && call.startAttempt(isUncovered));
+      hasStarted = startAttempt(call);
     } while (hasStarted);
   }
 
-  /** Fewer than {@code copyCount} receipts suffice only if the other stores are unreachable. */
-  private boolean isReceiptExpected(HedgedCall<Receipt> call) {
-    return receiptsByDomain.size() < context.getConfig().copyCount()
-        && (call.countDeferredStores() > 0
-            || call.listPendingStores().stream()
-                .anyMatch(store -> !hasMinCopyCount() || call.isResponsive(store)));
+  private boolean startAttempt(HedgedCall<Receipt> call) {
+    int copyCount = context.getConfig().copyCount();
+    Set<String> coveredDomains = new HashSet<>(receiptsByDomain.keySet());
+    for (NodeInfo store : call.listHealthyPendingStores()) {
+      if (!stallDetector.isStalled(store)) {
+        coveredDomains.add(store.failureDomain());
+      }
+    }
+    if (coveredDomains.size() >= copyCount) {
+      return false;
+    }
+    Predicate<NodeInfo> isUncovered = store -> !coveredDomains.contains(store.failureDomain());
+    if (call.startAttempt(isUncovered.and(store -> isHealthy(call, store)))
+        || (coveredDomains.size() < context.getConfig().getMinCopyCount()
+            && call.startAttempt(isUncovered))) {
+      return true;
+    }
+    // A stalled store without a substitute still gets its copy, which spares a repair.
+    call.listPendingStores().forEach(store -> coveredDomains.add(store.failureDomain()));
+    return coveredDomains.size() < copyCount
+        && call.startAttempt(isUncovered.and(call::isResponsive));
+  }
+
+  private void probeLateStores(HedgedCall<Receipt> call) {
+    if (firstReceipt != null
+        && call.isDelayed()
+        && call.getElapsedNanos() > StallDetector.MAX_DELAY_RATIO * firstReceipt.elapsedNanos()) {
+      for (NodeInfo store : call.listPendingStores()) {
+        stallDetector.compareDisks(store, firstReceipt.store(), firstReceipt.elapsedNanos());
+      }
+    }
+  }
+
+  /**
+   * Fewer than {@code copyCount} receipts suffice only if the stores of the other failure domains
+   * are unreachable or stalled.
+   */
+  private boolean isReceiptExpected(HedgedCall<Receipt> call, List<NodeInfo> upStores) {
+    if (receiptsByDomain.size() >= context.getConfig().copyCount()) {
+      return false;
+    }
+    if (!hasMinCopyCount()) {
+      return !call.listPendingStores().isEmpty() || !call.listDeferredStores().isEmpty();
+    }
+    return call.listPendingStores().stream()
+            .anyMatch(store ->
+                !receiptsByDomain.containsKey(store.failureDomain()) && isHealthy(call, store))
+        || call.listDeferredStores().stream()
+            .anyMatch(store ->
+                upStores.contains(store)
+                    && !context.getTransport().isSuspected(store.address())
+                    && !stallDetector.isStalled(store));
+  }
+
+  private boolean isHealthy(HedgedCall<Receipt> call, NodeInfo store) {
+    return call.isResponsive(store) && !stallDetector.isStalled(store);
   }
 
   private boolean hasMinCopyCount() {
@@ -114,6 +164,10 @@ final class BlobStager {
     Receipt receipt = reply.value();
     if (receipt.isValidFor(expected, context.getCredentials().secret())) {
       receiptsByDomain.putIfAbsent(receipt.failureDomain(), receipt);
+      call.excludeStores(store -> store.failureDomain().equals(receipt.failureDomain()));
+      if (firstReceipt == null) {
+        firstReceipt = new FirstReceipt(reply.store(), call.getElapsedNanos());
+      }
     } else {
       call.recordFailure(
           reply.store(),

@@ -42,11 +42,12 @@ final class HedgedCall<R> implements AutoCloseable {
   private final Request<R> request;
   private final long hedgeDelayNanos;
   private final long callStartNanos = System.nanoTime();
-  private final int storeCount;
+
   private final List<NodeInfo> untriedStores;
   private final List<Attempt<R>> pendingAttempts = new ArrayList<>();
   private final BlockingQueue<Attempt<R>> finishedAttempts = new LinkedBlockingQueue<>();
   private final Map<NodeId, FencelineException> failures = new TreeMap<>();
+  private int storeCount;
   private boolean isDelayed;
 
   HedgedCall(Transport transport, Request<R> request, List<NodeInfo> stores, Duration hedgeDelay) {
@@ -74,9 +75,29 @@ final class HedgedCall<R> implements AutoCloseable {
     return next.isPresent();
   }
 
-  /** Returns how many of the last stores are not candidates yet. */
-  long countDeferredStores() {
-    long intervalCount = (System.nanoTime() - callStartNanos) / CANDIDATE_INTERVAL.toNanos();
+  /** Drops the untried stores that match, so that later ones become candidates. */
+  void excludeStores(Predicate<NodeInfo> filter) {
+    int triedCount = storeCount - untriedStores.size();
+    untriedStores.removeIf(filter);
+    storeCount = triedCount + untriedStores.size();
+  }
+
+  /** Returns the last stores, which are not candidates yet. */
+  List<NodeInfo> listDeferredStores() {
+    return untriedStores.stream().skip(untriedStores.size() - countDeferredStores()).toList();
+  }
+
+  /** Returns whether a poll has ended without a reply. */
+  boolean isDelayed() {
+    return isDelayed;
+  }
+
+  long getElapsedNanos() {
+    return System.nanoTime() - callStartNanos;
+  }
+
+  private long countDeferredStores() {
+    long intervalCount = getElapsedNanos() / CANDIDATE_INTERVAL.toNanos();
     return Math.max(0, storeCount - INITIAL_CANDIDATE_COUNT - intervalCount - failures.size());
   }
 

@@ -55,6 +55,9 @@ public final class StoreProtocol {
   /** Returns each blob's bytes unverified, or no bytes if the store lacks it. */
   public record ReadBlobs(List<BlobId> blobIds, int byteCount) implements Transfer<List<Payload>> {}
 
+  /** Asks how long the store's disk has had writes in progress without completing one. */
+  public record GetStallNanos() implements Request<Long> {}
+
   /** Asks, for each blob, whether the store holds a durable copy. */
   public record FindBlobs(List<BlobId> blobIds) implements Request<List<Boolean>> {}
 

@@ -58,6 +58,7 @@ public final class BlobDisk implements Closeable {
   private final Executor bulkExecutor;
   private final FileStore fileStore;
   private final BlobIndex index;
+  private final StallTimer stallTimer;
   private final PackRewriter rewriter;
   private final ExecutorService queueExecutor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("store-write-", 0).daemon().factory());
@@ -70,7 +71,8 @@ public final class BlobDisk implements Closeable {
     this.bulkExecutor = bulkExecutor;
     fileStore = Files.getFileStore(path);
     index = new BlobIndex(timeSource);
-    directory = new PackDirectory(path, index, new SyncScheduler(), new PackDeleter());
+    stallTimer = new StallTimer(timeSource);
+    directory = new PackDirectory(path, index, new SyncScheduler(stallTimer), new PackDeleter());
     List<PackAppender> appenders = new ArrayList<>();
     for (WriteKind kind : WriteKind.values()) {
       var appender = new PackAppender(directory, SHARED_PACK_BYTE_COUNT, kind == WriteKind.STAGING);
@@ -181,6 +183,11 @@ public final class BlobDisk implements Closeable {
     return index.getStoredByteCount();
   }
 
+  /** Returns how long writes have been in progress without any of them completing. */
+  public long getStallNanos() {
+    return stallTimer.getStallNanos();
+  }
+
   public int getFileCount() {
     return index.getPackCount();
   }
@@ -235,7 +242,7 @@ public final class BlobDisk implements Closeable {
   private void appendBlobs(PackAppender appender, List<PackAppender.Entry> entries) {
     long byteCount = entries.stream().mapToLong(entry -> entry.header().byteCount()).sum();
     checkFreeSpace(byteCount);
-    try {
+    try (var _ = stallTimer.startOperation(0)) {
       appender.appendBlobs(entries);
     } catch (IOException e) {
       checkFreeSpace(byteCount);

@@ -84,9 +84,9 @@ final class PackWriter implements Closeable {
 
   private void syncFile() throws IOException {
     if (isUrgent) {
-      directory.syncScheduler().syncUrgentWrite(channel);
+      directory.syncScheduler().syncUrgentWrite(channel, unsyncedByteCount);
     } else {
-      directory.syncScheduler().syncBulkWrite(channel);
+      directory.syncScheduler().syncBulkWrite(channel, unsyncedByteCount);
     }
     unsyncedByteCount = 0;
   }

@@ -16,25 +16,36 @@ final class SyncScheduler {
   private static final long PRIORITY_DURATION_NANOS = 2 * Times.SECOND;
 
   private final Semaphore piecePermits = new Semaphore(MAX_CONCURRENT_PIECE_COUNT, true);
+  private final StallTimer stallTimer;
   private volatile long priorityEndNanos = System.nanoTime();
+
+  SyncScheduler(StallTimer stallTimer) {
+    this.stallTimer = stallTimer;
+  }
 
   /** Returns the number of bytes after which a bulk write must sync. */
   long getMaxUnsyncedByteCount() {
     return hasUrgentWrites() ? PIECE_BYTE_COUNT : Long.MAX_VALUE;
   }
 
-  void syncUrgentWrite(FileChannel channel) throws IOException {
+  void syncUrgentWrite(FileChannel channel, long byteCount) throws IOException {
     priorityEndNanos = System.nanoTime() + PRIORITY_DURATION_NANOS;
-    channel.force(false);
+    syncFile(channel, byteCount);
   }
 
-  void syncBulkWrite(FileChannel channel) throws IOException {
+  void syncBulkWrite(FileChannel channel, long byteCount) throws IOException {
     int permitCount = hasUrgentWrites() ? 1 : 0;
     piecePermits.acquireUninterruptibly(permitCount);
     try {
-      channel.force(false);
+      syncFile(channel, byteCount);
     } finally {
       piecePermits.release(permitCount);
+    }
+  }
+
+  private void syncFile(FileChannel channel, long byteCount) throws IOException {
+    try (var _ = stallTimer.startOperation(byteCount)) {
+      channel.force(false);
     }
   }
 

@@ -1,0 +1,88 @@
+package io.fenceline.rpc.blob;
+
+import io.fenceline.core.NodeId;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.blob.StoreProtocol.GetStallNanos;
+import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.transport.Transport;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Finds the stores that answer pings while their disks complete no write. A disk is stalled only
+ * relative to another one, so a burst that slows all disks moves no write to other stores. Never
+ * blocks. Thread-safe.
+ */
+final class StallDetector {
+  private static final long MIN_STALL_NANOS = 100 * Times.MILLISECOND;
+  private static final long MIN_PROBE_INTERVAL_NANOS = 25 * Times.MILLISECOND;
+
+  /** A busy disk's delay may be this multiple of another's. */
+  static final int MAX_DELAY_RATIO = 2;
+
+  private static final class DiskState {
+    private volatile boolean isStalled;
+    private boolean isProbePending;
+    private long probeStartNanos = System.nanoTime() - MIN_PROBE_INTERVAL_NANOS;
+
+    synchronized boolean tryStartProbe() {
+      if (isProbePending || System.nanoTime() - probeStartNanos < MIN_PROBE_INTERVAL_NANOS) {
+        return false;
+      }
+      isProbePending = true;
+      probeStartNanos = System.nanoTime();
+      return true;
+    }
+
+    synchronized void finishProbe(boolean hasFoundStall) {
+      isStalled = hasFoundStall;
+      isProbePending = false;
+    }
+  }
+
+  private final Transport transport;
+  private final Map<NodeId, DiskState> disks = new ConcurrentHashMap<>();
+
+  StallDetector(Transport transport) {
+    this.transport = transport;
+  }
+
+  /** Returns the result of the last probe, and probes a stalled disk again. */
+  boolean isStalled(NodeInfo store) {
+    DiskState disk = disks.get(store.nodeId());
+    if (disk == null || !disk.isStalled) {
+      return false;
+    }
+    probeDisk(store, () -> CompletableFuture.completedFuture(0L));
+    return true;
+  }
+
+  /**
+   * Compares the disk of {@code lateStore}, which owes a receipt, with that of {@code
+   * referenceStore}, which signed one for the same blob after {@code receiptNanos}.
+   */
+  void compareDisks(NodeInfo lateStore, NodeInfo referenceStore, long receiptNanos) {
+    probeDisk(
+        lateStore,
+        () -> queryStallNanos(referenceStore).thenApply(nanos -> Math.max(nanos, receiptNanos)));
+  }
+
+  private void probeDisk(NodeInfo store, Supplier<CompletableFuture<Long>> referenceDelay) {
+    DiskState disk = disks.computeIfAbsent(store.nodeId(), _ -> new DiskState());
+    if (disk.tryStartProbe()) {
+      queryStallNanos(store)
+          .thenCombine(
+              referenceDelay.get(),
+              (stallNanos, referenceNanos) ->
+                  stallNanos >= MIN_STALL_NANOS + MAX_DELAY_RATIO * referenceNanos)
+          .thenAccept(disk::finishProbe);
+    }
+  }
+
+  /** A store that does not answer is left to the transport's pings. */
+  private CompletableFuture<Long> queryStallNanos(NodeInfo store) {
+    return transport.send(store.address(), new GetStallNanos()).exceptionally(_ -> 0L);
+  }
+}
