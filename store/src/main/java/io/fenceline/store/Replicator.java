@@ -37,9 +37,10 @@ import org.slf4j.LoggerFactory;
  * Copies committed blobs to the stores that {@link BlobPlacement} selects. It checks a blob once
  * after its commit, and all blobs whenever a store joins, restarts, leaves or loses a copy.
  *
- * <p>Invariant: a store drops a surplus copy only after {@code copyCount} stores that rank above it
- * have confirmed theirs. All stores agree on the ranking, so the best-ranked holders never drop
- * theirs, however much their views of the membership differ.
+ * <p>Invariant: a store drops a surplus copy only after {@code copyCount} stores in distinct
+ * failure domains have confirmed theirs. Either all of them rank above it, or one in its own domain
+ * does. All stores agree on the ranking, so the best-ranked holders in the best {@code copyCount}
+ * domains never drop theirs, however much their views of the membership differ.
  */
 final class Replicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
@@ -224,7 +225,8 @@ final class Replicator {
             .sum());
     Map<BlobId, CompletableFuture<Ack>> replies = new LinkedHashMap<>();
     for (BlobId blobId : blobIds) {
-      disk.readVerifiedContent(blobId)
+      disk.getReader()
+          .readVerifiedContent(blobId)
           .ifPresentOrElse(
               content -> replies.put(blobId, sendCopy(target, blobId, content)),
               () -> scrubber.scrubBlob(blobId));

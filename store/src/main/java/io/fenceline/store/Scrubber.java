@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies checksums in the background and discards corrupt copies. Peers see {@link
- * #CORRUPT_BLOB_METRIC} change, and replace them.
+ * Finds corrupt and unreadable copies in the background. Peers see {@link #CORRUPT_BLOB_METRIC}
+ * change, and replace them.
  */
 final class Scrubber {
   static final String CORRUPT_BLOB_METRIC = "corrupt_blob_count";
@@ -52,8 +52,8 @@ final class Scrubber {
 
   /** Verifies one blob. Thread-safe. */
   void scrubBlob(BlobId blobId) {
-    if (disk.deleteIfCorrupt(blobId)) {
-      LOGGER.error("Discarded the corrupt copy of blob {}", blobId);
+    if (disk.getReader().detectDamage(blobId)) {
+      LOGGER.error("The copy of blob {} is corrupt or unreadable", blobId);
       corruptBlobCount.increment();
     }
   }

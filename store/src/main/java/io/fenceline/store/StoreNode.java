@@ -123,7 +123,7 @@ public final class StoreNode implements AutoCloseable {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE, "The disk has been stalled for %d ms".formatted(stallMillis));
     }
-    return blobIds.stream().map(disk.getBlobIds()::contains).toList();
+    return blobIds.stream().map(disk.getReader()::hasReadableCopy).toList();
   }
 
   private long getStallMillis() {
@@ -131,14 +131,16 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private Payload getContent(BlobId blobId) {
-    return disk.findContent(blobId)
+    return disk.getReader()
+        .findContent(blobId)
         .orElseThrow(
             () -> new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The store has no copy"));
   }
 
   private List<Payload> listContents(List<BlobId> blobIds) {
     return blobIds.stream()
-        .map(blobId -> disk.findContent(blobId).orElseGet(() -> Payload.of(new byte[0])))
+        .map(
+            blobId -> disk.getReader().findContent(blobId).orElseGet(() -> Payload.of(new byte[0])))
         .toList();
   }
 

@@ -17,6 +17,7 @@ import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
+import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.rpc.transport.ClusterSecret;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.store.disk.PackDamage;
@@ -177,6 +178,21 @@ class StoreNodeTest {
             .extracting(
                 name -> fixture.callStore(name, new ReadBlob(BLOB_ID, CONTENT.length)).getBytes())
             .containsOnly(CONTENT));
+  }
+
+  @Test
+  void replacesAnUnreadableCopy() throws IOException {
+    byte[] content = Arrays.copyOf(CONTENT, 1 << 20);
+    client.stage(BLOB_ID, content);
+    fixture.verdicts.put(BLOB_ID, Verdict.COMMITTED);
+    waitUntil(() -> assertThat(fixture.listHolders(BLOB_ID)).hasSize(3));
+    PackDamage.makeUnreadable(fixture.getContext("a").getDataDirectory().resolve("blobs"));
+
+    fixture.callStore("a", new ScrubBlob(BLOB_ID));
+
+    waitUntil(() ->
+        assertThat(fixture.callStore("a", new ReadBlob(BLOB_ID, content.length)).getBytes())
+            .isEqualTo(content));
   }
 
   @Test

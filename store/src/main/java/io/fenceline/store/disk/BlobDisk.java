@@ -8,16 +8,11 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.rpc.transport.Ack;
-import io.fenceline.rpc.transport.Payload;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,6 +54,7 @@ public final class BlobDisk implements Closeable {
   private final FileStore fileStore;
   private final BlobIndex index;
   private final StallTimer stallTimer;
+  private final PackReader reader;
   private final PackRewriter rewriter;
   private final ExecutorService queueExecutor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("store-write-", 0).daemon().factory());
@@ -79,6 +75,7 @@ public final class BlobDisk implements Closeable {
       appenders.add(appender);
       queues.put(kind, new WriteQueue(queueExecutor, entries -> appendBlobs(appender, entries)));
     }
+    reader = new PackReader(directory);
     rewriter = new PackRewriter(directory, appenders);
   }
 
@@ -119,41 +116,6 @@ public final class BlobDisk implements Closeable {
         });
   }
 
-  /** Returns the blob's unverified content, which is read from disk only as it is sent. */
-  public Optional<Payload> findContent(BlobId blobId) {
-    return Optional.ofNullable(index.findRecord(blobId))
-        .map(record ->
-            Payload.ofSource(record.header().byteCount(), output -> copyContent(record, output)));
-  }
-
-  /** Returns the blob's content if it is present and matches its checksum. */
-  public Optional<byte[]> readVerifiedContent(BlobId blobId) {
-    PackRecord record = index.findRecord(blobId);
-    if (record == null) {
-      return Optional.empty();
-    }
-    try (var _ = directory.deleter().pinPack(record.pack())) {
-      return Optional.of(record.readContent())
-          .filter(content ->
-              RecordHeader.computeChecksum(ByteBuffer.wrap(content)) == record.header().checksum());
-    } catch (NoSuchFileException _) {
-      boolean hasMoved = !record.equals(index.findRecord(blobId));
-      return hasMoved ? readVerifiedContent(blobId) : Optional.empty();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Deletes the blob and returns true if its content does not match its checksum. */
-  public boolean deleteIfCorrupt(BlobId blobId) {
-    PackRecord record = index.findRecord(blobId);
-    try {
-      return record != null && !record.isIntact() && index.removeRecord(record);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   /**
    * Deletes the blob. The {@link #getRewriter rewriter} frees its bytes.
    *
@@ -161,6 +123,10 @@ public final class BlobDisk implements Closeable {
    */
   public void deleteBlob(BlobId blobId, boolean isOrphan) {
     index.removeBlob(blobId, isOrphan);
+  }
+
+  public PackReader getReader() {
+    return reader;
   }
 
   public PackRewriter getRewriter() {
@@ -258,7 +224,7 @@ public final class BlobDisk implements Closeable {
   }
 
   private boolean hasEqualCopy(BlobId blobId, byte[] content) {
-    Optional<byte[]> existing = readVerifiedContent(blobId);
+    Optional<byte[]> existing = reader.readVerifiedContent(blobId);
     if (existing.isPresent() && !Arrays.equals(existing.get(), content)) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE, "Blob %s already exists with other content".formatted(blobId));
@@ -273,21 +239,6 @@ public final class BlobDisk implements Closeable {
           ErrorCode.DISK_FULL,
           "The disk is full: the write has %d bytes and %d are free"
               .formatted(byteCount, freeByteCount));
-    }
-  }
-
-  /** Follows a blob that has moved. A deleted one reads as zeros, which fail the reader's hash. */
-  private void copyContent(PackRecord record, OutputStream output) throws IOException {
-    try (var _ = directory.deleter().pinPack(record.pack());
-        FileChannel channel = record.pack().openForReading()) {
-      record.copyContent(channel, output);
-    } catch (NoSuchFileException _) {
-      PackRecord current = index.findRecord(record.header().blobId());
-      if (current == null || current.equals(record) || !current.header().equals(record.header())) {
-        output.write(new byte[record.header().byteCount()]);
-      } else {
-        copyContent(current, output);
-      }
     }
   }
 }

@@ -39,7 +39,8 @@ class BlobDiskTest {
 
     try (BlobDisk disk = openDisk()) {
       assertContents(disk, IntStream.range(0, 200));
-      assertThat(disk.readVerifiedContent(createId(200))).contains(createContent(200, 2 << 20));
+      assertThat(disk.getReader().readVerifiedContent(createId(200)))
+          .contains(createContent(200, 2 << 20));
       assertThat(disk.getStoredByteCount()).isEqualTo(200 * 1_000 + (2 << 20));
       assertThat(PackFile.listPacks(directory)).hasSize(2);
     }
@@ -57,8 +58,8 @@ class BlobDiskTest {
     }
 
     try (BlobDisk disk = openDisk()) {
-      assertThat(disk.deleteIfCorrupt(createId(0))).isFalse();
-      assertThat(disk.deleteIfCorrupt(createId(2))).isTrue();
+      assertThat(disk.getReader().detectDamage(createId(0))).isFalse();
+      assertThat(disk.getReader().detectDamage(createId(2))).isTrue();
       assertThat(disk.getBlobIds()).containsOnly(createId(0), createId(3));
       assertContents(disk, IntStream.of(0, 3));
     }
@@ -81,7 +82,7 @@ class BlobDiskTest {
   void reclaimsGarbageDuringWritesAndKeepsSurvivors() throws IOException {
     try (BlobDisk disk = openDisk()) {
       writeBlob(disk, createId(0), createContent(0, 1_000));
-      Payload queuedRead = disk.findContent(createId(0)).orElseThrow();
+      Payload queuedRead = disk.getReader().findContent(createId(0)).orElseThrow();
       IntStream.range(1, 300)
           .parallel()
           .forEach(index -> {
@@ -138,7 +139,7 @@ class BlobDiskTest {
     assertThat(PackFile.listPacks(directory)).hasSize(18);
     try (BlobDisk disk = openDisk()) {
       for (int index = 0; index < 24; index++) {
-        assertThat(disk.readVerifiedContent(createId(index)))
+        assertThat(disk.getReader().readVerifiedContent(createId(index)))
             .contains(createContent(index, byteCount));
       }
     }
@@ -159,7 +160,7 @@ class BlobDiskTest {
             }
           };
 
-      disk.findContent(createId(0)).orElseThrow().writeTo(output);
+      disk.getReader().findContent(createId(0)).orElseThrow().writeTo(output);
 
       assertThat(PackFile.listPacks(directory)).isEmpty();
       assertThat(output.toByteArray()).isEqualTo(content);
@@ -216,7 +217,7 @@ class BlobDiskTest {
 
   private static void assertContents(BlobDisk disk, IntStream indexes) {
     indexes.forEach(index ->
-        assertThat(disk.readVerifiedContent(createId(index)))
+        assertThat(disk.getReader().readVerifiedContent(createId(index)))
             .contains(createContent(index, 1_000)));
   }
 

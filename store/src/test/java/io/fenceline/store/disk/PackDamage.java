@@ -2,12 +2,21 @@ package io.fenceline.store.disk;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
 /** Corrupts pack files as a failing disk would. */
 public final class PackDamage {
   private PackDamage() {}
+
+  /** Replaces each pack with a directory, so that reading it fails with an I/O error. */
+  public static void makeUnreadable(Path directory) throws IOException {
+    for (PackFile pack : PackFile.listPacks(directory)) {
+      Files.delete(pack.path());
+      Files.createDirectory(pack.path());
+    }
+  }
 
   /** Flips one bit at {@code offset} from the start of each copy of {@code content}. */
   public static void flipBit(Path directory, byte[] content, int offset) throws IOException {

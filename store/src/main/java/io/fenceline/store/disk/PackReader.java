@@ -1,0 +1,95 @@
+package io.fenceline.store.disk;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.rpc.transport.Payload;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads and verifies blobs while their packs are rewritten. Thread-safe. */
+public final class PackReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PackReader.class);
+
+  private final BlobIndex index;
+  private final PackDeleter deleter;
+
+  /** They stay indexed until they are replaced, because an I/O error can be temporary. */
+  private final Set<PackRecord> unreadableRecords = ConcurrentHashMap.newKeySet();
+
+  PackReader(PackDirectory directory) {
+    index = directory.index();
+    deleter = directory.deleter();
+  }
+
+  /** Returns whether the blob is present, and its last verification met no I/O error. */
+  public boolean hasReadableCopy(BlobId blobId) {
+    PackRecord record = index.findRecord(blobId);
+    return record != null && !unreadableRecords.contains(record);
+  }
+
+  /** Returns the blob's unverified content, which is read from disk only as it is sent. */
+  public Optional<Payload> findContent(BlobId blobId) {
+    return Optional.ofNullable(index.findRecord(blobId))
+        .map(record ->
+            Payload.ofSource(record.header().byteCount(), output -> copyContent(record, output)));
+  }
+
+  /** Returns the blob's content if it is present, is readable and matches its checksum. */
+  public Optional<byte[]> readVerifiedContent(BlobId blobId) {
+    PackRecord record = index.findRecord(blobId);
+    if (record == null) {
+      return Optional.empty();
+    }
+    try (var _ = deleter.pinPack(record.pack())) {
+      byte[] content = record.readContent();
+      unreadableRecords.remove(record);
+      return RecordHeader.computeChecksum(ByteBuffer.wrap(content)) == record.header().checksum()
+          ? Optional.of(content)
+          : Optional.empty();
+    } catch (IOException _) {
+      boolean hasMoved = !record.equals(index.findRecord(blobId));
+      return hasMoved ? readVerifiedContent(blobId) : Optional.empty();
+    }
+  }
+
+  /**
+   * Deletes a copy that does not match its checksum, and marks one that cannot be read. Returns
+   * whether it did either.
+   */
+  public boolean detectDamage(BlobId blobId) {
+    PackRecord record = index.findRecord(blobId);
+    if (record == null) {
+      return false;
+    }
+    try {
+      boolean isIntact = record.isIntact();
+      unreadableRecords.remove(record);
+      return !isIntact && index.removeRecord(record);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot read {}: {}", record.pack().path(), e.toString());
+      return unreadableRecords.add(record);
+    }
+  }
+
+  /** Follows a blob that has moved. A deleted one reads as zeros, which fail the reader's hash. */
+  private void copyContent(PackRecord record, OutputStream output) throws IOException {
+    try (var _ = deleter.pinPack(record.pack());
+        FileChannel channel = record.pack().openForReading()) {
+      record.copyContent(channel, output);
+    } catch (NoSuchFileException _) {
+      PackRecord current = index.findRecord(record.header().blobId());
+      if (current == null || current.equals(record) || !current.header().equals(record.header())) {
+        output.write(new byte[record.header().byteCount()]);
+      } else {
+        copyContent(current, output);
+      }
+    }
+  }
+}
