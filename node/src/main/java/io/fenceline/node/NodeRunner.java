@@ -1,5 +1,6 @@
 package io.fenceline.node;
 
+import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -15,7 +16,6 @@ import io.fenceline.rpc.transport.NodeCredentials;
 import io.fenceline.rpc.transport.RpcServer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -50,7 +50,7 @@ public record NodeRunner(
     if (ownerPid != null) {
       exitWithProcess(ownerPid);
     }
-    Files.createDirectories(dataDirectory);
+    DurableFiles.createDirectories(dataDirectory);
     try (FileChannel lockChannel =
         FileChannel.open(
             dataDirectory.resolve("node.lock"),
@@ -67,9 +67,13 @@ public record NodeRunner(
   }
 
   /** Fault tests supply a clock that jumps as a {@link TimeSource} service. */
-  private NodeContext openContext() {
+  private NodeContext openContext() throws IOException {
     ClusterConfig config = directory.readConfig();
     NodeCredentials credentials = directory.loadCredentials(spec.nodeId());
+    if (spec.role() == NodeRole.COORDINATOR || spec.role() == NodeRole.STORE) {
+      new ClusterFingerprint(credentials.secret(), config.copyCount())
+          .claimDirectory(dataDirectory);
+    }
     return new NodeContext(
         config,
         NodeInfo.create(

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.transport.ClusterSecret;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.testing.faults.inject.FileDamage;
 import java.io.IOException;
@@ -62,7 +63,7 @@ class DamagedFilesIT {
   }
 
   @Test
-  void coordinatorRefusesChangedShardCount() throws IOException {
+  void nodesRefuseChangedShardCountOrSecret() throws IOException {
     try (TestCluster cluster =
         TestCluster.builder().coordinators(1).stores(1).workers(0).gateShards(2).start()) {
       cluster.killAllNodes();
@@ -71,6 +72,10 @@ class DamagedFilesIT {
           file, Files.readString(file).replaceFirst("(?<=gate_shard_count\" : )2", "3"));
 
       assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("was created with 2");
+
+      cluster.killAllNodes();
+      Files.writeString(file.resolveSibling("cluster.secret"), ClusterSecret.generateText());
+      assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("another cluster.secret");
     }
   }
 }
