@@ -11,6 +11,8 @@ import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.lease.LeaseKeeper;
 import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.testing.faults.agent.NodeConditions;
+import io.fenceline.testing.faults.agent.NodeConditions.Disk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,10 @@ public final class StoreBenchmark implements Runnable {
     /** Two threads stage and read large blobs flat out. */
     LARGE,
     PAUSE,
+    /** A store answers pings, but its syncs block. */
+    STALL,
+    /** Each sync of each store takes up to 1.5 s longer. */
+    SLOW_DISKS,
     KILL,
     /** A store restarts with an empty disk, and receives all committed blobs. */
     REPAIR
@@ -50,6 +56,9 @@ public final class StoreBenchmark implements Runnable {
       split = ",",
       description = "Any of ${COMPLETION-CANDIDATES}, in order.")
   private List<Phase> phases = List.of(Phase.values());
+
+  @Option(names = "--stores", description = "The stores, each a failure domain.")
+  private int storeCount = 3;
 
   @Option(names = "--streams", description = "The streams that stage at the same instant.")
   private int streamCount = 1_000;
@@ -70,7 +79,13 @@ public final class StoreBenchmark implements Runnable {
   @Override
   public void run() {
     try (TestCluster cluster =
-            TestCluster.builder().forBenchmark().gateShards(SHARD_COUNT).workers(0).start();
+            TestCluster.builder()
+                .forBenchmark()
+                .withFaultAgent(NodeConditions.HEALTHY)
+                .stores(storeCount)
+                .gateShards(SHARD_COUNT)
+                .workers(0)
+                .start();
         var keeper = new LeaseKeeper(cluster.getContext().getGroupClient())) {
       List<StreamWriter> writers =
           LeasedStream.openStreams(cluster.getContext(), keeper, SHARD_COUNT, streamCount).stream()
@@ -85,13 +100,18 @@ public final class StoreBenchmark implements Runnable {
 
   private void runPhase(Phase phase, TestCluster cluster, List<StreamWriter> writers) {
     NodeProcess store = cluster.listNodes(NodeRole.STORE).getFirst();
+    var usage = new StoreUsage(cluster);
+    long startCopyCount = usage.sumMetric("blob_count");
+    long startBlobCount = countBlobs(writers);
     var probe = new LatencyProbe(writers.getLast(), blobByteCount);
     String detail =
         switch (phase) {
-          case SIMULTANEOUS -> stageSimultaneously(new StoreUsage(cluster), writers);
+          case SIMULTANEOUS -> stageSimultaneously(usage, writers);
           case QUIET -> observeFault(() -> {});
-          case LARGE -> transferLargeBlobs(new StoreUsage(cluster), writers.subList(0, 2));
+          case LARGE -> transferLargeBlobs(usage, writers.subList(0, 2));
           case PAUSE -> observeFault(store::pause);
+          case STALL -> degradeDisks(cluster, List.of(store), Disk.STALLED);
+          case SLOW_DISKS -> degradeDisks(cluster, cluster.listNodes(NodeRole.STORE), Disk.SLOW);
           case KILL -> observeFault(store::kill);
           case REPAIR -> repairStore(cluster, store, (long) warmUpBlobCount * streamCount);
         };
@@ -100,6 +120,14 @@ public final class StoreBenchmark implements Runnable {
       store.resume();
     }
     cluster.startNode(store);
+    System.out.printf(
+        "  %.3f copies a blob%n",
+        (double) (usage.sumMetric("blob_count") - startCopyCount)
+            / (countBlobs(writers) - startBlobCount));
+  }
+
+  private static long countBlobs(List<StreamWriter> writers) {
+    return writers.stream().mapToLong(StreamWriter::getBlobCount).sum();
   }
 
   private String stageSimultaneously(StoreUsage usage, List<StreamWriter> writers) {
@@ -161,6 +189,18 @@ public final class StoreBenchmark implements Runnable {
     fault.run();
     Futures.sleep(FAULT_DURATION);
     return FAULT_DURATION.toSeconds() + " s";
+  }
+
+  private static String degradeDisks(TestCluster cluster, List<NodeProcess> stores, Disk disk) {
+    Consumer<Disk> setter =
+        state ->
+            stores.forEach(store ->
+                cluster
+                    .getAgentControl()
+                    .setConditions(store.getNodeId(), NodeConditions.ofDisk(state)));
+    String detail = observeFault(() -> setter.accept(disk));
+    setter.accept(Disk.HEALTHY);
+    return detail;
   }
 
   private static String repairStore(TestCluster cluster, NodeProcess store, long blobCount) {

@@ -48,6 +48,10 @@ final class StreamWriter {
         .forEach(Futures::await);
   }
 
+  long getBlobCount() {
+    return nextPart.get();
+  }
+
   long getCommitCount() {
     return commitCount.get();
   }

@@ -17,6 +17,8 @@ import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.testing.faults.agent.AgentControl;
+import io.fenceline.testing.faults.agent.NodeConditions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of real processes in a temporary directory, for tests and benchmarks.
@@ -68,6 +71,11 @@ public final class TestCluster implements AutoCloseable {
   /** Returns the launcher, which can also start nodes without waiting for them. */
   public LocalCluster getLauncher() {
     return cluster;
+  }
+
+  /** Controls the nodes of a cluster that was built {@link Builder#withFaultAgent}. */
+  public AgentControl getAgentControl() {
+    return new AgentControl(getDirectory());
   }
 
   public List<NodeProcess> listNodes() {
@@ -197,6 +205,7 @@ public final class TestCluster implements AutoCloseable {
     private List<String> jvmOptions =
         List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
     private Function<NodeSpec, ExtraOptions> extraOptions = _ -> ExtraOptions.NONE;
+    private @Nullable NodeConditions initialConditions;
 
     private Builder() {}
 
@@ -247,6 +256,12 @@ public final class TestCluster implements AutoCloseable {
       return this;
     }
 
+    /** Runs the fault agent in every node, starting with {@code conditions}. */
+    public Builder withFaultAgent(NodeConditions conditions) {
+      initialConditions = conditions;
+      return this;
+    }
+
     /** Starts the nodes, and waits until the cluster is ready. */
     public TestCluster start() {
       TestCluster cluster = create();
@@ -275,13 +290,23 @@ public final class TestCluster implements AutoCloseable {
 
     /** Takes ownership of an existing directory, whose topology applies. Starts no node. */
     public TestCluster open(ClusterDirectory directory) {
-      return new TestCluster(new LocalCluster(directory, null, this::resolveOptions));
+      var agents = new AgentControl(directory);
+      if (initialConditions != null) {
+        agents.installAgent(initialConditions);
+      }
+      return new TestCluster(
+          new LocalCluster(directory, null, node -> resolveOptions(node, agents)));
     }
 
-    private ExtraOptions resolveOptions(NodeSpec node) {
+    private ExtraOptions resolveOptions(NodeSpec node, AgentControl agents) {
       ExtraOptions extra = extraOptions.apply(node);
+      List<String> allJvmOptions = new ArrayList<>(jvmOptions);
+      allJvmOptions.addAll(extra.jvmOptions());
+      if (initialConditions != null) {
+        allJvmOptions.add(agents.getJvmOption(node.nodeId()));
+      }
       return new ExtraOptions(
-          Stream.concat(jvmOptions.stream(), extra.jvmOptions().stream()).toList(),
+          allJvmOptions,
           Stream.concat(
                   ExtraOptions.createTemporary().arguments().stream(), extra.arguments().stream())
               .toList());

@@ -4,16 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.github.luben.zstd.ZstdInputStream;
+import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.core.Codec;
 import io.fenceline.node.config.ClusterDirectory;
-import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
-import io.fenceline.testing.faults.agent.FaultAgent;
 import io.fenceline.testing.faults.agent.NodeConditions;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -25,30 +23,29 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.examples.Expander;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Starts this build on the directory of a released cluster that was killed under load. {@code
- * bin/create-upgrade-fixture} writes a release's archive, which then never changes.
+ * Starts this build on each release's data: a cluster that was killed under load, and a backup.
+ * {@code bin/create-upgrade-fixture} writes a release's archives, which then never change.
  */
 @Timeout(600)
 class UpgradeIT {
+  static final List<String> RELEASES = List.of("0.1.0", "0.2.0");
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
 
   /** An archive's nodes have the ports that follow this one. Binding it excludes other builds. */
   private static final int LOCK_PORT = 10_700;
 
-  @TempDir Path agentDirectory;
-
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
+  @FieldSource("RELEASES")
   void opensReleasedDataAndContinuesItsWork(String release) throws IOException {
     try (var _ = lockPorts();
         TestCluster cluster = extractCluster(release)) {
@@ -58,13 +55,40 @@ class UpgradeIT {
       assertUserKeepsToken(cluster);
       assertRepeatedBatchGetsFirstResponse(cluster);
       continueFeedAndStream(cluster);
-      assertRecomputationsAgree(cluster);
+      assertRecomputationsAgree(cluster, _ -> true, 6);
 
       cluster.runCli("dataset", "compact", "prices").requireOutput();
       cluster.killAllNodes();
       cluster.startAllNodes();
       assertRecordedData(cluster);
-      assertRecomputationsAgree(cluster);
+      assertRecomputationsAgree(cluster, _ -> true, 6);
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("RELEASES")
+  void restoresReleasedBackup(String release) throws IOException {
+    try (TestCluster cluster = ApiCluster.createSmallCluster().create()) {
+      Path directory = cluster.getDirectory().path();
+      extractArchive(release + "-backup", directory);
+
+      cluster
+          .runCli("cluster", "restore", directory.resolve("backup"), "--dir", directory)
+          .requireOutput();
+
+      assertRecordedData(cluster);
+      assertUserKeepsToken(cluster);
+      // A live run has no snapshot, and a restore replaces the generation that it read.
+      assertRecomputationsAgree(cluster, mode -> !mode.equals("live"), 2);
+    }
+  }
+
+  private static void extractArchive(String name, Path directory) throws IOException {
+    try (var archive =
+        new TarArchiveInputStream(
+            new ZstdInputStream(
+                UpgradeIT.class.getResourceAsStream("/upgrade/" + name + ".tar.zst")))) {
+      new Expander().expand(archive, directory);
     }
   }
 
@@ -80,28 +104,14 @@ class UpgradeIT {
   /**
    * The nodes' clocks resume at the crash, so that the running stream has few windows to catch up.
    */
-  private TestCluster extractCluster(String release) throws IOException {
+  private static TestCluster extractCluster(String release) throws IOException {
     Path directory = Files.createTempDirectory("fenceline-");
-    try (var archive =
-        new TarArchiveInputStream(
-            new ZstdInputStream(
-                getClass().getResourceAsStream("/upgrade/" + release + ".tar.zst")))) {
-      new Expander().expand(archive, directory);
-    }
+    extractArchive(release, directory);
     Instant crashTime = Instant.parse(Files.readString(directory.resolve("crash_time")).strip());
     long offsetNanos = Duration.between(Instant.now(), crashTime).toNanos();
-    Path controlFile =
-        Files.write(
-            agentDirectory.resolve("conditions"),
-            Codec.encode(
-                new NodeConditions(offsetNanos, NodeConditions.Disk.HEALTHY, null, false)));
-    Path agentFile = agentDirectory.resolve("agent.jar");
-    FaultAgent.writeJar(agentFile);
-    var options =
-        new ExtraOptions(
-            List.of("-javaagent:" + agentFile + "=" + controlFile),
-            List.of("--snapshot-entries=100"));
-    return TestCluster.builder().extraOptions(_ -> options).open(new ClusterDirectory(directory));
+    return TestCluster.builder()
+        .withFaultAgent(NodeConditions.ofClockOffset(offsetNanos))
+        .open(new ClusterDirectory(directory));
   }
 
   private static void assertRecordedOutputs(TestCluster cluster) throws IOException {
@@ -140,9 +150,8 @@ class UpgradeIT {
   }
 
   private static void assertUserKeepsToken(TestCluster cluster) {
-    List<Object> command =
-        List.of("user", "whoami", "--config", cluster.getDirectory().path().resolve("alice.json"));
-    assertThat(CliResult.runCommand(InputStream.nullInputStream(), command).requireOutput())
+    String token = ClientConfig.read(cluster.getDirectory().path().resolve("alice.json")).token();
+    assertThat(ApiCluster.sendRequest(cluster, token, "GET", "/v1/whoami", "").body())
         .contains("alice");
   }
 
@@ -192,12 +201,15 @@ class UpgradeIT {
         .isEqualTo(Duration.ofMillis(100).multipliedBy(hashes.size() - 1));
   }
 
-  private static void assertRecomputationsAgree(TestCluster cluster) {
+  private static void assertRecomputationsAgree(
+      TestCluster cluster, Predicate<String> modeFilter, int expectedFlowCount) {
     Map<String, String> runIdsByFlow = new HashMap<>();
     for (JsonNode run : cluster.runCli("runs", "list", "--json").requireJson()) {
-      runIdsByFlow.put(run.get("flow_id").asString(), run.get("run_id").asString());
+      if (modeFilter.test(run.get("mode").asString())) {
+        runIdsByFlow.put(run.get("flow_id").asString(), run.get("run_id").asString());
+      }
     }
-    assertThat(runIdsByFlow).hasSize(6);
+    assertThat(runIdsByFlow).hasSize(expectedFlowCount);
     runIdsByFlow
         .values()
         .forEach(runId -> cluster.runCli("results", "verify", runId).requireOutput());

@@ -4,13 +4,11 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
-import io.fenceline.core.TimeSource;
 import io.fenceline.testing.faults.agent.NodeConditions.Breakpoint;
 import io.fenceline.testing.faults.agent.NodeConditions.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.instrument.Instrumentation;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,10 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 
@@ -39,17 +33,6 @@ public final class FaultAgent {
 
   private FaultAgent() {}
 
-  /** Writes a jar for {@code -javaagent:JAR=CONTROL_FILE}. The classes come from the class path. */
-  public static void writeJar(Path file) throws IOException {
-    var manifest = new Manifest();
-    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-    manifest.getMainAttributes().putValue("Premain-Class", FaultAgent.class.getName());
-    try (var jar = new JarOutputStream(Files.newOutputStream(file), manifest)) {
-      jar.putNextEntry(new JarEntry("META-INF/services/" + TimeSource.class.getName()));
-      jar.write(OffsetTimeSource.class.getName().getBytes(StandardCharsets.UTF_8));
-    }
-  }
-
   /** {@code controlFileName} ends with the node's name. */
   public static void premain(String controlFileName, Instrumentation instrumentation) {
     controlFile = Path.of(controlFileName);
@@ -58,7 +41,7 @@ public final class FaultAgent {
     Thread.ofPlatform().name("fault-agent").daemon().start(FaultAgent::pollConditions);
   }
 
-  public static Path getDiskFaultMarker(Path nodeControlFile) {
+  static Path getDiskFaultMarker(Path nodeControlFile) {
     return nodeControlFile.resolveSibling(nodeControlFile.getFileName() + ".disk-fault");
   }
 
@@ -98,6 +81,7 @@ public final class FaultAgent {
           isTemporaryFile
               || methodId.equals(DATABASE_WRITE)
               || methodId.equals(Step.STORE_SYNC.getMethodId());
+      case STALLED -> methodId.equals(Step.STORE_SYNC.getMethodId());
       case FULL ->
           isTemporaryFile || methodId.equals(DATABASE_WRITE) || methodId.equals(FREE_SPACE_CHECK);
       case FAILING ->
@@ -111,6 +95,10 @@ public final class FaultAgent {
     String message = "Injected fault: disk=" + disk;
     if (disk == Disk.SLOW) {
       Futures.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_WRITE_DELAY_MILLIS)));
+    } else if (disk == Disk.STALLED) {
+      while (conditions.disk() == Disk.STALLED) {
+        Futures.sleep(POLL_INTERVAL);
+      }
     } else if (methodId.equals(DATABASE_WRITE)) {
       throw new RocksDBException(message);
     } else if (methodId.equals(FREE_SPACE_CHECK)) {

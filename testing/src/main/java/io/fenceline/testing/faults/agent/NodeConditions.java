@@ -14,10 +14,20 @@ public record NodeConditions(
     long clockOffsetNanos, Disk disk, @Nullable Breakpoint breakpoint, boolean delaysCommits) {
   public static final NodeConditions HEALTHY = new NodeConditions(0, Disk.HEALTHY, null, false);
 
+  public static NodeConditions ofClockOffset(long offsetNanos) {
+    return new NodeConditions(offsetNanos, Disk.HEALTHY, null, false);
+  }
+
+  public static NodeConditions ofDisk(Disk disk) {
+    return new NodeConditions(0, disk, null, false);
+  }
+
   /** How a node's writes behave. */
   public enum Disk {
     HEALTHY,
     SLOW,
+    /** A store's syncs block until the conditions change. */
+    STALLED,
     FULL,
     /** Half of the writes fail, which leaves partial records. */
     FAILING

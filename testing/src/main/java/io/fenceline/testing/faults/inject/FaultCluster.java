@@ -1,6 +1,5 @@
 package io.fenceline.testing.faults.inject;
 
-import io.fenceline.core.Codec;
 import io.fenceline.core.Futures;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
@@ -9,7 +8,6 @@ import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.transport.Address;
 import io.fenceline.testing.cluster.TestCluster;
-import io.fenceline.testing.faults.agent.FaultAgent;
 import io.fenceline.testing.faults.agent.NodeConditions;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,14 +17,10 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
-/**
- * A local cluster whose nodes run the {@link FaultAgent} behind a {@link ProxyNetwork}.
- * Thread-safe.
- */
+/** A local cluster whose nodes run the fault agent behind a {@link ProxyNetwork}. Thread-safe. */
 final class FaultCluster implements Closeable {
   /** A node listens here, at the port that its proxy has on 127.0.0.1. */
   private static final String LISTEN_HOST = "127.0.0.2";
@@ -37,20 +31,20 @@ final class FaultCluster implements Closeable {
   private static final Duration REPAIR_START_DELAY = Duration.ofSeconds(3);
 
   private final ProxyNetwork network = new ProxyNetwork();
-  private final Path controlDirectory;
   private final Path logDirectory;
   private final TestCluster cluster;
 
-  FaultCluster(TestCluster.Builder builder, Path logDirectory) throws IOException {
+  FaultCluster(TestCluster.Builder builder, Path logDirectory) {
     this.logDirectory = logDirectory;
-    cluster = builder.extraOptions(this::createOptions).create();
-    controlDirectory = Files.createDirectory(cluster.getDirectory().path().resolve("faults"));
+    cluster =
+        builder
+            .withFaultAgent(NodeConditions.HEALTHY)
+            .extraOptions(FaultCluster::createOptions)
+            .create();
   }
 
   void startNodes() throws IOException {
-    FaultAgent.writeJar(controlDirectory.resolve("agent.jar"));
     for (NodeProcess node : cluster.listNodes()) {
-      setConditions(node, NodeConditions.HEALTHY);
       network.startProxy(
           node.toString(), node.getSpec().address(), getListenAddress(node.getSpec()));
     }
@@ -63,22 +57,6 @@ final class FaultCluster implements Closeable {
 
   ProxyNetwork getNetwork() {
     return network;
-  }
-
-  Path createTemporaryPath() {
-    return controlDirectory.resolve(UUID.randomUUID().toString());
-  }
-
-  /** Returns the file that the node creates when a disk fault affects one of its writes. */
-  Path getDiskFaultMarker(NodeProcess node) {
-    return FaultAgent.getDiskFaultMarker(controlDirectory.resolve(node.toString()));
-  }
-
-  void setConditions(NodeProcess node, NodeConditions conditions) throws IOException {
-    Files.move(
-        Files.write(createTemporaryPath(), Codec.encode(conditions)),
-        controlDirectory.resolve(node.toString()),
-        StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Starts the node if needed, and waits until it serves requests and, as a coordinator, votes. */
@@ -146,14 +124,9 @@ final class FaultCluster implements Closeable {
     }
   }
 
-  private ExtraOptions createOptions(NodeSpec node) {
+  private static ExtraOptions createOptions(NodeSpec node) {
     return new ExtraOptions(
-        List.of(
-            "-Xmx512m",
-            "-javaagent:%s=%s"
-                .formatted(
-                    controlDirectory.resolve("agent.jar"),
-                    controlDirectory.resolve(node.nodeId().name()))),
+        List.of("-Xmx512m"),
         List.of("--listen=" + getListenAddress(node), "--snapshot-entries=200"));
   }
 

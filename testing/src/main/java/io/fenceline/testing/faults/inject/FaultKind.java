@@ -26,6 +26,7 @@ enum FaultKind {
   /** Moves every coordinator's clock by a few seconds. */
   MAJORITY_CLOCK_JUMP,
   SLOW_DISK,
+  STALLED_DISK,
   FULL_DISK,
   FAILING_DISK,
   FLIPPED_BITS,
@@ -50,6 +51,7 @@ enum FaultKind {
       case ZOMBIE_COMMIT -> role == NodeRole.WORKER ? 4 : 0;
       case KILL_ROLE_WITH_OLD_DISK, REPEATED_ELECTIONS, MAJORITY_CLOCK_JUMP ->
           role == COORDINATOR ? 1 : 0;
+      case STALLED_DISK -> role == STORE ? 1 : 0;
       case FAILING_DISK -> role == COORDINATOR ? 0 : 1;
       // The other roles read no file that they wrote before their start.
       case FLIPPED_BITS, TRUNCATED_FILE, DELETED_FILE, OLD_DISK ->

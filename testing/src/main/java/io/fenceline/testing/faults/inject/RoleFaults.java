@@ -5,6 +5,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.testing.faults.agent.AgentControl;
 import io.fenceline.testing.faults.agent.NodeConditions;
 import io.fenceline.testing.faults.agent.NodeConditions.Breakpoint;
 import io.fenceline.testing.faults.agent.NodeConditions.Disk;
@@ -31,6 +32,7 @@ final class RoleFaults {
   record Fault(FaultKind kind, NodeProcess node, String step) {}
 
   private final FaultCluster cluster;
+  private final AgentControl agents;
   private final NodeRole role;
   private final List<NodeProcess> nodes;
   private final SplittableRandom random;
@@ -41,6 +43,7 @@ final class RoleFaults {
     this.cluster = cluster;
     this.role = role;
     this.random = random;
+    agents = cluster.getCluster().getAgentControl();
     nodes = cluster.getCluster().listNodes(role);
   }
 
@@ -78,7 +81,7 @@ final class RoleFaults {
       case CLOCK_BACKWARD -> shiftClocks(List.of(node), -Times.SECOND << random.nextInt(26));
       case MAJORITY_CLOCK_JUMP ->
           shiftClocks(nodes, random.nextLong(-3 * Times.SECOND, 3 * Times.SECOND));
-      case SLOW_DISK, FULL_DISK, FAILING_DISK -> {
+      case SLOW_DISK, STALLED_DISK, FULL_DISK, FAILING_DISK -> {
         return degradeDisk(kind, node);
       }
       case FLIPPED_BITS -> damageFiles(node, FileDamage.FLIPPED_BIT);
@@ -126,7 +129,7 @@ final class RoleFaults {
   }
 
   private Optional<Fault> interruptStep(FaultKind kind) throws IOException {
-    String marker = cluster.createTemporaryPath().toString();
+    String marker = agents.createTemporaryPath().toString();
     Breakpoint breakpoint =
         kind == FaultKind.ZOMBIE_COMMIT
             ? new Breakpoint(Step.WORKER_GATE_CALL, false, false, marker)
@@ -181,12 +184,13 @@ final class RoleFaults {
     Disk disk =
         switch (kind) {
           case SLOW_DISK -> Disk.SLOW;
+          case STALLED_DISK -> Disk.STALLED;
           case FULL_DISK -> Disk.FULL;
           default -> Disk.FAILING;
         };
-    Path marker = cluster.getDiskFaultMarker(node);
+    Path marker = agents.getDiskFaultMarker(node.getNodeId());
     Files.deleteIfExists(marker);
-    cluster.setConditions(node, new NodeConditions(0, disk, null, false));
+    agents.setConditions(node.getNodeId(), NodeConditions.ofDisk(disk));
     if (role == NodeRole.WORKER) {
       // A worker writes only while it fills its cache.
       node.kill();
@@ -194,7 +198,7 @@ final class RoleFaults {
     }
     boolean hasWritten = FaultCluster.waitUntil(() -> Files.exists(marker), STEP_TIMEOUT);
     Futures.sleep(drawDuration());
-    cluster.setConditions(node, NodeConditions.HEALTHY);
+    agents.setConditions(node.getNodeId(), NodeConditions.HEALTHY);
     if (disk == Disk.FULL && role == NodeRole.COORDINATOR) {
       node.kill();
     } else {
@@ -210,7 +214,7 @@ final class RoleFaults {
   }
 
   private void restoreOldDisk(NodeProcess node) throws IOException {
-    Path copy = cluster.createTemporaryPath();
+    Path copy = agents.createTemporaryPath();
     node.pause();
     try {
       DiskDamage.copyDirectory(node.getDataDirectory(), copy);
@@ -236,21 +240,15 @@ final class RoleFaults {
     targets.forEach(NodeProcess::resume);
   }
 
-  private void shiftClocks(List<NodeProcess> targets, long offsetNanos) throws IOException {
-    holdConditions(targets, new NodeConditions(offsetNanos, Disk.HEALTHY, null, false));
-  }
-
-  private void holdConditions(List<NodeProcess> targets, NodeConditions conditions)
-      throws IOException {
-    setConditions(targets, conditions);
+  private void shiftClocks(List<NodeProcess> targets, long offsetNanos) {
+    setConditions(targets, NodeConditions.ofClockOffset(offsetNanos));
     Futures.sleep(drawDuration());
     setConditions(targets, NodeConditions.HEALTHY);
   }
 
-  private void setConditions(List<NodeProcess> targets, NodeConditions conditions)
-      throws IOException {
+  private void setConditions(List<NodeProcess> targets, NodeConditions conditions) {
     for (NodeProcess node : targets) {
-      cluster.setConditions(node, conditions);
+      agents.setConditions(node.getNodeId(), conditions);
     }
   }
 
