@@ -58,7 +58,7 @@ public final class StoreProtocol {
   /** Asks how long the store's disk has had writes in progress without completing one. */
   public record GetStallNanos() implements Request<Long> {}
 
-  /** Asks, for each blob, whether the store holds a durable copy. */
+  /** Asks, for each blob, whether the store holds a durable, readable copy. */
   public record FindBlobs(List<BlobId> blobIds) implements Request<List<Boolean>> {}
 
   /** Makes the store check its copy now, and discard it if it is corrupt. */
