@@ -21,6 +21,11 @@ final class QuantileState extends DerivedState {
   private final double[][] sampledRows;
 
   private final QuantileSamples samples;
+  private final IntArrayList movedSlots = new IntArrayList();
+
+  // The values that one sample exchanges in a move, by age.
+  private final double[] removedValues;
+  private final double[] addedValues;
 
   /** For each slot, the newest bar of its sample. */
   private long[] sampleBars = {};
@@ -29,6 +34,8 @@ final class QuantileState extends DerivedState {
     super(spec);
     this.lookback = lookback;
     sampledRows = new double[lookback.barCount()][1];
+    removedValues = new double[lookback.barCount()];
+    addedValues = new double[lookback.barCount()];
     samples = kernel.createSamples(sampledRows);
   }
 
@@ -56,14 +63,13 @@ final class QuantileState extends DerivedState {
     long lastBar = findLastBarInScope(bar);
     if (slots.isFull()
         && Arrays.stream(sampleBars).allMatch(each -> bar <= each && each <= lastBar)) {
-      selection.selectAll();
       replaceRow(sampled, row);
       return;
     }
     for (int index = 0; index < slots.getCount(); index++) {
       int slot = slots.getSlot(index);
       if (bar <= sampleBars[slot] && sampleBars[slot] <= lastBar) {
-        replaceValue(slot, sampled, row[slot]);
+        replaceValue(slot, sampled, sampled[slot], row[slot]);
       }
     }
   }
@@ -75,44 +81,53 @@ final class QuantileState extends DerivedState {
     double[] sampled = getSampledRow(bar);
     if (selection.isDense()) {
       replaceRow(sampled, current);
+      Arrays.fill(sampleBars, bar);
+      for (int slot = 0; slot < sampleBars.length; slot++) {
+        result[slot] = computeQuantile(slot);
+      }
+      return;
     }
+    double[] removed = selection.gatherRow(sampled);
+    double[] added = selection.gatherRow(current);
     for (int index = 0; index < selection.getCount(); index++) {
       int slot = selection.getSlot(index);
-      replaceValue(slot, sampled, current[slot]);
+      replaceValue(slot, sampled, removed[index], added[index]);
       sampleBars[slot] = bar;
-      result[index] =
-          samples.getSize(slot) < lookback.minCount() ? Double.NaN : samples.computeQuantile(slot);
+      result[index] = computeQuantile(slot);
     }
   }
 
-  private void replaceRow(double[] sampled, double[] row) {
-    samples.replaceValues(sampled, row);
-    System.arraycopy(row, 0, sampled, 0, row.length);
+  private double computeQuantile(int slot) {
+    return samples.getSize(slot) < lookback.minCount() ? Double.NaN : samples.computeQuantile(slot);
   }
 
   /**
    * Brings the selected samples to {@code bar}, except possibly for the value of that bar itself.
    */
   private void moveSamples(long bar) {
-    boolean isConsecutive = lookback.scope() != Scope.TIME_OF_DAY;
-    long firstBar = findFirstBarInScope(bar, lookback);
-    long lastBar = findLastBarInScope(bar);
+    long firstBar =
+        lookback.scope() == Scope.TIME_OF_DAY ? Long.MAX_VALUE : findFirstBarInScope(bar, lookback);
+    long minBar = bar;
+    long maxBar = bar;
+    movedSlots.clear();
     var reloadedSlots = new IntArrayList();
+    long lastBar = findLastBarInScope(bar);
     for (int index = 0; index < selection.getCount(); index++) {
       int slot = selection.getSlot(index);
       long sampleBar = sampleBars[slot];
-      if (!isConsecutive || sampleBar < firstBar || sampleBar > lastBar) {
+      if (sampleBar < firstBar || sampleBar > lastBar) {
         reloadedSlots.add(slot);
-      } else if (sampleBar < bar - 1) {
-        replaceValues(slot, bar, 1, (int) (bar - sampleBar));
-      } else if (sampleBar > bar) {
-        replaceValues(
-            slot, bar, lookback.barCount() - (int) (sampleBar - bar), lookback.barCount());
+      } else if (sampleBar != bar - 1) {
+        movedSlots.add(slot);
+        minBar = Math.min(minBar, sampleBar);
+        maxBar = Math.max(maxBar, sampleBar);
       }
     }
     if (!reloadedSlots.isEmpty()) {
       loadSamples(reloadedSlots.toIntArray(), bar);
     }
+    replaceAges(bar, 1, (int) (bar - minBar));
+    replaceAges(bar, lookback.barCount() - (int) (maxBar - bar), lookback.barCount());
   }
 
   private void loadSamples(int[] slots, long bar) {
@@ -128,16 +143,38 @@ final class QuantileState extends DerivedState {
     }
   }
 
-  private void replaceValues(int slot, long bar, int startAge, int endAge) {
+  /** Gives the samples of {@link #movedSlots} the values of the ages [startAge, endAge). */
+  private void replaceAges(long bar, int startAge, int endAge) {
+    if (movedSlots.size() <= selection.getMaxSparseCount()) {
+      movedSlots.forEach(slot -> replaceAges(slot, bar, startAge, endAge));
+      return;
+    }
+    // All slots are selected, and the other samples already have these values.
     for (int age = startAge; age < endAge; age++) {
-      replaceValue(slot, getSampledRow(bar - age), getArgumentRow(bar, age)[slot]);
+      replaceRow(getSampledRow(bar - age), getArgumentRow(bar, age));
     }
   }
 
-  private void replaceValue(int slot, double[] sampled, double value) {
-    if (Double.doubleToRawLongBits(sampled[slot]) != Double.doubleToRawLongBits(value)) {
-      samples.replaceValue(slot, sampled[slot], value);
-      sampled[slot] = value;
+  private void replaceAges(int slot, long bar, int startAge, int endAge) {
+    // A separate loop overlaps the cache misses.
+    for (int age = startAge; age < endAge; age++) {
+      removedValues[age] = getSampledRow(bar - age)[slot];
+      addedValues[age] = getArgumentRow(bar, age)[slot];
+    }
+    for (int age = startAge; age < endAge; age++) {
+      replaceValue(slot, getSampledRow(bar - age), removedValues[age], addedValues[age]);
+    }
+  }
+
+  private void replaceRow(double[] sampled, double[] row) {
+    samples.replaceValues(sampled, row);
+    System.arraycopy(row, 0, sampled, 0, row.length);
+  }
+
+  private void replaceValue(int slot, double[] sampled, double removed, double added) {
+    if (Double.doubleToRawLongBits(removed) != Double.doubleToRawLongBits(added)) {
+      samples.replaceValue(slot, removed, added);
+      sampled[slot] = added;
     }
   }
 

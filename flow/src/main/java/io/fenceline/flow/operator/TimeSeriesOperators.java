@@ -8,7 +8,6 @@ import io.fenceline.flow.kernel.series.ForwardFillKernel;
 import io.fenceline.flow.kernel.series.LinearDecayKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.MomentKernel;
-import io.fenceline.flow.kernel.series.NetworkQuantileKernel;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.SimpleReduction;
 import io.fenceline.flow.kernel.series.UncountedSumKernel;
@@ -55,10 +54,10 @@ final class TimeSeriesOperators {
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.BETA)),
           defineRolling(
                   "ts_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
-              .kernel(options -> createQuantileKernel(options.getDouble("q"), options))
+              .kernel(options -> new QuantileKernel(new Quantile(options.getDouble("q"))))
               .parameters(Parameter.QUANTILE),
           defineRolling("ts_median", "The quantile 0.5.", "x")
-              .kernel(options -> createQuantileKernel(0.5, options)),
+              .kernel(_ -> new QuantileKernel(new Quantile(0.5))),
           defineRolling(
                   "ts_rank",
                   "The average rank (from 1) of the current x, divided by the number of observations.",
@@ -85,13 +84,6 @@ final class TimeSeriesOperators {
               .typing(TypingRule.ANY_REGRESSOR));
 
   private TimeSeriesOperators() {}
-
-  private static Kernel createQuantileKernel(double q, Options options) {
-    Lookback lookback = Lookback.of(options);
-    return lookback.barCount() <= 64
-        ? new NetworkQuantileKernel(new Quantile(q), lookback)
-        : new QuantileKernel(new Quantile(q));
-  }
 
   private static OperatorDefinition.Builder defineShift(String name, String description) {
     return OperatorDefinition.define(Family.TIME_SERIES, name, description)
