@@ -46,14 +46,18 @@ public final class WindowKernels {
     /** More than twice any balance. */
     private static final double COUNT_UNIT = 1 << 26;
 
+    /** Reading several rows in one loop overlaps their cache misses. */
+    private static final int ROWS_PER_PASS = 4;
+
     @Override
     public void apply(History history, double[] result, Workspace workspace) {
       int count = workspace.getCount();
       Arrays.fill(result, 0, count, 0);
+      addComparisons(history, result, workspace);
       double[] counts =
           lookback.skipsNulls()
-              ? compareObservations(history, result, workspace)
-              : compareAllBars(history, result, workspace);
+              ? unpackCounts(result, workspace)
+              : workspace.getConstantRow(lookback.barCount());
       double minCount = lookback.minCount();
       for (int index = 0; index < count; index++) {
         double rank = (result[index] + counts[index] + 1) / 2;
@@ -61,23 +65,26 @@ public final class WindowKernels {
       }
     }
 
-    /** Adds the balances, which a null makes null, and returns the observation counts. */
-    private double[] compareAllBars(History history, double[] balances, Workspace workspace) {
+    /** Pads the last pass with the current row, which adds 0 to a balance. */
+    private void addComparisons(History history, double[] sums, Workspace workspace) {
       double[] current = history.getRow(0, 0);
-      double[][] rows = new double[4][];
+      double[][] rows = new double[ROWS_PER_PASS][];
       int usedRowCount = workspace.getUsedRowCount();
       for (int age = 0; age < lookback.barCount(); ) {
         for (int index = 0; index < rows.length; index++, age++) {
           rows[index] = age < lookback.barCount() ? history.getRow(0, age) : current;
         }
-        addFourComparisons(current, rows, balances, workspace.getCount());
+        if (lookback.skipsNulls()) {
+          addPackedComparisons(current, rows, sums, workspace.getCount());
+        } else {
+          addBalances(current, rows, sums, workspace.getCount());
+        }
         workspace.setUsedRowCount(usedRowCount);
       }
-      return workspace.getConstantRow(lookback.barCount());
     }
 
-    private static void addFourComparisons(
-        double[] current, double[][] x, double[] balances, int count) {
+    /** A null makes the balance null. */
+    private static void addBalances(double[] current, double[][] x, double[] balances, int count) {
       double[] x0 = x[0];
       double[] x1 = x[1];
       double[] x2 = x[2];
@@ -92,34 +99,35 @@ public final class WindowKernels {
       }
     }
 
-    /** Like {@link #compareAllBars}, but skips nulls. */
-    private double[] compareObservations(History history, double[] balances, Workspace workspace) {
-      double[] current = history.getRow(0, 0);
-      double[] counts = workspace.allocateRow();
-      int usedRowCount = workspace.getUsedRowCount();
-      for (int age = 0; age < lookback.barCount(); age++) {
-        addPackedComparisons(current, history.getRow(0, age), balances, workspace.getCount());
-        workspace.setUsedRowCount(usedRowCount);
-      }
-      unpackComparisons(balances, counts, workspace.getCount());
-      return counts;
-    }
-
     /** One cast, which maps null to 0, serves both the balance and the count. */
     private static void addPackedComparisons(
-        double[] current, double[] x, double[] sums, int count) {
+        double[] current, double[][] x, double[] sums, int count) {
+      double[] x0 = x[0];
+      double[] x1 = x[1];
+      double[] x2 = x[2];
+      double[] x3 = x[3];
       for (int index = 0; index < count; index++) {
-        sums[index] += (int) (Math.signum(current[index] - x[index]) + COUNT_UNIT);
+        double value = current[index];
+        sums[index] +=
+            (int) (Math.signum(value - x0[index]) + COUNT_UNIT)
+                + (int) (Math.signum(value - x1[index]) + COUNT_UNIT)
+                + (int) (Math.signum(value - x2[index]) + COUNT_UNIT)
+                + (int) (Math.signum(value - x3[index]) + COUNT_UNIT);
       }
     }
 
-    private static void unpackComparisons(double[] sums, double[] counts, int count) {
+    /** Leaves the balances in {@code sums}, and returns the observation counts. */
+    private double[] unpackCounts(double[] sums, Workspace workspace) {
+      double[] counts = workspace.allocateRow();
+      double paddingCount = Math.floorMod(-lookback.barCount(), ROWS_PER_PASS);
+      int count = workspace.getCount();
       for (int index = 0; index < count; index++) {
         double sum = sums[index];
-        double observationCount = Math.rint(sum / COUNT_UNIT);
-        counts[index] = observationCount;
-        sums[index] = sum - observationCount * COUNT_UNIT;
+        double comparisonCount = Math.rint(sum / COUNT_UNIT);
+        counts[index] = comparisonCount - paddingCount;
+        sums[index] = sum - comparisonCount * COUNT_UNIT;
       }
+      return counts;
     }
   }
 }
