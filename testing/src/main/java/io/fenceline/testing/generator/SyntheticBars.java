@@ -16,7 +16,9 @@ import java.util.stream.Stream;
  * latest} aggregate holds fixed groups, and a {@code product} one split in each bar.
  */
 public final class SyntheticBars implements BarSource {
-  private static final int PERIOD = 251;
+  /** Twice the longest lookback of the benchmark, whose sample would otherwise hardly change. */
+  private static final int PERIOD = 509;
+
   private static final int MAX_AGE = 60;
   private static final int GROUP_COUNT = 11;
 
