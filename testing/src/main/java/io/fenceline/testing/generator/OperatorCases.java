@@ -104,7 +104,8 @@ public final class OperatorCases {
     return Stream.of(20, 250).map(n -> prefix + formatCall(operator, n)).distinct();
   }
 
-  private static String formatCall(OperatorDefinition operator, int n) {
+  /** Formats a call of x and y with only the required arguments, whose integers are {@code n}. */
+  public static String formatCall(OperatorDefinition operator, int n) {
     List<String> arguments = new ArrayList<>();
     for (Parameter parameter :
         operator.getParameters().stream().filter(Parameter::required).toList()) {

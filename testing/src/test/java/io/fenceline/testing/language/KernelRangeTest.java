@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
+import io.fenceline.flow.operator.OperatorCatalog;
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Parameter;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.testing.generator.OperatorCases;
 import io.fenceline.testing.reference.RecordVersion;
 import io.fenceline.testing.reference.ReferenceEvaluator;
 import io.fenceline.testing.reference.TestCatalog;
@@ -21,6 +25,7 @@ import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the engine with the reference at sizes and magnitudes that generated flows lack. */
@@ -77,6 +82,52 @@ class KernelRangeTest {
             "cs_quantile(x, 0.1)",
             "cs_zscore(x)",
             "cs_residual(x, [y])"));
+  }
+
+  /** Few distinct values make ties, constant samples and singular regressions frequent. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 2", "3, 1", "3, 4", "9, 1", "9, 2", "9, 9", "66, 2"})
+  void allOperatorsWithTiesSignedZerosAndNonFiniteInputs(int n, int minCount) {
+    double[] values = {0, -0.0, 0, -0.0, 1, 1, 1, -1, 2, 2, Double.POSITIVE_INFINITY, Double.NaN};
+    List<String> expressions = new ArrayList<>();
+    for (OperatorDefinition operator : OperatorCatalog.getDefinitions()) {
+      String call = OperatorCases.formatCall(operator, n);
+      switch (operator.getFamily()) {
+        case ELEMENTWISE -> expressions.add(call);
+        case TIME_SERIES, PANEL ->
+            expressions.add(
+                operator.getParameters().contains(Parameter.MIN_COUNT)
+                    ? addOption(call, "min_count = " + minCount)
+                    : call);
+        case CROSS_SECTION -> expressions.addAll(List.of(call, addOption(call, "by = lag(x, 1)")));
+        default -> {}
+      }
+    }
+    assertAgreement(130, n + 12, () -> values[random.nextInt(values.length)], expressions);
+  }
+
+  private static String addOption(String call, String option) {
+    return call.replaceFirst("\\)$", ", " + option + ")");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 66})
+  void orderingOperatorsWithValuesWhoseDifferencesOverflowOrUnderflow(int n) {
+    double[] magnitudes = {0, Double.MIN_VALUE, 1e-300, 1e300, Double.MAX_VALUE};
+    List<String> expressions =
+        new ArrayList<>(
+            List.of(
+                "cs_rank(x)", "cs_top(x, 50)", "cs_min(x, by = y)", "cs_quantile(x, 1, by = y)"));
+    for (String name : List.of("min", "max", "argmin", "argmax", "rank", "count")) {
+      expressions.add("ts_%s(x, %s, min_count = 1)".formatted(name, n));
+    }
+    expressions.add("ts_quantile(x, %s, 0, min_count = 1)".formatted(n));
+    expressions.add("ts_median(abs(x), %s, min_count = 1)".formatted(n));
+    assertAgreement(
+        130,
+        n + 12,
+        () -> Math.copySign(magnitudes[random.nextInt(magnitudes.length)], random.nextGaussian()),
+        expressions);
   }
 
   @Test
