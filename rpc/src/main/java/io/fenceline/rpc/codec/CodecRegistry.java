@@ -89,7 +89,7 @@ final class CodecRegistry {
       return ScalarCodec.ATTACHMENT;
     }
     if (type.isRecord()) {
-      return new RecordCodec(type);
+      return RecordCodecGenerator.generateCodec(type);
     }
     if (type.isEnum()) {
       return createEnumCodec(type);

@@ -2,42 +2,96 @@ package io.fenceline.rpc.codec;
 
 import io.fenceline.core.ContentHash;
 
-/** The codecs of the types that contain no other type. */
+/**
+ * The codecs of the types that contain no other type. Each is a class, so that calls are inlined.
+ */
 enum ScalarCodec implements CompactCodec {
-  LONG,
-  INTEGER,
-  BOOLEAN,
-  DOUBLE,
-  STRING,
-  BYTES,
-  HASH,
-  ATTACHMENT;
-
-  @Override
-  public void writeValue(CompactWriter writer, Object value) {
-    switch (this) {
-      case LONG -> writer.writeSigned((Long) value);
-      case INTEGER -> writer.writeSigned((Integer) value);
-      case BOOLEAN -> writer.writeByte((Boolean) value ? 1 : 0);
-      case DOUBLE -> writer.writeUnsigned(Double.doubleToRawLongBits((Double) value));
-      case STRING -> writer.writeString((String) value);
-      case BYTES -> writer.writeBytes((byte[]) value);
-      case HASH -> writer.writeBytes(((ContentHash) value).toBytes());
-      case ATTACHMENT -> writer.writeAttachment((Attachment) value);
+  LONG {
+    @Override
+    public void writeValue(CompactWriter writer, Object value) {
+      writer.writeSigned((Long) value);
     }
-  }
 
-  @Override
-  public Object readValue(CompactReader reader) {
-    return switch (this) {
-      case LONG -> reader.readSigned();
-      case INTEGER -> (int) reader.readSigned();
-      case BOOLEAN -> reader.readUnsigned() != 0;
-      case DOUBLE -> Double.longBitsToDouble(reader.readUnsigned());
-      case STRING -> reader.readString();
-      case BYTES -> reader.readBytes();
-      case HASH -> ContentHash.fromBytes(reader.readBytes());
-      case ATTACHMENT -> reader.readAttachment();
-    };
+    @Override
+    public Object readValue(CompactReader reader) {
+      return reader.readSigned();
+    }
+  },
+  INTEGER {
+    @Override
+    public void writeValue(CompactWriter writer, Object value) {
+      writer.writeSigned((Integer) value);
+    }
+
+    @Override
+    public Object readValue(CompactReader reader) {
+      return (int) reader.readSigned();
+    }
+  },
+  BOOLEAN {
+    @Override
+    public void writeValue(CompactWriter writer, Object value) {
+      writer.writeByte((Boolean) value ? 1 : 0);
+    }
+
+    @Override
+    public Object readValue(CompactReader reader) {
+      return reader.readUnsigned() != 0;
+    }
+  },
+  DOUBLE {
+    @Override
+    public void writeValue(CompactWriter writer, Object value) {
+      writer.writeUnsigned(Double.doubleToRawLongBits((Double) value));
+    }
+
+    @Override
+    public Object readValue(CompactReader reader) {
+      return Double.longBitsToDouble(reader.readUnsigned());
+    }
+  },
+  STRING {
+    @Override
+    public void writeValue(CompactWriter writer, Object value) {
+      writer.writeString((String) value);
+    }
+
+    @Override
+    public Object readValue(CompactReader reader) {
+      return reader.readString();
+    }
+  },
+  BYTES {
+    @Override
+    public void writeValue(CompactWriter writer, Object value) {
+      writer.writeBytes((byte[]) value);
+    }
+
+    @Override
+    public Object readValue(CompactReader reader) {
+      return reader.readBytes();
+    }
+  },
+  HASH {
+    @Override
+    public void writeValue(CompactWriter writer, Object value) {
+      writer.writeBytes(((ContentHash) value).toBytes());
+    }
+
+    @Override
+    public Object readValue(CompactReader reader) {
+      return ContentHash.fromBytes(reader.readBytes());
+    }
+  },
+  ATTACHMENT {
+    @Override
+    public void writeValue(CompactWriter writer, Object value) {
+      writer.writeAttachment((Attachment) value);
+    }
+
+    @Override
+    public Object readValue(CompactReader reader) {
+      return reader.readAttachment();
+    }
   }
 }

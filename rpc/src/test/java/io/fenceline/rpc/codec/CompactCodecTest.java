@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.NodeId;
+import io.fenceline.rpc.gate.WindowRange;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -22,7 +23,8 @@ class CompactCodecTest {
 
   record Branch(List<Tree> children) implements Tree {}
 
-  record ExtendedLeaf(long value, int count, boolean isSet, @Nullable String label) {}
+  private record ExtendedLeaf(
+      long value, int count, double weight, boolean isSet, @Nullable String label) {}
 
   record Sample(
       Tree tree,
@@ -64,15 +66,24 @@ class CompactCodecTest {
   @Test
   void readsAppendedComponentsAsDefaults() {
     assertThat(decodeValue(encodeValue(new Leaf(7), Leaf.class), ExtendedLeaf.class))
-        .isEqualTo(new ExtendedLeaf(7, 0, false, null));
+        .isEqualTo(new ExtendedLeaf(7, 0, 0, false, null));
   }
 
   @Test
   void refusesUnknownComponent() {
-    byte[] bytes = encodeValue(new ExtendedLeaf(7, 1, true, "label"), ExtendedLeaf.class);
+    byte[] bytes = encodeValue(new ExtendedLeaf(7, 1, 0.5, true, "label"), ExtendedLeaf.class);
 
     assertThatThrownBy(() -> decodeValue(bytes, Leaf.class))
         .hasMessageContaining("unknown component");
+  }
+
+  @Test
+  void reportsConstructorRefusalAsMalformedValue() {
+    byte[] bytes = encodeValue(new Leaf(7), Leaf.class);
+
+    assertThatThrownBy(() -> decodeValue(bytes, WindowRange.class))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("end=0 below start=7");
   }
 
   @Test
