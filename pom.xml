@@ -88,6 +88,11 @@
         <artifactId>rocksdbjni</artifactId>
         <version>11.8.1</version>
       </dependency>
+      <dependency>
+        <groupId>at.yawk.lz4</groupId>
+        <artifactId>lz4-java</artifactId>
+        <version>1.14.1</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

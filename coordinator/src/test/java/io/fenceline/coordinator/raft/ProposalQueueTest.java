@@ -14,6 +14,7 @@ import io.fenceline.core.GroupId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,18 @@ class ProposalQueueTest {
 
     replies.forEach(reply -> assertFails(reply, ErrorCode.TIMEOUT));
     assertThat(listLastCommands()).containsExactly("c");
+  }
+
+  @Test
+  void compressesEntryOfManyCommands() {
+    List<String> commands =
+        IntStream.range(0, 100).mapToObj(index -> "a".repeat(5_000) + index).toList();
+    commands.forEach(command -> addCommand(command, 1));
+
+    commitLastEntry();
+
+    assertThat(listLastCommands()).isEqualTo(commands);
+    assertThat(entries.getLast().getData().remaining()).isLessThan(10_000);
   }
 
   @Test

@@ -37,10 +37,12 @@ public final class LogDatabase implements AutoCloseable {
   }
 
   private final Path directory;
-  // Entries are deleted soon after they reach a table file, so they are not worth compressing.
+  // Entries are deleted soon after they reach a table file, so they are not worth compressing, and
+  // a late compaction copies few of them.
   private final Options options =
       RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT, Map.of())
-          .setCompressionType(CompressionType.NO_COMPRESSION);
+          .setCompressionType(CompressionType.NO_COMPRESSION)
+          .setLevel0FileNumCompactionTrigger(10);
   private final WriteOptions writeOptions = new WriteOptions().setSync(true);
   private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final RocksDB database;

@@ -15,10 +15,10 @@ import java.util.stream.Stream;
 /** The layout of a coordinator's replicated state on disk; see docs/formats/coordinator.md. */
 public final class RaftDirectory {
 
-  private static final String FORMAT_VERSION = "2";
+  private static final String FORMAT_VERSION = "3";
 
-  /** Its entries and values are read as they are, so an upgrade changes only the version file. */
-  private static final String PREVIOUS_FORMAT_VERSION = "1";
+  /** Their entries and values are read as they are, so an upgrade changes only the version file. */
+  private static final List<String> OLDER_FORMAT_VERSIONS = List.of("1", "2");
 
   private static final String QUARANTINE_PREFIX = "raft.corrupt-";
 
@@ -106,7 +106,8 @@ public final class RaftDirectory {
     if (copies.stream().allMatch(FORMAT_VERSION::equals)) {
       return;
     }
-    if (copies.stream().allMatch(PREVIOUS_FORMAT_VERSION::equals)) {
+    if (OLDER_FORMAT_VERSIONS.contains(copies.getFirst())
+        && copies.stream().allMatch(copies.getFirst()::equals)) {
       writeVersionFile();
       return;
     }
@@ -115,9 +116,8 @@ public final class RaftDirectory {
     }
     throw new FencelineException(
         ErrorCode.UNSUPPORTED_FORMAT,
-        "%s is '%s'; this release reads %s and %s"
-            .formatted(
-                getVersionFile(), copies.getFirst(), PREVIOUS_FORMAT_VERSION, FORMAT_VERSION));
+        "%s is '%s'; this release reads 1 to %s"
+            .formatted(getVersionFile(), copies.getFirst(), FORMAT_VERSION));
   }
 
   private void writeVersionFile() {
