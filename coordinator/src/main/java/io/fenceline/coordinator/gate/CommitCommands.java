@@ -53,14 +53,19 @@ final class CommitCommands {
     this.rollUpCommands = rollUpCommands;
   }
 
-  CommitResult commitOutput(CommitOutput commit, LogTime time) {
+  /** {@code isVerified} tells that the leader has checked the signatures of the receipts. */
+  CommitResult commitOutput(CommitOutput commit, boolean isVerified, LogTime time) {
     WindowRange windows = joinWindows(commit.parts());
     List<StagedBlob> blobs = new ArrayList<>(commit.parts().size());
     commit.parts().forEach(part -> blobs.add(part.blob()));
     Task task;
     try {
       task = requireNextWindows(commit.lease(), windows, time);
-      state.blobs.commitBlobs(commit.lease(), blobs, time);
+      if (isVerified) {
+        state.blobs.commitVerifiedBlobs(commit.lease(), blobs, time);
+      } else {
+        state.blobs.commitBlobs(commit.lease(), blobs, time);
+      }
     } catch (FencelineException rejection) {
       return answerRepeat(commit.lease(), windows, blobs, rejection, time);
     }

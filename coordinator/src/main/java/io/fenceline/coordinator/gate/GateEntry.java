@@ -5,6 +5,7 @@ import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.rpc.gate.GateCommand;
+import io.fenceline.rpc.gate.GateCommand.CommitOutput;
 import io.fenceline.rpc.lease.RenewLeases;
 import java.util.List;
 
@@ -13,6 +14,9 @@ import java.util.List;
 public sealed interface GateEntry {
   /** A command from a gateway or a worker. */
   record Command(GateCommand command) implements GateEntry {}
+
+  /** A commit whose receipt signatures the leader has verified, and then removed. */
+  record VerifiedCommit(CommitOutput commit) implements GateEntry {}
 
   /** A worker's renewal of its leases. */
   record Renewal(RenewLeases request) implements GateEntry {}

@@ -62,6 +62,8 @@ public final class GateMachine implements StateMachine<GateEntry> {
     attemptCommands.settleOverdueTasks(time);
     return switch (entry) {
       case GateEntry.Command(GateCommand command) -> applyRequest(command, time);
+      case GateEntry.VerifiedCommit(CommitOutput commit) ->
+          commitCommands.commitOutput(commit, /* isVerified= */ true, time);
       case GateEntry.Renewal(RenewLeases request) -> renewLeases(request, time);
       case GateEntry.StoreStart(RaiseStoreEpoch request) -> state.blobs.raiseStoreEpoch(request);
       case GateEntry.Dispatch dispatch -> applyDispatch(dispatch, time);
@@ -111,7 +113,8 @@ public final class GateMachine implements StateMachine<GateEntry> {
       case CancelRun(RunId runId) -> runCommands.cancelRun(runId, time);
       case StopStream(RunId runId) -> runCommands.stopStream(runId, time);
       case RetryRun(RunId runId) -> runCommands.retryRun(runId, time);
-      case CommitOutput commit -> commitCommands.commitOutput(commit, time);
+      case CommitOutput commit ->
+          commitCommands.commitOutput(commit, /* isVerified= */ false, time);
       case ConfirmWindows confirmation -> commitCommands.confirmWindows(confirmation, time);
       case ConfirmCaughtUp(Lease lease) -> attemptCommands.confirmCaughtUp(lease, time);
       case FailAttempt failure -> attemptCommands.failAttempt(failure, time);

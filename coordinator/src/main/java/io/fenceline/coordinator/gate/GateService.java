@@ -9,6 +9,7 @@ import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.GateQuery;
+import io.fenceline.rpc.transport.ClusterSecret;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,9 @@ public final class GateService implements AutoCloseable {
   /** Starts serving {@code groups}, which are in shard order. */
   public static GateService start(
       NodeContext context, List<? extends ReplicatedGroup<GateEntry, GateMachine>> groups) {
-    var service = new GateService(groups.stream().map(GateShard::new).toList());
+    ClusterSecret secret = context.getCredentials().secret();
+    var service =
+        new GateService(groups.stream().map(group -> new GateShard(group, secret)).toList());
     for (Class<?> requestType :
         List.of(GateCommand.class, GateQuery.class, WatchWork.class, DispatchWork.class)) {
       context

@@ -51,12 +51,21 @@ public final class BlobLedger {
    */
   public void commitBlobs(Lease lease, List<StagedBlob> blobs, LogTime time) {
     leases.requireCurrent(lease, time);
+    blobs.forEach(storeEpochs::verifySignatures);
+    commitVerifiedBlobs(lease, blobs, time);
+  }
+
+  /**
+   * As {@link #commitBlobs}, for receipts whose signatures were verified before they were logged.
+   */
+  public void commitVerifiedBlobs(Lease lease, List<StagedBlob> blobs, LogTime time) {
+    leases.requireCurrent(lease, time);
     long nextPart = leases.getNextPart(lease.fenceToken());
     List<StagedBlob> sortedBlobs = new ArrayList<>(blobs);
     sortedBlobs.sort(Comparator.comparingLong(blob -> blob.blobId().part()));
     for (StagedBlob blob : sortedBlobs) {
       verifyBlobId(lease, blob.blobId(), nextPart);
-      storeEpochs.verifyReceipts(blob);
+      storeEpochs.verifyCopies(blob);
       nextPart = blob.blobId().part() + 1;
     }
     leases.setNextPart(lease.fenceToken(), nextPart);

@@ -45,8 +45,8 @@ final class StoreEpochs {
     return getEpoch(storeId);
   }
 
-  void verifyReceipts(StagedBlob blob) {
-    verifySignatures(blob);
+  /** Checks all of the receipts but their signatures. */
+  void verifyCopies(StagedBlob blob) {
     Set<String> failureDomains = new HashSet<>();
     for (Receipt receipt : blob.receipts()) {
       verifyEpoch(blob, receipt);
@@ -60,7 +60,7 @@ final class StoreEpochs {
     }
   }
 
-  private void verifySignatures(StagedBlob blob) {
+  void verifySignatures(StagedBlob blob) {
     Receipt invalidReceipt = Receipt.findInvalidReceipt(blob, policy.secret()).orElse(null);
     if (invalidReceipt != null) {
       throw new FencelineException(

@@ -18,8 +18,10 @@ import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.GateCommand.CommitOutput;
 import io.fenceline.rpc.gate.GateCommand.CommitResult;
 import io.fenceline.rpc.gate.GateCommand.FailAttempt;
+import io.fenceline.rpc.gate.OutputPart;
 import io.fenceline.rpc.gate.Provenance;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunFailure;
@@ -122,6 +124,31 @@ class FencedCommitTest {
     gate.assertRejected(createCommit(lease, WINDOWS, claimed), ErrorCode.INVALID_RECEIPT);
 
     assertThat(gate.listPublications()).isEmpty();
+  }
+
+  @Test
+  void rejectsCommitWhoseLastPartHasUnsignedReceipts() {
+    StagedBlob unsigned = stageBlob(lease.getBlobId(5), "second").withoutSignatures();
+    List<OutputPart> parts =
+        List.of(
+            createCommit(lease, 0, 5, "first").parts().getFirst(),
+            createCommit(lease, new WindowRange(5, 10), unsigned).parts().getFirst());
+
+    gate.assertRejected(new CommitOutput(lease, parts), ErrorCode.INVALID_RECEIPT);
+    assertThat(gate.listPublications()).isEmpty();
+  }
+
+  @Test
+  void commitThatLeaderVerifiedHasEffectOfOneThatEveryReplicaVerifies() {
+    var reference = new GateFixture();
+    reference.grantRange(reference.submitRun(RunMode.BATCH, 0, 10), 0, 10, WORKER_A);
+    CommitOutput commit = createCommit(lease, 0, 4, "content");
+
+    Object expectedResult = reference.group.propose(new GateEntry.Command(commit)).join();
+
+    assertThat(gate.call(commit)).isEqualTo(expectedResult);
+    assertThat(gate.listPublications()).hasSize(1).isEqualTo(reference.listPublications());
+    assertThat(gate.listTasks()).isEqualTo(reference.listTasks());
   }
 
   @Test

@@ -5,15 +5,17 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.NodeId;
 import io.fenceline.rpc.transport.ClusterSecret;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store's signed statement that it holds a blob durably, and that the blob's fence token was
  * current after the bytes had arrived.
  *
  * @param storeEpoch the store's epoch in the blob's group
+ * @param signature null in a log entry whose leader has verified it
  */
 public record Receipt(
-    NodeId storeId, String failureDomain, long storeEpoch, ContentHash signature) {
+    NodeId storeId, String failureDomain, long storeEpoch, @Nullable ContentHash signature) {
   public static Receipt sign(
       ClusterSecret secret,
       NodeId storeId,
@@ -47,9 +49,13 @@ public record Receipt(
         describeBlob(blob.blobId(), blob.contentHash(), blob.byteCount()), secret);
   }
 
+  Receipt withoutSignature() {
+    return new Receipt(storeId, failureDomain, storeEpoch, null);
+  }
+
   private boolean hasSignatureFor(String subject, ClusterSecret secret) {
-    return signature.equals(
-        secret.signMessage(formatStatement(storeId, failureDomain, storeEpoch, subject)));
+    String statement = formatStatement(storeId, failureDomain, storeEpoch, subject);
+    return signature != null && signature.equals(secret.signMessage(statement));
   }
 
   private static String formatStatement(

@@ -79,8 +79,8 @@ final class LogChecker {
               .forEach(fenceToken -> renewToken(new Token(groupId, fenceToken), time));
       case GateEntry.Command(FailAttempt failure) ->
           endedTokens.add(new Token(groupId, failure.lease().fenceToken()));
-      case GateEntry.Command(CommitOutput commit) ->
-          commit.parts().forEach(part -> observePart(commit.lease(), part, time));
+      case GateEntry.Command(CommitOutput commit) -> observeCommit(commit, time);
+      case GateEntry.VerifiedCommit(CommitOutput commit) -> observeCommit(commit, time);
       case GateEntry.Command(CommitRollUps commit) ->
           commit.rollUps().forEach(rollUp -> observeBlob(rollUp.blob().blobId(), time));
       default -> {}
@@ -108,6 +108,10 @@ final class LogChecker {
 
   NavigableSet<Long> copyCommittedWindows(ContentHash flowId, WindowRange windows) {
     return new TreeSet<>(getCommittedWindows(flowId).subSet(windows.start(), windows.end()));
+  }
+
+  private void observeCommit(CommitOutput commit, LogTime time) {
+    commit.parts().forEach(part -> observePart(commit.lease(), part, time));
   }
 
   private void observePart(Lease lease, OutputPart part, LogTime time) {
