@@ -19,6 +19,15 @@ import tools.jackson.databind.node.ObjectNode;
  * @param jsonBody empty unless the endpoint has a JSON body
  */
 record EncodedRequest(String target, byte[] jsonBody) {
+  EncodedRequest {
+    if (target.length() > Endpoint.MAX_TARGET_BYTE_COUNT) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The URL has %d bytes; the limit is %d"
+              .formatted(target.length(), Endpoint.MAX_TARGET_BYTE_COUNT));
+    }
+  }
+
   static <Q extends Record> EncodedRequest encode(Endpoint<Q, ?> endpoint, Q request) {
     ObjectNode fields = Codec.getJsonMapper().valueToTree(request);
     String path = endpoint.path();

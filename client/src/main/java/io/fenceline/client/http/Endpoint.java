@@ -31,6 +31,10 @@ public record Endpoint<Q extends Record, R>(
     Duration readTimeout) {
   public static final String JSON_MEDIA_TYPE = "application/json";
   public static final String BINARY_MEDIA_TYPE = "application/octet-stream";
+
+  /** The limit of a path with its query: about 20,000 selected keys. */
+  public static final int MAX_TARGET_BYTE_COUNT = 256 << 10;
+
   private static final Duration DEFAULT_READ_TIMEOUT = Duration.ofSeconds(60);
 
   public static <Q extends Record, R> Endpoint<Q, R> get(

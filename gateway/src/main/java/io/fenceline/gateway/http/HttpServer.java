@@ -1,5 +1,7 @@
 package io.fenceline.gateway.http;
 
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.Permission;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.transport.Address;
@@ -7,6 +9,7 @@ import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import java.time.Duration;
@@ -48,6 +51,7 @@ public final class HttpServer implements AutoCloseable {
           config.jetty.threadPool = new QueuedThreadPool(MAX_THREAD_COUNT, MIN_THREAD_COUNT);
           config.jetty.addConnector(
               (server, http) -> createConnector(server, http, address, tlsContext));
+          config.jetty.modifyServer(server -> server.setErrorHandler(new JsonErrorHandler()));
           addRoutes(config, router, dispatcher);
         });
     try {
@@ -70,10 +74,18 @@ public final class HttpServer implements AutoCloseable {
   private static void addRoutes(JavalinConfig config, Router router, RequestDispatcher dispatcher) {
     config.routes.before(HttpServer::addSecurityHeaders);
     for (Router.Route<?> route : router.getRoutes()) {
+      Endpoint<?, ?> endpoint = route.endpoint();
+      Handler handler = context -> dispatcher.dispatchRequest(route, context);
       config.routes.addHttpHandler(
-          HandlerType.findOrCreate(route.endpoint().method()),
-          route.endpoint().path(),
-          context -> dispatcher.dispatchRequest(route, context));
+          HandlerType.findOrCreate(endpoint.method()), endpoint.path(), handler);
+      // By default Javalin answers HEAD with 200, also for a readiness check that would fail.
+      if (endpoint.method().equals("GET")) {
+        config.routes.head(
+            endpoint.path(),
+            endpoint.permission() == Permission.PUBLIC
+                ? handler
+                : HttpServer::reportUnknownEndpoint);
+      }
     }
     config.routes.exception(
         HttpResponseException.class, (_, context) -> reportUnknownEndpoint(context));
@@ -98,6 +110,7 @@ public final class HttpServer implements AutoCloseable {
       Server server, HttpConfiguration http, Address address, @Nullable SSLContext tlsContext) {
     http.setOutputBufferSize(BUFFER_BYTES);
     http.setInputBufferSize(BUFFER_BYTES);
+    http.setRequestHeaderSize(Endpoint.MAX_TARGET_BYTE_COUNT + http.getRequestHeaderSize());
     SslContextFactory.Server tls = null;
     if (tlsContext != null) {
       tls = new SslContextFactory.Server();

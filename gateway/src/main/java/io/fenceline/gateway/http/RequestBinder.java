@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -32,6 +33,7 @@ final class RequestBinder {
           .rebuild()
           .addModule(new SimpleModule().addDeserializer(Instant.class, new TimeDeserializer()))
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .build();
 
@@ -118,6 +120,9 @@ final class RequestBinder {
       if (element.isNull()) {
         throw createError("Field '%s' must not contain null".formatted(field.name()));
       }
+      if (field.getElementType() == String.class && element.isContainer()) {
+        throw createError(describeWrongType(field.name()));
+      }
       if (field.getElementType().isRecord() && element instanceof ObjectNode nested) {
         completeFields(field.getElementType(), nested);
       }
@@ -130,7 +135,7 @@ final class RequestBinder {
     }
     String name = failure.getPath().getFirst().getPropertyName();
     if (!(failure instanceof InvalidFormatException invalid)) {
-      return "Field '%s' has the wrong JSON type or is out of range".formatted(name);
+      return describeWrongType(name);
     }
     Class<?> type = invalid.getTargetType();
     String expected =
@@ -139,6 +144,10 @@ final class RequestBinder {
             : "type " + type.getSimpleName();
     return "Invalid %s='%s': expected %s"
         .formatted(name, invalid.getValue(), expected.toLowerCase(Locale.ROOT));
+  }
+
+  private static String describeWrongType(String name) {
+    return "Field '%s' has the wrong JSON type or is out of range".formatted(name);
   }
 
   private static FencelineException createError(String message) {

@@ -120,7 +120,10 @@ public final class RequestDispatcher {
     if (coded.getErrorCode().getCategory() == ErrorCode.Category.INTERNAL) {
       LOGGER.error("{} failed for user {}", endpoint, call.getPrincipal().name(), failure);
     }
-    if (!call.getPrincipal().equals(Principal.ANONYMOUS)) {
+    boolean isAuthenticated =
+        !call.getPrincipal().equals(Principal.ANONYMOUS)
+            || coded.getErrorCode() == ErrorCode.PERMISSION_DENIED;
+    if (isAuthenticated) {
       discardRequestBody(call);
     }
     call.sendFailure(coded);

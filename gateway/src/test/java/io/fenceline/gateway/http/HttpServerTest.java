@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +66,8 @@ class HttpServerTest {
       Endpoint.post("/v1/upload", Permission.READ, "", Empty.class, Size.class).withUpload();
   private static final Endpoint<Size, ByteStream> FAILING_STREAM =
       Endpoint.get("/v1/stream", Permission.READ, "", Size.class, ByteStream.class);
+  private static final Endpoint<Empty, Empty> FAILING_PROBE =
+      Endpoint.get("/v1/probe", Permission.PUBLIC, "", Empty.class, Empty.class);
   private static final Echo ECHO =
       new Echo(
           "a b/é+%",
@@ -85,6 +88,11 @@ class HttpServerTest {
     router.add(GET_ECHO, (_, request) -> request);
     router.add(POST_ECHO, (_, request) -> request);
     router.add(RESTRICTED, (_, request) -> request);
+    router.add(
+        FAILING_PROBE,
+        (_, _) -> {
+          throw new FencelineException(ErrorCode.UNAVAILABLE, "Not ready");
+        });
     router.add(UPLOAD, (call, _) -> receiveUpload(call));
     router.addStream(
         FAILING_STREAM,
@@ -168,6 +176,7 @@ class HttpServerTest {
           POST /v1/echo/1                 | {"tag":[null]}          | must not contain null
           POST /v1/echo/1                 | {"tag":{"a":1}}         | Field 'tag' has the wrong JSON type
           POST /v1/echo/1                 | [1]                     | must be a JSON object
+          POST /v1/echo/1                 | {"count":1,"count":2}   | Duplicate
           POST /v1/echo/1                 | {"count":               | Invalid JSON
           """)
   void namesTheInvalidField(String target, String body, String expectedMessage) throws IOException {
@@ -185,15 +194,38 @@ class HttpServerTest {
   }
 
   @Test
-  void answersUnknownPathWithJsonError() throws IOException {
+  void answersUnknownAndMalformedPathsWithJsonErrors() throws IOException {
     assertThat(sendRawRequest("GET /v1/absent HTTP/1.1", ""))
         .startsWith("HTTP/1.1 404")
         .contains("\"code\":\"NOT_FOUND\"");
+    assertThat(sendRawRequest("GET /v1/echo/%00 HTTP/1.1", ""))
+        .startsWith("HTTP/1.1 400")
+        .contains("\"code\":\"INVALID_ARGUMENT\"");
+  }
+
+  @Test
+  void neverAnswersHeadWithoutTheHandler() throws IOException {
+    assertThat(sendRawRequest("HEAD /v1/probe HTTP/1.1", "")).startsWith("HTTP/1.1 503");
+    assertThat(sendRawRequest("HEAD /v1/echo/1 HTTP/1.1", "")).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void carriesThousandsOfQueryValuesUpToTheLimit() {
+    var large = new Echo("1", null, Collections.nCopies(20_000, "S12345"), null, null, 0);
+    var oversized = new Echo("1", null, Collections.nCopies(30_000, "S12345"), null, null, 0);
+
+    assertThat(connection.call(GET_ECHO, large)).isEqualTo(large);
+    assertFailsWith(ErrorCode.LIMIT_EXCEEDED, () -> connection.call(GET_ECHO, oversized));
   }
 
   @Test
   void reportsAccessErrorsEvenForLargeUploads() {
-    BodyWriter body = output -> output.write(new byte[32 << 20]);
+    BodyWriter body =
+        output -> {
+          for (int index = 0; index < 64; index++) {
+            output.write(new byte[1 << 20]);
+          }
+        };
 
     assertFailsWith(
         ErrorCode.UNAUTHENTICATED, () -> connect("wrong", server).call(POST_ECHO, ECHO));
