@@ -83,7 +83,7 @@ public final class GatewayConnection {
    * Opens a streamed response, which the caller closes. If the gateway fails midway, reading throws
    * {@link IOException}: the end of the stream is reported only for a complete response.
    */
-  public <Q extends Record> InputStream openStream(Endpoint<Q, ByteStream> endpoint, Q request) {
+  public <Q extends Record> ResponseStream openStream(Endpoint<Q, ByteStream> endpoint, Q request) {
     EncodedRequest encoded = EncodedRequest.encode(endpoint, request);
     return runWithFailover(gateway ->
         new ResponseStream(

@@ -6,7 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 
 /** The body of a streamed response. A failed read names the gateway, and reports it as broken. */
-final class ResponseStream extends FilterInputStream {
+public final class ResponseStream extends FilterInputStream {
   private static final int TRANSFER_BYTE_COUNT = 128 << 10;
 
   private final String gateway;
@@ -16,6 +16,11 @@ final class ResponseStream extends FilterInputStream {
     super(body);
     this.gateway = gateway;
     this.onFailure = onFailure;
+  }
+
+  /** Sends later requests to another gateway, after a failure that the body itself describes. */
+  public void reportFailure() {
+    onFailure.run();
   }
 
   @Override
@@ -29,7 +34,7 @@ final class ResponseStream extends FilterInputStream {
     try {
       return in.read(buffer, offset, length);
     } catch (IOException e) {
-      onFailure.run();
+      reportFailure();
       throw new IOException(
           "The response from %s is incomplete: %s".formatted(gateway, e.getMessage()), e);
     }

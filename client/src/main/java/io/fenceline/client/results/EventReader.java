@@ -1,6 +1,7 @@
 package io.fenceline.client.results;
 
 import io.fenceline.client.http.GatewayConnection;
+import io.fenceline.client.http.ResponseStream;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -26,7 +27,7 @@ public final class EventReader implements AutoCloseable {
 
   private final GatewayConnection connection;
   private ResultApi.SubscribeRequest request;
-  private @Nullable InputStream body;
+  private @Nullable ResponseStream body;
   private @Nullable MappingIterator<SubscriptionEvent> events;
   private boolean hasStarted;
   private final ReentrantLock readLock = new ReentrantLock();
@@ -76,6 +77,9 @@ public final class EventReader implements AutoCloseable {
           lastContactNanos = System.nanoTime();
         }
       } catch (FencelineException e) {
+        if (body != null && e.getErrorCode().isRetryable()) {
+          body.reportFailure();
+        }
         disconnect();
         if (!hasStarted
             || !e.getErrorCode().isRetryable()

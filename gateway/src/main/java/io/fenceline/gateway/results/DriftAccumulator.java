@@ -61,8 +61,8 @@ final class DriftAccumulator {
     var keys = new LinkedHashSet<>(published.keys().toList());
     keys.addAll(hindsight.keys().toList());
     for (String key : keys) {
-      int publishedRow = ResultTable.findRow(published, key);
-      int hindsightRow = ResultTable.findRow(hindsight, key);
+      int publishedRow = KeySelector.findRow(published, key);
+      int hindsightRow = KeySelector.findRow(hindsight, key);
       for (int column = 0; column < columns.size(); column++) {
         columns
             .get(column)

@@ -11,9 +11,11 @@ import io.fenceline.gateway.http.CapacityLimit;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.WindowRange;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -28,6 +30,9 @@ final class DriftMeter {
   private final WindowReader reader;
   private final CapacityLimit driftLimit = new CapacityLimit("drift reports", 2);
 
+  /** The windows to compare, and the publications that hold them. */
+  private record Sample(SortedSet<Long> windows, List<Publication> publications) {}
+
   DriftMeter(ClusterClients cluster, WindowReader reader) {
     this.cluster = cluster;
     this.reader = reader;
@@ -39,18 +44,17 @@ final class DriftMeter {
         () -> reader.streamPublications(source, request.from(), request.to());
     long windowCount =
         publications.get().mapToLong(publication -> publication.windows().getWindowCount()).sum();
-    List<Publication> sample =
+    Sample sample =
         sampleWindows(
             publications.get().iterator(), windowCount, (int) Math.min(limit, windowCount));
     var accumulator = new DriftAccumulator(source.columns());
-    if (!sample.isEmpty()) {
+    if (windowCount > 0) {
       compareWindows(source, sample, accumulator);
     }
-    return new DriftReport(windowCount, sample.size(), accumulator.listColumnDrifts());
+    return new DriftReport(windowCount, sample.windows().size(), accumulator.listColumnDrifts());
   }
 
-  private void compareWindows(
-      ResultSource source, List<Publication> sample, DriftAccumulator accumulator)
+  private void compareWindows(ResultSource source, Sample sample, DriftAccumulator accumulator)
       throws IOException {
     driftLimit.acquireCapacity(1);
     try {
@@ -59,14 +63,16 @@ final class DriftMeter {
           new HindsightEvaluator(
               cluster,
               cluster.gate().getRunSpec(source.run().runId()),
-              sample.getFirst().windows().start());
+              sample.windows().getFirst());
       reader.readWindows(
-          source,
-          sample.stream(),
+          source.getFlowId(),
+          sample.publications().stream(),
           (blob, window) -> {
-            HindsightEvaluator.checkLimit(
-                "seconds", (System.nanoTime() - startNanos) / Times.SECOND, MAX_SECOND_COUNT);
-            accumulator.addWindow(blob.readWindow(window), hindsight.evaluateWindow(window));
+            if (sample.windows().contains(window)) {
+              HindsightEvaluator.checkLimit(
+                  "seconds", (System.nanoTime() - startNanos) / Times.SECOND, MAX_SECOND_COUNT);
+              accumulator.addWindow(blob.readWindow(window), hindsight.evaluateWindow(window));
+            }
           });
     } catch (FencelineException e) {
       throw e.getErrorCode().isMissingBlob()
@@ -81,22 +87,24 @@ final class DriftMeter {
   /**
    * Returns the last window of each of {@code sampleCount} equal parts of the published windows.
    */
-  private static List<Publication> sampleWindows(
+  private static Sample sampleWindows(
       Iterator<Publication> publications, long windowCount, int sampleCount) {
-    var sample = new ArrayList<Publication>();
-    for (long skippedCount = 0; sample.size() < sampleCount; ) {
+    var sampledWindows = new TreeSet<Long>();
+    var sampledPublications = new LinkedHashSet<Publication>();
+    for (long skippedCount = 0; sampledWindows.size() < sampleCount; ) {
       Publication publication = publications.next();
       WindowRange windows = publication.windows();
-      while (sample.size() < sampleCount) {
-        long window =
-            windows.start() + (sample.size() + 1) * windowCount / sampleCount - 1 - skippedCount;
+      while (sampledWindows.size() < sampleCount) {
+        long position = (sampledWindows.size() + 1) * windowCount / sampleCount - 1;
+        long window = windows.start() + position - skippedCount;
         if (!windows.contains(window)) {
           break;
         }
-        sample.add(publication.clipTo(new WindowRange(window, window + 1)));
+        sampledWindows.add(window);
+        sampledPublications.add(publication);
       }
       skippedCount += windows.getWindowCount();
     }
-    return sample;
+    return new Sample(sampledWindows, List.copyOf(sampledPublications));
   }
 }

@@ -14,6 +14,7 @@ import io.fenceline.gateway.table.TableWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ import tools.jackson.databind.module.SimpleModule;
 
 /** Encodes the events of one subscription. Not thread-safe. */
 final class EventWriter implements AutoCloseable {
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
   private static final ObjectMapper JSON_MAPPER =
       Codec.getJsonMapper()
           .rebuild()
@@ -35,6 +38,7 @@ final class EventWriter implements AutoCloseable {
   private final OutputStream output;
   private final ByteArrayOutputStream tableBytes = new ByteArrayOutputStream();
   private final @Nullable TableWriter tableWriter;
+  private long lastFlushNanos;
 
   /** Writes NaN as null. */
   private static final class ValuesSerializer extends ValueSerializer<double[]> {
@@ -90,6 +94,10 @@ final class EventWriter implements AutoCloseable {
             tableWriter == null ? window.keys().toList() : List.of(),
             values);
     writeEvent(SubscriptionEvent.ofWindow(result, takeTableBytes()));
+    // A few keys of large windows fill the buffer more slowly than a client's timeout allows.
+    if (System.nanoTime() - lastFlushNanos >= HEARTBEAT_INTERVAL.toNanos()) {
+      flushEvents();
+    }
   }
 
   void writeEnd() throws IOException {
@@ -108,6 +116,7 @@ final class EventWriter implements AutoCloseable {
 
   void flushEvents() throws IOException {
     output.flush();
+    lastFlushNanos = System.nanoTime();
   }
 
   @Override

@@ -70,13 +70,15 @@ public final class ResultRoutes implements RouteGroup {
     if (request.format() == TableFormat.ARROW) {
       try (var writer =
           new ArrowWindowWriter(columns, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
-        reader.readWindows(source, publications, selectKeys(request.key(), writer::addWindow));
+        reader.readWindows(
+            source.getFlowId(), publications, selectKeys(request.key(), writer::addWindow));
         writer.finishTable();
       }
     } else {
       try (TableWriter writer = TableWriter.openResponse(call, request.format(), columns)) {
         var table = new ResultTable(writer);
-        reader.readWindows(source, publications, selectKeys(request.key(), table::addWindow));
+        reader.readWindows(
+            source.getFlowId(), publications, selectKeys(request.key(), table::addWindow));
         table.flushWindows();
         writer.finishTable();
       }
@@ -88,7 +90,8 @@ public final class ResultRoutes implements RouteGroup {
   }
 
   private static WindowReader.WindowConsumer selectKeys(List<String> keys, WindowSink sink) {
-    return (blob, window) -> sink.addWindow(ResultTable.selectKeys(blob.readWindow(window), keys));
+    var selector = new KeySelector(keys);
+    return (blob, window) -> sink.addWindow(selector.selectRows(blob.readWindow(window)));
   }
 
   private void sendHashes(HttpCall call, ResultApi.HashesRequest request) throws IOException {
@@ -97,7 +100,7 @@ public final class ResultRoutes implements RouteGroup {
         reader.streamPublications(source, request.from(), request.to());
     OutputStream output = call.openResponseBody("text/plain");
     reader.readWindows(
-        source,
+        source.getFlowId(),
         publications,
         (blob, window) ->
             output.write(

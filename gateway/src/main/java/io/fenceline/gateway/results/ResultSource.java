@@ -1,5 +1,6 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.gateway.runs.WindowResolver;
@@ -33,5 +34,9 @@ record ResultSource(
 
   Instant getWindowEnd(long window) {
     return Times.toInstant(schedule.getWindowEnd(window));
+  }
+
+  ContentHash getFlowId() {
+    return run.flowId();
   }
 }

@@ -1,7 +1,6 @@
 package io.fenceline.gateway.results;
 
 import io.fenceline.core.record.ColumnType;
-import io.fenceline.core.record.KeyOrder;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
@@ -11,7 +10,6 @@ import io.fenceline.gateway.table.TableWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -38,36 +36,6 @@ final class ResultTable {
             FIXED_COLUMNS.stream(),
             outputNames.stream().map(name -> new TableColumn(name, TableColumn.Kind.FLOAT64)))
         .toList();
-  }
-
-  /**
-   * Returns the rows of {@code window} whose keys are among {@code keys}, or all if it is empty.
-   */
-  static WindowResult selectKeys(WindowResult window, List<String> keys) {
-    if (keys.isEmpty()) {
-      return window;
-    }
-    int[] rows =
-        keys.stream()
-            .mapToInt(key -> findRow(window, key))
-            .filter(row -> row >= 0)
-            .sorted()
-            .distinct()
-            .toArray();
-    return new WindowResult(
-        window.window(),
-        window.windowEnd(),
-        window.asOfTime(),
-        window.columnNames(),
-        ResultKeys.of(Arrays.stream(rows).mapToObj(window.keys().toList()::get).toList()),
-        Arrays.stream(window.columns())
-            .map(column -> Arrays.stream(rows).mapToDouble(row -> column[row]).toArray())
-            .toArray(double[][]::new));
-  }
-
-  /** Returns the row of {@code key}, or a negative number. */
-  static int findRow(WindowResult window, String key) {
-    return Collections.binarySearch(window.keys().toList(), key, KeyOrder::compare);
   }
 
   void addWindow(WindowResult window) throws IOException {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: each window sent is the successor of the one before.
  */
 final class SubscriptionSession {
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
   private static final Duration POLL_PAUSE = Duration.ofMillis(250);
   private static final int PAGE_SIZE = 64;
 
@@ -40,6 +40,7 @@ final class SubscriptionSession {
   private final WindowReader reader;
   private final ResultSource source;
   private final ResultApi.SubscribeRequest request;
+  private final KeySelector keySelector;
   private final long endWindow;
   private long nextWindow;
 
@@ -54,25 +55,41 @@ final class SubscriptionSession {
     this.request = request;
     WindowRange requested =
         WindowResolver.selectWindows(source.schedule(), request.after(), request.to());
-    boolean canPrecedeRun =
-        source.isFlowVersion() && (request.after() != null || request.stopAtCursor());
-    nextWindow =
-        Math.max(
-            requested.start(),
-            canPrecedeRun ? source.schedule().getFirstWindow() : source.run().windows().start());
+    nextWindow = Math.max(requested.start(), findFirstWindow());
     endWindow = requested.end();
+    keySelector = new KeySelector(request.key());
+  }
+
+  private long findFirstWindow() {
+    long runStart = source.run().windows().start();
+    if (source.isFlowVersion() && (request.after() != null || request.stopAtCursor())) {
+      return source.schedule().getFirstWindow();
+    }
+    if (!coversAllRuns()) {
+      return runStart;
+    }
+    return gate.streamPublications(
+            source.getFlowId(), new WindowRange(WindowRange.ALL.start(), runStart))
+        .mapToLong(publication -> publication.windows().start())
+        .findFirst()
+        .orElse(runStart);
+  }
+
+  /** A version that never ran live names its first run, which need not hold all its windows. */
+  private boolean coversAllRuns() {
+    return source.isFlowVersion() && source.run().mode() != RunMode.LIVE;
   }
 
   void serveSubscriber(HttpCall call) throws IOException {
     try (var events = new EventWriter(call, request, source.columns())) {
       events.writeStart(
           new SubscriptionEvent.Start(
-              source.reference(), findResumeTime(), source.run().flowId(), source.columns()));
+              source.reference(), findResumeTime(), source.getFlowId(), source.columns()));
       events.flushEvents();
       try {
         if (request.stopAtCursor()) {
           reader.readWindows(
-              source,
+              source.getFlowId(),
               reader.streamPublications(source, request.after(), request.to()),
               (blob, window) -> sendWindow(events, blob, window));
         } else {
@@ -102,9 +119,7 @@ final class SubscriptionSession {
   private void sendEarlierRuns(EventWriter events) throws IOException {
     long runStart = Math.min(endWindow, source.run().windows().start());
     if (nextWindow < runStart) {
-      sendContiguousWindows(
-          events,
-          gate.streamPublications(source.run().flowId(), new WindowRange(nextWindow, runStart)));
+      sendPublishedWindows(events, runStart);
       checkNoGapBefore(runStart);
     }
   }
@@ -114,16 +129,15 @@ final class SubscriptionSession {
     while (nextWindow < endWindow) {
       RunPage page =
           gate.readRun(
-              runId, new WindowRange(nextWindow, endWindow), PAGE_SIZE, HEARTBEAT_INTERVAL);
+              runId,
+              new WindowRange(nextWindow, endWindow),
+              PAGE_SIZE,
+              EventWriter.HEARTBEAT_INTERVAL);
       sendContiguousWindows(events, page.publications().stream());
       if (page.state() != RunState.RUNNING
           && nextWindow >= page.cursor()
           && nextWindow < endWindow) {
-        RunFailure failure = page.failure();
-        Run.checkOutcome(
-            runId.text(),
-            Run.State.valueOf(page.state().name()),
-            failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
+        finishRun(events, page);
         return;
       }
       if (page.publications().isEmpty()) {
@@ -135,6 +149,21 @@ final class SubscriptionSession {
         pauseBeforeNextPoll();
       }
     }
+  }
+
+  /** Throws the outcome of a run that failed or was cancelled, unless later runs completed it. */
+  private void finishRun(EventWriter events, RunPage lastPage) throws IOException {
+    if (coversAllRuns()) {
+      sendPublishedWindows(events, endWindow);
+      if (nextWindow >= source.run().windows().end()) {
+        return;
+      }
+    }
+    RunFailure failure = lastPage.failure();
+    Run.checkOutcome(
+        source.run().runId().text(),
+        Run.State.valueOf(lastPage.state().name()),
+        failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
   }
 
   /** All streams publish just after an as-of time, so the polls for the next one can wait. */
@@ -149,10 +178,15 @@ final class SubscriptionSession {
     }
   }
 
+  private void sendPublishedWindows(EventWriter events, long end) throws IOException {
+    sendContiguousWindows(
+        events, gate.streamPublications(source.getFlowId(), new WindowRange(nextWindow, end)));
+  }
+
   private void sendContiguousWindows(EventWriter events, Stream<Publication> publications)
       throws IOException {
     reader.readWindows(
-        source,
+        source.getFlowId(),
         publications,
         (blob, window) -> {
           checkNoGapBefore(window);
@@ -163,8 +197,7 @@ final class SubscriptionSession {
 
   private void sendWindow(EventWriter events, ResultBlob blob, long window) throws IOException {
     events.writeWindow(
-        ResultTable.selectKeys(blob.readWindow(window), request.key()),
-        blob.getEntry(window).contentHash());
+        keySelector.selectRows(blob.readWindow(window)), blob.getEntry(window).contentHash());
   }
 
   private void checkNoGapBefore(long window) {

@@ -23,6 +23,7 @@ import io.fenceline.gateway.runs.RunRoutes;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.gate.Provenance;
 import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.PublicationReader;
 import io.fenceline.rpc.gate.RunSpec;
 import java.io.IOException;
 import java.time.Instant;
@@ -56,21 +57,24 @@ final class ValueExplainer {
         plan.isSummary() || request.key() != null, "key is required, unless the flow is a summary");
     String key = Objects.requireNonNullElse(request.key(), "");
     var values = new LinkedHashMap<String, @Nullable Double>();
+    var selector = new KeySelector(List.of(plan.isSummary() ? "" : key));
     var hashes = new ArrayList<ContentHash>();
     reader.readWindows(
-        source,
+        source.getFlowId(),
         Stream.of(publication),
         (blob, window) -> {
           values.putAll(
               getValues(
-                  ResultTable.selectKeys(
-                      blob.readWindow(window), List.of(plan.isSummary() ? "" : key)),
+                  selector.selectRows(blob.readWindow(window)),
                   source.columns(),
                   request.column()));
           hashes.add(blob.getEntry(window).contentHash());
         });
     long window = publication.windows().start();
-    Provenance provenance = reader.readProvenance(publication);
+    Provenance provenance =
+        new PublicationReader(cluster.gate(), cluster.blobs())
+            .readProvenance(publication)
+            .getFirst();
     RunApi.RunFlow flow = RunRoutes.describeFlow(spec);
     return new Explanation(
         request.windowEnd(),
@@ -78,7 +82,7 @@ final class ValueExplainer {
         key,
         values,
         hashes.getFirst(),
-        source.run().flowId(),
+        source.getFlowId(),
         flow.flow(),
         flow.params(),
         provenance.runId().text(),

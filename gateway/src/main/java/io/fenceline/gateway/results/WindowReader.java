@@ -2,6 +2,7 @@ package io.fenceline.gateway.results;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
@@ -10,11 +11,7 @@ import io.fenceline.core.result.ResultBlob;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.CapacityLimit;
 import io.fenceline.rpc.blob.BlobBatches;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.Provenance;
 import io.fenceline.rpc.gate.Publication;
-import io.fenceline.rpc.gate.PublicationReader;
 import io.fenceline.rpc.gate.WindowRange;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -34,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the windows of publications in order, fetching blobs ahead of the consumer.
  *
  * <p>Invariant: the blobs that all readers hold fit one memory budget. Prefetching uses only the
- * first half of it, so stalled readers leave room for the others. Thread-safe.
+ * first half of it, so stalled readers leave room for the others. Beyond the budget, a reader holds
+ * one roll-up if it replaced blobs that the reader had listed. Thread-safe.
  */
 final class WindowReader {
   /** More fetches would only delay the first one, which the consumer waits for. */
@@ -44,18 +43,16 @@ final class WindowReader {
   private static final int MAX_PREFETCH_BYTES = 64 << 20;
   private static final int MAX_SHARED_BLOB_BYTES = 1 << 20;
 
-  private final GateClient gate;
-  private final BlobClient blobClient;
-  private final PublicationReader publicationReader;
+  private final Storage storage;
   private final CapacityLimit memory;
 
   /** Lets all the subscribers of a stream share one read of each new window. */
-  private final AsyncCache<Publication, byte[]> recentBlobs =
+  private final AsyncCache<Publication, List<byte[]>> recentBlobs =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .expireAfterWrite(Duration.ofSeconds(2))
           .maximumWeight(MAX_PREFETCH_BYTES)
-          .weigher((Publication _, byte[] blob) -> blob.length)
+          .weigher((Publication publication, List<byte[]> _) -> publication.blob().byteCount())
           .buildAsync();
 
   /** Receives a window, which it decodes from {@code blob} as far as it needs. */
@@ -63,18 +60,40 @@ final class WindowReader {
     void acceptWindow(ResultBlob blob, long window) throws IOException;
   }
 
-  /** One large blob or several small ones. {@code blobs} is empty if a roll-up has retired one. */
-  private record Fetch(
-      ContentHash flowId, List<Publication> publications, Future<List<byte[]>> blobs) {
+  /** The gate's publications and the stores' blobs. */
+  interface Storage {
+    Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows);
+
+    List<byte[]> readBlobs(List<BlobRef> blobs);
+  }
+
+  private record ClusterStorage(ClusterClients cluster) implements Storage {
+    @Override
+    public Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows) {
+      return cluster.gate().streamPublications(flowId, windows);
+    }
+
+    @Override
+    public List<byte[]> readBlobs(List<BlobRef> blobs) {
+      return blobs.size() == 1
+          ? List.of(cluster.blobs().read(blobs.getFirst()))
+          : cluster.blobs().readAll(blobs);
+    }
+  }
+
+  /** One large blob or several small ones. {@code blobs} is empty if any is missing. */
+  private record Fetch(List<Publication> publications, Future<List<byte[]>> blobs) {
     int getByteCount() {
       return countBytes(publications);
     }
   }
 
   WindowReader(ClusterClients cluster) {
-    gate = cluster.gate();
-    blobClient = cluster.blobs();
-    publicationReader = new PublicationReader(gate, blobClient);
+    this(new ClusterStorage(cluster));
+  }
+
+  WindowReader(Storage storage) {
+    this.storage = storage;
     memory =
         new CapacityLimit(
             "result downloads",
@@ -85,85 +104,122 @@ final class WindowReader {
   /** Lists the publications of the source's windows that end in (from, to]. */
   Stream<Publication> streamPublications(
       ResultSource source, @Nullable Instant from, @Nullable Instant to) {
-    return gate.streamPublications(source.run().flowId(), source.selectReadableWindows(from, to));
+    return storage.streamPublications(source.getFlowId(), source.selectReadableWindows(from, to));
   }
 
-  Provenance readProvenance(Publication publication) {
-    return publicationReader.readProvenance(publication).getFirst();
-  }
-
-  void readWindows(ResultSource source, Stream<Publication> publications, WindowConsumer consumer)
+  void readWindows(ContentHash flowId, Stream<Publication> publications, WindowConsumer consumer)
       throws IOException {
-    var fetches = new ArrayDeque<Fetch>();
     Iterator<List<Publication>> pages =
         publications.gather(Gatherers.windowFixed(MAX_FETCH_BLOB_COUNT)).iterator();
-    try {
+    try (var queue = new FetchQueue(flowId, consumer)) {
       while (pages.hasNext()) {
         for (List<Publication> batch :
             BlobBatches.splitBlobs(pages.next(), publication -> publication.blob().byteCount())) {
-          reserveMemory(countBytes(batch), fetches, consumer);
-          // The consumer waits for the first fetch anyway, and a live window has no other.
-          Executor executor =
-              fetches.isEmpty() && isShared(batch) ? Runnable::run : Thread::startVirtualThread;
-          fetches.add(startFetch(source.run().flowId(), batch, executor));
+          queue.addFetch(batch);
         }
       }
+      queue.consumeAllFetches();
+    }
+  }
+
+  /** The fetches of one reader, which hold their share of the budget. Not thread-safe. */
+  private final class FetchQueue implements AutoCloseable {
+    private final ContentHash flowId;
+    private final WindowConsumer consumer;
+    private final Deque<Fetch> fetches = new ArrayDeque<>();
+
+    /** One roll-up replaces many blobs, and is read only once. */
+    private Map.@Nullable Entry<BlobId, ResultBlob> lastReplacement;
+
+    FetchQueue(ContentHash flowId, WindowConsumer consumer) {
+      this.flowId = flowId;
+      this.consumer = consumer;
+    }
+
+    void addFetch(List<Publication> batch) throws IOException {
+      reserveMemory(countBytes(batch));
+      // The consumer waits for the first fetch anyway, and a live window has no other.
+      Executor executor =
+          fetches.isEmpty() && isShared(batch) ? Runnable::run : Thread::startVirtualThread;
+      fetches.add(new Fetch(batch, fetchBlobs(batch, executor)));
+    }
+
+    void consumeAllFetches() throws IOException {
       while (!fetches.isEmpty()) {
-        consumeFirstFetch(fetches, consumer);
+        consumeFirstFetch();
       }
-    } finally {
+    }
+
+    @Override
+    public void close() {
       fetches.forEach(fetch -> memory.releaseCapacity(fetch.getByteCount()));
     }
-  }
 
-  /** Waits for memory only while it holds none, so readers cannot deadlock. */
-  private void reserveMemory(int byteCount, Deque<Fetch> fetches, WindowConsumer consumer)
-      throws IOException {
-    while (!fetches.isEmpty()) {
-      if (fetches.size() < MAX_PREFETCH_COUNT
-          && fetches.stream().mapToInt(Fetch::getByteCount).sum() < MAX_PREFETCH_BYTES
-          && memory.tryAcquireSpareCapacity(byteCount)) {
-        return;
+    /** Waits for memory only while it holds none, so readers cannot deadlock. */
+    private void reserveMemory(int byteCount) throws IOException {
+      while (!fetches.isEmpty()) {
+        if (fetches.size() < MAX_PREFETCH_COUNT
+            && fetches.stream().mapToInt(Fetch::getByteCount).sum() < MAX_PREFETCH_BYTES
+            && memory.tryAcquireSpareCapacity(byteCount)) {
+          return;
+        }
+        consumeFirstFetch();
       }
-      consumeFirstFetch(fetches, consumer);
+      memory.acquireCapacity(byteCount);
     }
-    memory.acquireCapacity(byteCount);
-  }
 
-  private void consumeFirstFetch(Deque<Fetch> fetches, WindowConsumer consumer) throws IOException {
-    Fetch fetch = fetches.getFirst();
-    Iterator<byte[]> blobs = Futures.await(fetch.blobs()).iterator();
-    for (Publication publication : fetch.publications()) {
-      ResultBlob blob =
-          ResultBlob.open(
-              blobs.hasNext()
-                  ? blobs.next()
-                  : publicationReader.readResultBlob(fetch.flowId(), publication));
-      WindowRange windows = publication.windows();
+    private void consumeFirstFetch() throws IOException {
+      Fetch fetch = fetches.getFirst();
+      Iterator<byte[]> blobs = Futures.await(fetch.blobs()).iterator();
+      for (Publication publication : fetch.publications()) {
+        if (blobs.hasNext()) {
+          consumeWindows(ResultBlob.open(blobs.next()), publication.windows());
+        } else {
+          consumeCurrentBlobs(publication.windows());
+        }
+      }
+      memory.releaseCapacity(fetches.removeFirst().getByteCount());
+    }
+
+    /** Lists {@code windows} again, because a roll-up may have retired their blob. */
+    private void consumeCurrentBlobs(WindowRange windows) throws IOException {
+      for (Publication current : storage.streamPublications(flowId, windows).toList()) {
+        BlobId blobId = current.blob().blobId();
+        if (lastReplacement == null || !lastReplacement.getKey().equals(blobId)) {
+          lastReplacement =
+              Map.entry(blobId, ResultBlob.open(readBlobs(List.of(current)).getFirst()));
+        }
+        consumeWindows(lastReplacement.getValue(), current.windows());
+      }
+    }
+
+    private void consumeWindows(ResultBlob blob, WindowRange windows) throws IOException {
       for (long window = windows.start(); window < windows.end(); window++) {
         consumer.acceptWindow(blob, window);
       }
     }
-    memory.releaseCapacity(fetches.removeFirst().getByteCount());
   }
 
-  private Fetch startFetch(ContentHash flowId, List<Publication> publications, Executor executor) {
-    if (publications.size() > 1) {
-      return new Fetch(
-          flowId,
-          publications,
-          CompletableFuture.supplyAsync(() -> readBlobs(publications), executor));
+  private Future<List<byte[]>> fetchBlobs(List<Publication> publications, Executor executor) {
+    var blobs = new CompletableFuture<List<byte[]>>();
+    CompletableFuture<List<byte[]>> sharedBlobs =
+        isShared(publications)
+            ? recentBlobs.asMap().putIfAbsent(publications.getFirst(), blobs)
+            : null;
+    return sharedBlobs != null
+        ? sharedBlobs
+        : blobs.completeAsync(() -> readBlobsIfPresent(publications), executor);
+  }
+
+  private List<byte[]> readBlobsIfPresent(List<Publication> publications) {
+    try {
+      return readBlobs(publications);
+    } catch (FencelineException e) {
+      if (e.getErrorCode().isMissingBlob()) {
+        return List.of();
+      }
+      throw e;
     }
-    Publication publication = publications.getFirst();
-    var newBlob = new CompletableFuture<byte[]>();
-    CompletableFuture<byte[]> blob =
-        isShared(publications) ? recentBlobs.asMap().putIfAbsent(publication, newBlob) : null;
-    if (blob == null) {
-      blob =
-          newBlob.completeAsync(
-              () -> publicationReader.readResultBlob(flowId, publication), executor);
-    }
-    return new Fetch(flowId, publications, blob.thenApply(List::of));
   }
 
   private static boolean isShared(List<Publication> publications) {
@@ -173,14 +229,7 @@ final class WindowReader {
   }
 
   private List<byte[]> readBlobs(List<Publication> publications) {
-    try {
-      return blobClient.readAll(publications.stream().map(Publication::blob).toList());
-    } catch (FencelineException e) {
-      if (e.getErrorCode().isMissingBlob()) {
-        return List.of();
-      }
-      throw e;
-    }
+    return storage.readBlobs(publications.stream().map(Publication::blob).toList());
   }
 
   private static int countBytes(List<Publication> publications) {

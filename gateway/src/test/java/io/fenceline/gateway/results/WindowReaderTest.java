@@ -1,0 +1,133 @@
+package io.fenceline.gateway.results;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.result.ResultBlobWriter;
+import io.fenceline.core.result.ResultKeys;
+import io.fenceline.core.result.WindowResult;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.WindowRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Downloads a live run's publications, each one window whose value is its index. */
+class WindowReaderTest {
+  private static final int WINDOW_COUNT = 961;
+
+  private final MemoryStorage storage = new MemoryStorage();
+
+  private static final class MemoryStorage implements WindowReader.Storage {
+    final List<BlobRef> servedBlobs = new ArrayList<>();
+    private final TreeMap<Long, Publication> publications = new TreeMap<>();
+    private final Map<BlobRef, byte[]> contents = new HashMap<>();
+
+    /** Publishes one blob, and deletes the blobs that it replaces. */
+    synchronized BlobRef publishWindows(long start, long end) {
+      var writer = new ResultBlobWriter();
+      for (long window = start; window < end; window++) {
+        writer.append(
+            new WindowResult(
+                window,
+                window,
+                window,
+                List.of("x"),
+                ResultKeys.of(List.of("A")),
+                new double[][] {{(double) window}}));
+      }
+      byte[] content = writer.finish();
+      var blob =
+          new BlobRef(
+              new BlobId(GroupId.ofGateShard(0), "task", start, end),
+              ContentHash.of(content),
+              content.length,
+              List.of());
+      deleteBlobs(start, end);
+      publications.subMap(start, end).clear();
+      publications.put(start, new Publication(new WindowRange(start, end), blob, null, null));
+      contents.put(blob, content);
+      return blob;
+    }
+
+    synchronized void deleteBlobs(long start, long end) {
+      publications.subMap(start, end).values().forEach(each -> contents.remove(each.blob()));
+    }
+
+    @Override
+    public synchronized Stream<Publication> streamPublications(
+        ContentHash flowId, WindowRange windows) {
+      return List.copyOf(publications.values()).stream()
+          .map(each -> each.clipTo(windows))
+          .filter(each -> !each.windows().isEmpty());
+    }
+
+    @Override
+    public synchronized List<byte[]> readBlobs(List<BlobRef> blobs) {
+      if (!contents.keySet().containsAll(blobs)) {
+        throw new FencelineException(ErrorCode.BLOB_NOT_FOUND, "No store has the blob");
+      }
+      servedBlobs.addAll(blobs);
+      return blobs.stream().map(contents::get).toList();
+    }
+  }
+
+  @BeforeEach
+  void publishLiveWindows() {
+    LongStream.range(0, WINDOW_COUNT).forEach(window -> storage.publishWindows(window, window + 1));
+  }
+
+  private List<Long> downloadValues(LongConsumer windowListener) throws IOException {
+    var values = new ArrayList<Long>();
+    new WindowReader(storage)
+        .readWindows(
+            ContentHash.ZERO,
+            storage.streamPublications(ContentHash.ZERO, WindowRange.ALL),
+            (blob, window) -> {
+              values.add((long) blob.readWindow(window).columns()[0][0]);
+              windowListener.accept(window);
+            });
+    return values;
+  }
+
+  /** The last window is alone in its fetch; the other ranges end inside a batch of blobs. */
+  @ParameterizedTest
+  @CsvSource({"0, 600", "500, 900", "0, 961"})
+  void readsARollUpOnceWhenItRetiresBlobsDuringADownload(long start, long end) throws IOException {
+    var rollUps = new ArrayList<BlobRef>();
+
+    List<Long> values =
+        downloadValues(window -> {
+          if (window == 10) {
+            rollUps.add(storage.publishWindows(start, end));
+          }
+        });
+
+    assertThat(values).isEqualTo(LongStream.range(0, WINDOW_COUNT).boxed().toList());
+    assertThat(storage.servedBlobs).containsOnlyOnce(rollUps.getFirst());
+  }
+
+  @Test
+  void failsAtABlobThatNoRollUpReplaced() {
+    storage.deleteBlobs(700, 701);
+
+    assertThatThrownBy(() -> downloadValues(window -> assertThat(window).isLessThan(700)))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.BLOB_NOT_FOUND);
+  }
+}
