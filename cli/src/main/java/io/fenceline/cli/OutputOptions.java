@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -44,9 +45,9 @@ public final class OutputOptions {
   public void saveDownload(InputStream download, Terminal terminal) throws IOException {
     try (download) {
       if (outputFile == null || isSpecialFile(outputFile)) {
-        writeIncrementally(terminal, output -> copyBytes(download, output));
+        writeIncrementally(terminal, download::transferTo);
       } else {
-        replaceFile(download, outputFile);
+        replaceFile(download, Files.exists(outputFile) ? outputFile.toRealPath() : outputFile);
       }
     }
   }
@@ -62,8 +63,11 @@ public final class OutputOptions {
     }
   }
 
+  /** A name such as /dev/stdout can link to a regular file, which the shell holds open. */
   private static boolean isSpecialFile(Path file) {
-    return Files.isSymbolicLink(file) || (Files.exists(file) && !Files.isRegularFile(file));
+    boolean isDescriptor = file.startsWith("/dev") || file.startsWith("/proc");
+    return (isDescriptor && Files.isSymbolicLink(file))
+        || (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file));
   }
 
   private static void replaceFile(InputStream download, Path file) throws IOException {
@@ -75,18 +79,14 @@ public final class OutputOptions {
     try {
       try (OutputStream output =
           Files.newOutputStream(partialFile, StandardOpenOption.CREATE_NEW)) {
-        copyBytes(download, output);
+        if (Files.exists(file)) {
+          Files.setPosixFilePermissions(partialFile, Files.getPosixFilePermissions(file));
+        }
+        download.transferTo(output);
       }
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(partialFile);
-    }
-  }
-
-  private static void copyBytes(InputStream input, OutputStream output) throws IOException {
-    byte[] buffer = new byte[256 << 10];
-    for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
-      output.write(buffer, 0, count);
     }
   }
 }

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -41,5 +42,24 @@ class OutputOptionsTest {
 
     assertThat(file).hasContent("old");
     assertThat(directory.toFile().list()).containsExactly("results.csv");
+  }
+
+  @Test
+  void replacesTheTargetOfALinkAndKeepsItsPermissions() throws IOException {
+    Path file = Files.writeString(directory.resolve("results.csv"), "old");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    Path link = Files.createSymbolicLink(directory.resolve("latest.csv"), file);
+    OutputOptions options = parseOptions("-o", link.toString());
+    InputStream brokenStream = InputStream.nullInputStream();
+    brokenStream.close();
+
+    assertThatThrownBy(() -> options.saveDownload(brokenStream, null))
+        .isInstanceOf(IOException.class);
+    assertThat(file).hasContent("old");
+    options.saveDownload(new ByteArrayInputStream(new byte[] {'x'}), null);
+
+    assertThat(link).isSymbolicLink().hasContent("x");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
   }
 }

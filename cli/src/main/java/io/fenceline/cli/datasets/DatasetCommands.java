@@ -79,7 +79,10 @@ public final class DatasetCommands {
 
   @Command(description = "Write every version in append order, so that import reads it back.")
   public static final class Export extends DatasetCommand {
-    @Option(names = "--snapshot", paramLabel = "ID", description = "Default: the newest snapshot.")
+    @Option(
+        names = "--snapshot",
+        paramLabel = "ID",
+        description = "Default: the newest snapshot that holds the dataset.")
     private @Nullable ContentHash snapshotId;
 
     @Mixin private OutputOptions output;

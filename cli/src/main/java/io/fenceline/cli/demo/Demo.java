@@ -151,9 +151,8 @@ final class Demo {
   }
 
   private Run runFlow(String flow, Run.Mode mode, Instant from, Instant to) {
-    return client
-        .runFlow(createRequest(flow, from).setTo(to).setMode(mode).setRecompute(true).build())
-        .checkNotFailed();
+    return client.runFlow(
+        createRequest(flow, from).setTo(to).setMode(mode).setRecompute(true).build());
   }
 
   private RunRequest.Builder createRequest(String flow, Instant from) {

@@ -112,7 +112,7 @@ public final class KafkaCommands {
             status.skippedRecordCount(),
             status.error());
       }
-      printLine(json.formatOutput(list, table));
+      printLine(json.formatOutput(list.sources(), table));
     }
   }
 }

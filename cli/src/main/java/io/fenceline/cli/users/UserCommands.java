@@ -9,7 +9,10 @@ import io.fenceline.client.users.Quota;
 import io.fenceline.client.users.UserApi;
 import io.fenceline.client.users.UserApi.User;
 import io.fenceline.client.users.UserRole;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,12 +92,26 @@ public final class UserCommands {
         description = "Write a private client.json for the user instead of printing the token.")
     private @Nullable Path outputFile;
 
-    final void saveCredential(UserApi.Credential credential) throws IOException {
+    abstract UserApi.Credential requestCredential();
+
+    @Override
+    protected final void execute() throws IOException {
       if (outputFile == null) {
-        printLine(credential.token());
-      } else {
-        readConfig().withToken(credential.token()).write(outputFile);
-        printStatus("Wrote the configuration of user %s to %s".formatted(name, outputFile));
+        printLine(requestCredential().token());
+        return;
+      }
+      // A token is issued only once, and revokes its predecessor, so the write must not fail.
+      checkWritable(outputFile);
+      readConfig().withToken(requestCredential().token()).write(outputFile);
+      printStatus("Wrote the configuration of user %s to %s".formatted(name, outputFile));
+    }
+
+    private static void checkWritable(Path file) {
+      Path directory = file.toAbsolutePath().resolveSibling(".");
+      if (Files.isDirectory(file) || !Files.isWritable(directory)) {
+        throw new FencelineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "--output %s must name a file in a writable directory".formatted(file));
       }
     }
   }
@@ -104,23 +121,21 @@ public final class UserCommands {
     @Mixin private UserOptions options;
 
     @Override
-    protected void execute() throws IOException {
-      saveCredential(
-          callEndpoint(
-              UserApi.ADD_USER,
-              new UserApi.AddUserRequest(
-                  name, options.roles, options.getQuota(), IdempotencyKeys.generateKey())));
+    UserApi.Credential requestCredential() {
+      return callEndpoint(
+          UserApi.ADD_USER,
+          new UserApi.AddUserRequest(
+              name, options.roles, options.getQuota(), IdempotencyKeys.generateKey()));
     }
   }
 
   @Command(description = "Issue a new token for a user, and revoke the old one.")
   public static final class ReplaceToken extends TokenCommand {
     @Override
-    protected void execute() throws IOException {
-      saveCredential(
-          callEndpoint(
-              UserApi.REPLACE_TOKEN,
-              new UserApi.ReplaceTokenRequest(name, IdempotencyKeys.generateKey())));
+    UserApi.Credential requestCredential() {
+      return callEndpoint(
+          UserApi.REPLACE_TOKEN,
+          new UserApi.ReplaceTokenRequest(name, IdempotencyKeys.generateKey()));
     }
   }
 
