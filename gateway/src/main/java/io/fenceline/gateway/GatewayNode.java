@@ -43,10 +43,7 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(new NodeRoutes(context));
     addAnalystRoutes(cluster);
 
-    // Data input
     routeGroups.add(new IngestRoutes(context));
-
-    // Administration
 
     var router = new Router();
     routeGroups.forEach(group -> group.registerRoutes(router));

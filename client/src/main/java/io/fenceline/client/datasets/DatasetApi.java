@@ -20,7 +20,7 @@ public final class DatasetApi {
 
   public record DatasetList(List<Dataset> datasets) {}
 
-  /** Selects the versions in a snapshot, by default the newest. */
+  /** Selects the versions in a snapshot, by default the newest that holds the dataset. */
   public record ExportRequest(
       String dataset, @Nullable ContentHash snapshotId, @Nullable TableFormat format) {}
 

@@ -8,9 +8,9 @@ public enum Permission {
   AUTHENTICATED,
   /** Read datasets, runs, results and the cluster's status. */
   READ,
-  /** Submit runs, start streams, upload models, and control one's own runs. */
+  /** Submit runs, start streams, and control one's own runs. */
   RUN,
-  /** Import history, seal snapshots and add calendars. */
+  /** Import history, seal snapshots, and add calendars and models. */
   IMPORT,
   /** Open datasets and append to them live. */
   FEED,

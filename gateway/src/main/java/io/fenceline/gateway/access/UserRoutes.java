@@ -88,7 +88,7 @@ public final class UserRoutes implements RouteGroup {
     String name = request.name();
     checkName(name);
     checkArgument(!request.roles().isEmpty(), "A user needs at least one role");
-    Credential credential = issueToken(name, request.idempotencyKey());
+    Credential credential = issueToken("first", name, request.idempotencyKey());
     var account =
         new UserAccount(
             name,
@@ -121,7 +121,7 @@ public final class UserRoutes implements RouteGroup {
   private Credential replaceToken(HttpCall call, UserApi.ReplaceTokenRequest request) {
     RegistryEntry entry = getEntry(request.name());
     UserAccount current = decodeAccount(entry);
-    Credential credential = issueToken(current.name(), request.idempotencyKey());
+    Credential credential = issueToken("replacement", current.name(), request.idempotencyKey());
     saveAccount(
         call,
         new UserAccount(
@@ -139,10 +139,12 @@ public final class UserRoutes implements RouteGroup {
 
   /**
    * Derives the token from the key, so that a repeat after a lost response returns the same one.
+   * {@code purpose} makes a replacement differ from the first token even under one key.
    */
-  private Credential issueToken(String name, @Nullable String idempotencyKey) {
+  private Credential issueToken(String purpose, String name, @Nullable String idempotencyKey) {
     String message =
-        String.join("\n", "user token", name, IdempotencyKeys.getOrGenerate(idempotencyKey));
+        String.join(
+            "\n", "user token", purpose, name, IdempotencyKeys.getOrGenerate(idempotencyKey));
     return new Credential(name, secret.signMessage(message).toString());
   }
 

@@ -50,11 +50,6 @@ public final class DatasetRoutes implements RouteGroup {
         (_, request) -> listSnapshots(Arguments.resolveLimit(request.limit())));
   }
 
-  /** Returns the dataset as {@code snapshot} sealed it, or refuses a name that it lacks. */
-  public static DatasetInfo getSealedDataset(Snapshot snapshot, String name) {
-    return snapshot.findDataset(name).orElseThrow(() -> new UnsealedInputException(snapshot, name));
-  }
-
   private Snapshot sealSnapshot(SnapshotApi.SealRequest request) {
     Long frontier = request.frontier() == null ? null : Times.toNanos(request.frontier());
     return catalog.call(new CatalogCommand.SealSnapshot(request.datasets(), frontier));

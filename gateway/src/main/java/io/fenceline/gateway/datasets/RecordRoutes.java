@@ -39,8 +39,7 @@ public final class RecordRoutes implements RouteGroup {
 
   private void exportDataset(HttpCall call, DatasetApi.ExportRequest request) throws IOException {
     DatasetInfo dataset =
-        DatasetRoutes.getSealedDataset(
-            catalog.call(new CatalogQuery.GetSnapshot(request.snapshotId())), request.dataset());
+        Snapshots.getSealedDataset(catalog, request.snapshotId(), request.dataset());
     RecordTables.sendTable(
         call,
         request.format(),

@@ -8,7 +8,6 @@ import io.fenceline.client.extensions.ExtensionApi.ModelVersion;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
-import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.model.TreeModel;
@@ -46,9 +45,9 @@ public final class ModelRoutes implements RouteGroup {
     Arguments.checkArgument(
         (knownTime == null) == request.live(),
         "Pass either --known-time, with the time from which the version existed, or --live");
-    Schema schema = context.getSchema(name);
     Arguments.checkArgument(
-        schema.columns().isEmpty() || schema.equals(ModelDataset.SCHEMA),
+        context.findDataset(name).stream()
+            .allMatch(dataset -> dataset.schema().equals(ModelDataset.SCHEMA)),
         "Dataset '%s' exists and is not a model".formatted(name));
     TreeModel model = TreeModel.parseFile(new String(file, UTF_8));
     if (knownTime == null) {

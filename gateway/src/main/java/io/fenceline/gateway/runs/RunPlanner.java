@@ -14,6 +14,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.gateway.datasets.Snapshots;
 import io.fenceline.gateway.datasets.UnsealedInputException;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.FlowBinder;
@@ -33,14 +34,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and compiles requests into what the gate runs. It starts nothing. Thread-safe. */
 final class RunPlanner {
   private static final long MAX_SWEEP_DEFINITION_BYTES = 64 << 20;
-  private static final int SEARCHED_SNAPSHOT_COUNT = 1_000;
 
   private final ClusterClients cluster;
   private final FlowBinder binder;
@@ -69,21 +68,9 @@ final class RunPlanner {
           throw e;
         }
         requiredNames.add(e.getDatasetName());
-        snapshot = getNewestSnapshotWith(requiredNames);
+        snapshot = Snapshots.getNewestWith(cluster.catalog(), requiredNames);
       }
     }
-  }
-
-  private Snapshot getNewestSnapshotWith(Set<String> datasetNames) {
-    return cluster.catalog().call(new CatalogQuery.ListSnapshots(SEARCHED_SNAPSHOT_COUNT)).stream()
-        .filter(snapshot ->
-            datasetNames.stream().allMatch(name -> snapshot.findDataset(name).isPresent()))
-        .findFirst()
-        .orElseThrow(() ->
-            new FencelineException(
-                ErrorCode.NOT_FOUND,
-                "No recent snapshot holds the datasets %s; seal the flow's inputs together with 'fenceline snapshot seal'"
-                    .formatted(datasetNames)));
   }
 
   private List<RunSpec> planOnSnapshot(
@@ -201,7 +188,7 @@ final class RunPlanner {
               .equals(binding.datasetId())) {
             throw new FencelineException(
                 ErrorCode.INVALID_STATE,
-                "A backfill has replaced the generation of dataset '%s' that the live run read"
+                "A backfill or restore has replaced the generation of dataset '%s' that the live run read"
                     .formatted(name));
           }
         });

@@ -194,6 +194,10 @@ class AccessControlIT {
   @Test
   void keepsTokensOutOfLogsAndReadableFiles() throws IOException {
     Path grace = addUser("grace", "reader");
+    assertFailure(
+        cluster.runCli("user", "token", "grace", "--output", grace.resolveSibling("absent/a.json")),
+        2,
+        "writable directory");
     runCliAs(grace, "runs", "list").requireOutput();
 
     assertFailure(cluster.runCli("user", "add", "grace", "--role", "admin"), 2, "ALREADY_EXISTS");

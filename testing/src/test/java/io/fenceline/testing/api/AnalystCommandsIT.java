@@ -165,6 +165,7 @@ class AnalystCommandsIT {
     assertThat(
             cluster.runCli("run", flowFile, "--json").requireJson().get("snapshot_id").asString())
         .isEqualTo(snapshotId);
+    assertThat(cluster.runCli("dataset", "export", "ticks").requireOutput().lines()).hasSize(6);
   }
 
   @Test
@@ -218,6 +219,21 @@ class AnalystCommandsIT {
     assertThat(readHashes("scaled@2")).isEqualTo(readHashes(runIds.get(1)));
     assertThat(readHashes("admin:scaled@latest")).isEqualTo(readHashes(runIds.get(3)));
     assertFailure(cluster.runCli("results", "get", "scaled@5"), 2, "has no version 5");
+  }
+
+  @Test
+  void followsAllBatchRunsOfAFlowVersionButNeverAcrossAGap() {
+    Path file = cluster.writeFile("parts.flow", ApiCluster.FLOW.replace("total", "part"));
+    runOnSnapshot(file, "--from", "2024-01-02T00:01:00Z", "--to", "2024-01-02T00:02:00Z")
+        .requireOutput();
+    runOnSnapshot(file, "--from", "2024-01-02T00:03:00Z").requireOutput();
+    assertFailure(
+        cluster.runCli("results", "hashes", "parts@1", "--follow"), 1, "No run has published");
+
+    String wholeRunId = runOnSnapshot(file).requireOutput();
+
+    assertThat(cluster.runCli("results", "hashes", "parts@1", "--follow").requireOutput())
+        .isEqualTo(readHashes(wholeRunId));
   }
 
   @Test
