@@ -43,13 +43,16 @@ public final class MappedCopy {
    */
   public void verifyContent() {
     long faultCount = majorFaultCounter.getAsLong();
-    if (faultCount != verifiedFaultCount) {
-      if (computeChecksum(memory.asByteBuffer()) != checksum) {
-        isDamaged = true;
-      }
+    if (faultCount != verifiedFaultCount || isDamaged) {
+      verifyChecksum();
       verifiedFaultCount = faultCount;
     }
-    if (isDamaged) {
+  }
+
+  /** As {@link #verifyContent}, but always computes the checksum. */
+  public void verifyChecksum() {
+    if (isDamaged || computeChecksum(memory.asByteBuffer()) != checksum) {
+      isDamaged = true;
       throw new FencelineException(
           ErrorCode.BLOB_UNAVAILABLE,
           "The node's disk has damaged a temporary copy of %d bytes".formatted(memory.byteSize()));

@@ -6,16 +6,14 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
-import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
-import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.history.RepeatResolver.Policy;
-import io.fenceline.ingest.sort.EventTimePartitioner;
 import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
+import io.fenceline.ingest.sort.Workspace;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
@@ -24,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class ImportAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportAttempt.class);
   private static final int MAX_COMMIT_COUNT = 100;
+  private static final int SEGMENT_ROW_COUNT = 1 << 20;
 
   private final IngestContext context;
   private final ImportRequest request;
@@ -90,7 +88,8 @@ final class ImportAttempt {
     try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
       Policy policy = Policy.select(rules, sources.hasRecordIds());
       var repeats =
-          new RepeatResolver(policy, storedSegments, context::loadSegment, sources::locateRow);
+          new RepeatResolver(
+              policy, new StoredRecords(storedSegments, context::loadSegment), sources::locateRow);
       long rowCount = stageRows(sources, repeats, session);
       uploadSpace.verifyBlocks();
       if (rowCount > 0 && policy == Policy.ACCEPT_AS_REVISION) {
@@ -138,27 +137,14 @@ final class ImportAttempt {
   }
 
   private long stageRows(ImportSources sources, RepeatResolver repeats, StagingSession session) {
-    try (ScratchSpace runSpace = context.workspace().createScratchSpace();
-        TaskGroup tasks = context.workspace().createTaskGroup()) {
-      var partitioner = new EventTimePartitioner(sources.getSchema(), runSpace);
+    Workspace workspace = context.workspace();
+    try (var sorter =
+        new ImportSorter(sources, workspace.createScratchSpace(), workspace.createTaskGroup())) {
       long startNanos = System.nanoTime();
-      long rowCount = sources.readRows(tasks, partitioner::addBatch);
+      long rowCount = sorter.readRows();
       confirmNewFiles();
       long readNanos = System.nanoTime();
-      for (Supplier<RecordBatch> partition :
-          partitioner.listPartitions(
-              EventTimePartitioner.DEFAULT_PARTITION_ROW_COUNT, repeats.acceptsAllRows())) {
-        tasks.submitTask(() -> {
-          RecordBatch batch = partition.get();
-          repeats.resolveRepeats(batch);
-          List<EncodedSegment> segments = new ArrayList<>();
-          StagingSession.encodeSegments(batch, segments::add);
-          partitioner.releaseBatch(batch);
-          segments.forEach(session::stageSegment);
-        });
-      }
-      tasks.awaitTasks();
-      runSpace.verifyBlocks();
+      sorter.writeSegments(repeats, SEGMENT_ROW_COUNT, session::stageSegment);
       LOGGER.info(
           "Import into {} read {} rows in {} ms and staged them in {} ms",
           request.dataset(),

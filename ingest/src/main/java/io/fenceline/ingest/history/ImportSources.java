@@ -76,18 +76,15 @@ final class ImportSources {
   /** Converts every row, passing batches to {@code consumer} in parallel. Returns the row count. */
   long readRows(TaskGroup tasks, Consumer<RecordBatch> consumer) {
     long rowCount = 0;
-    for (Source source : sources) {
-      long firstOrdinal = rowCount;
-      sourcesByFirstOrdinal.put(firstOrdinal, source);
-      OptionalInt sampledCount = source.sample().rowCount();
-      if (sampledCount.isPresent()) {
-        tasks.submitTask(() -> convertFile(source, firstOrdinal, Runnable::run, consumer));
-        rowCount += sampledCount.getAsInt();
-      } else {
-        rowCount += convertFile(source, firstOrdinal, tasks::submitTask, consumer);
+    try {
+      for (Source source : sources) {
+        sourcesByFirstOrdinal.put(rowCount, source);
+        rowCount += submitFile(source, rowCount, tasks, consumer);
       }
+    } finally {
+      // A task's failure concerns an earlier row than a failure of this thread.
+      tasks.awaitTasks();
     }
-    tasks.awaitTasks();
     return rowCount;
   }
 
@@ -105,6 +102,17 @@ final class ImportSources {
           return location.isEmpty();
         });
     return location.toString();
+  }
+
+  /** Returns the file's row count. A file of one chunk is also read by its task. */
+  private long submitFile(
+      Source source, long firstOrdinal, TaskGroup tasks, Consumer<RecordBatch> consumer) {
+    OptionalInt rowCount = source.sample().rowCount();
+    if (rowCount.isEmpty()) {
+      return convertFile(source, firstOrdinal, tasks::submitTask, consumer);
+    }
+    tasks.submitTask(() -> convertFile(source, firstOrdinal, Runnable::run, consumer));
+    return rowCount.getAsInt();
   }
 
   /**

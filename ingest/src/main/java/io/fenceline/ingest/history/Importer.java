@@ -7,7 +7,6 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.sort.ScratchSpace;
-import io.fenceline.ingest.sort.TaskGroup;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -39,8 +38,7 @@ public final class Importer {
 
   public ImportResult importFiles(ImportRequest request, InputStream body) throws IOException {
     try (ScratchSpace uploadSpace = context.workspace().createScratchSpace();
-        TaskGroup tasks = context.workspace().createTaskGroup();
-        var receiver = new UploadReceiver(body, uploadSpace, tasks)) {
+        var receiver = new UploadReceiver(body, uploadSpace)) {
       List<Upload> uploads = receiver.receiveFiles(request);
       // Only an idle gateway decodes during an upload, so that slow clients leave permits free.
       if (importPermits.availablePermits() < MAX_CONCURRENT_IMPORT_COUNT) {
@@ -62,6 +60,8 @@ public final class Importer {
       try {
         return new ImportAttempt(context, request).importFiles(uploads, uploadSpace);
       } catch (FencelineException e) {
+        // A damaged upload is not the user's error, and only sending it again can help.
+        uploadSpace.verifyBlocks();
         boolean isFault =
             RECOVERABLE_FAULTS.contains(e.getErrorCode()) || e.getErrorCode().isMissingBlob();
         faultCount += isFault ? 1 : 0;

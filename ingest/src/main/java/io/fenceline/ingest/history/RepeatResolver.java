@@ -6,9 +6,10 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.LongRange;
-import io.fenceline.core.segment.SegmentLoader;
-import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.ingest.history.StoredRecords.Identity;
 import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,11 +44,10 @@ final class RepeatResolver {
     }
   }
 
-  /** Identifies a record among those of one key. */
-  private record Identity(long eventTime, long recordId) {}
-
-  /** The rows [fromRow, toRow) of a partition, which are all of one key, and its stored rows. */
-  private record KeyRows(int fromRow, int toRow, List<Identity> stored) {
+  /**
+   * The rows [fromRow, toRow) of a partition, all of one key, and the stored rows at their times.
+   */
+  private record KeyRows(String key, int fromRow, int toRow, List<Identity> stored) {
     Object2LongOpenHashMap<Identity> createMap() {
       return new Object2LongOpenHashMap<>(toRow - fromRow + stored.size(), Hash.FAST_LOAD_FACTOR);
     }
@@ -58,19 +58,13 @@ final class RepeatResolver {
   private static final long STORED_ORDINAL = -1;
 
   private final Policy policy;
-  private final List<SegmentRef> storedSegments;
-  private final SegmentLoader loader;
+  private final StoredRecords storedRecords;
   private final LongFunction<String> locator;
 
   /** {@code locator} names the file and line of an ordinal. */
-  RepeatResolver(
-      Policy policy,
-      List<SegmentRef> storedSegments,
-      SegmentLoader loader,
-      LongFunction<String> locator) {
+  RepeatResolver(Policy policy, StoredRecords storedRecords, LongFunction<String> locator) {
     this.policy = policy;
-    this.storedSegments = storedSegments;
-    this.loader = loader;
+    this.storedRecords = storedRecords;
     this.locator = locator;
   }
 
@@ -162,38 +156,38 @@ final class RepeatResolver {
   }
 
   private List<KeyRows> groupByKey(RecordBatch partition) {
-    Map<String, List<Identity>> storedByKey = readStoredIdentities(partition);
     List<KeyRows> groups = new ArrayList<>();
     int[] keyCodes = partition.keyCodes();
     int fromRow = 0;
     for (int row = 1; row <= partition.rowCount(); row++) {
       if (row == partition.rowCount() || keyCodes[row] != keyCodes[fromRow]) {
-        groups.add(
-            new KeyRows(
-                fromRow, row, storedByKey.getOrDefault(partition.getKey(fromRow), List.of())));
+        groups.add(new KeyRows(partition.getKey(fromRow), fromRow, row, List.of()));
         fromRow = row;
       }
     }
-    return groups;
+    StoredRecords candidates =
+        storedRecords.selectRange(LongRange.of(partition.eventTimes(), 0, partition.rowCount()));
+    return candidates.segments().isEmpty() ? groups : addStoredRows(partition, groups, candidates);
   }
 
-  private Map<String, List<Identity>> readStoredIdentities(RecordBatch partition) {
-    LongRange range = LongRange.of(partition.eventTimes(), 0, partition.rowCount());
-    Map<String, List<Identity>> identitiesByKey = new HashMap<>();
-    for (SegmentRef segment : storedSegments) {
-      if (segment.statistics().overlapsEventTimes(range.min() - 1, range.max())) {
-        RecordBatch stored = loader.load(segment).readBatch();
-        for (int row = 0; row < stored.rowCount(); row++) {
-          long eventTime = stored.eventTimes()[row];
-          if (eventTime >= range.min() && eventTime <= range.max()) {
-            identitiesByKey
-                .computeIfAbsent(stored.getKey(row), _ -> new ArrayList<>())
-                .add(new Identity(eventTime, stored.recordIds()[row]));
-          }
-        }
-      }
+  private static List<KeyRows> addStoredRows(
+      RecordBatch partition, List<KeyRows> groups, StoredRecords candidates) {
+    Map<String, LongSet> eventTimesByKey = new HashMap<>();
+    for (KeyRows rows : groups) {
+      eventTimesByKey.put(
+          rows.key(),
+          new LongOpenHashSet(
+              partition.eventTimes(), rows.fromRow(), rows.toRow() - rows.fromRow()));
     }
-    return identitiesByKey;
+    Map<String, List<Identity>> storedByKey = candidates.findIdentities(eventTimesByKey);
+    return groups.stream()
+        .map(rows ->
+            new KeyRows(
+                rows.key(),
+                rows.fromRow(),
+                rows.toRow(),
+                storedByKey.getOrDefault(rows.key(), List.of())))
+        .toList();
   }
 
   private FencelineException createError(RecordBatch partition, int row, String reason) {

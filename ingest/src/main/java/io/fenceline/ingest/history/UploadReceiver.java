@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -38,18 +39,24 @@ final class UploadReceiver implements AutoCloseable {
   private static final int MAX_FILE_COUNT = 20_000;
   private static final int MAX_ENTRY_BYTE_COUNT = 8 << 10;
 
+  /**
+   * Bounds the blocks that all uploads are storing. They cannot use the workspace's permits, which
+   * may all be held by tasks that wait for those blocks.
+   */
+  private static final Semaphore PERMITS =
+      new Semaphore(Runtime.getRuntime().availableProcessors(), true);
+
   private record Block(MemorySegment memory, ContentHash hash) {}
 
   private final InputStream body;
   private final ScratchSpace space;
-  private final TaskGroup tasks;
+  private final TaskGroup tasks = new TaskGroup(PERMITS);
   private final Queue<byte[]> freeBuffers = new ConcurrentLinkedQueue<>();
   private CompletableFuture<?> backgroundTransfer = CompletableFuture.allOf();
 
-  UploadReceiver(InputStream body, ScratchSpace space, TaskGroup tasks) {
+  UploadReceiver(InputStream body, ScratchSpace space) {
     this.body = body;
     this.space = space;
-    this.tasks = tasks;
   }
 
   /** Reads the body to its end, but a file that is sent tail first in the background. */
@@ -81,10 +88,11 @@ final class UploadReceiver implements AutoCloseable {
     return List.of(createUpload(name, byteCount, blocks));
   }
 
-  /** Waits until the body is no longer read. */
+  /** Waits until the body is no longer read, and no block is being stored. */
   @Override
   public void close() {
     backgroundTransfer.handle((_, _) -> true).join();
+    tasks.close();
   }
 
   private List<Upload> receiveBundle() throws IOException {
@@ -159,13 +167,7 @@ final class UploadReceiver implements AutoCloseable {
   }
 
   private void storeBlock(byte[] bytes, CompletableFuture<Block> block) {
-    try {
-      block.complete(new Block(space.storeBlock(bytes), ContentHash.of(bytes)));
-    } catch (RuntimeException e) {
-      // Tasks that wait for this block may hold the permit that the transfer needs to continue.
-      block.completeExceptionally(e);
-      throw e;
-    }
+    block.complete(new Block(space.storeBlock(bytes), ContentHash.of(bytes)));
   }
 
   private Upload createUpload(String name, long byteCount, List<CompletableFuture<Block>> blocks) {

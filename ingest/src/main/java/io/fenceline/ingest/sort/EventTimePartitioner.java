@@ -21,7 +21,6 @@ import java.util.stream.LongStream;
  * <p>{@link #addBatch} is thread-safe, and all its calls precede {@link #listPartitions}.
  */
 public final class EventTimePartitioner {
-  public static final int DEFAULT_PARTITION_ROW_COUNT = 1 << 20;
 
   private static final int SAMPLES_PER_PARTITION = 2048;
   private static final long PARTITION_BYTE_COUNT = 64 << 20;

@@ -71,7 +71,8 @@ public final class ScratchSpace implements AutoCloseable {
 
   /** Throws a retryable error if the disk has damaged a block. Call it after reading them. */
   public void verifyBlocks() {
-    List.copyOf(copies).parallelStream().forEach(MappedCopy::verifyContent);
+    // Appending to an evicted page reads it from the disk without a page fault.
+    List.copyOf(copies).parallelStream().forEach(MappedCopy::verifyChecksum);
   }
 
   /** Deletes in parallel, because freeing cached pages takes about 0.2 s a gigabyte. */

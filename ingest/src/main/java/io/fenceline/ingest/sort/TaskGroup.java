@@ -30,7 +30,7 @@ public final class TaskGroup implements AutoCloseable {
   /** Waits for a permit and starts {@code task}, or throws an earlier task's failure. */
   public void submitTask(Runnable task) {
     while (!tasks.isEmpty() && tasks.getFirst().isDone()) {
-      Futures.await(tasks.removeFirst());
+      awaitFirstTask();
     }
     try {
       permits.acquire();
@@ -42,8 +42,7 @@ public final class TaskGroup implements AutoCloseable {
 
   public void awaitTasks() {
     while (!tasks.isEmpty()) {
-      Futures.await(tasks.getFirst());
-      tasks.removeFirst();
+      awaitFirstTask();
     }
   }
 
@@ -51,5 +50,11 @@ public final class TaskGroup implements AutoCloseable {
   @Override
   public void close() {
     tasks.forEach(task -> task.handle((_, _) -> true).join());
+  }
+
+  /** A failed task stays first, so that every later wait reports it. */
+  private void awaitFirstTask() {
+    Futures.await(tasks.getFirst());
+    tasks.removeFirst();
   }
 }

@@ -15,24 +15,21 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.ingest.TestRows;
-import io.fenceline.ingest.sort.EventTimePartitioner;
 import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 
 /** Runs the import pipeline against a dataset in memory. */
 final class ImportFixture {
-  private final Map<SegmentRef, Segment> segments = new LinkedHashMap<>();
+  private final Map<SegmentRef, Segment> segments = new ConcurrentHashMap<>();
   private ReadOptions options;
   private String knownDelay;
   private Repeats repeats;
@@ -69,6 +66,10 @@ final class ImportFixture {
     return notes;
   }
 
+  StoredRecords getStoredRecords() {
+    return new StoredRecords(List.copyOf(segments.keySet()), segments::get);
+  }
+
   Schema getSchema() {
     return schema;
   }
@@ -89,35 +90,34 @@ final class ImportFixture {
   List<String> importFiles(List<SourceFile> files) {
     var rules =
         ImportRules.of(new ImportRequest("d", null, true, options, knownDelay, repeats, false));
-    var sources =
-        new ImportSources(files, rules, schema, frontier, new TaskGroup(new Semaphore(2)));
+    var tasks = new TaskGroup(new Semaphore(2));
+    var sources = new ImportSources(files, rules, schema, frontier, tasks);
     var resolver =
         new RepeatResolver(
             RepeatResolver.Policy.select(rules, sources.hasRecordIds()),
-            List.copyOf(segments.keySet()),
-            segments::get,
+            getStoredRecords(),
             sources::locateRow);
-    Map<Long, String> rowsByOrdinal = new TreeMap<>();
-    try (var space = new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
-        var tasks = new TaskGroup(new Semaphore(2))) {
-      var partitioner = new EventTimePartitioner(sources.getSchema(), space);
-      sources.readRows(tasks, partitioner::addBatch);
-      for (Supplier<RecordBatch> partition : partitioner.listPartitions(5_000, false)) {
-        RecordBatch batch = partition.get();
-        resolver.resolveRepeats(batch);
-        RecordBatch stored = storeSegment(SegmentWriter.write(batch)).readBatch();
-        List<String> rows = TestRows.formatRows(stored);
-        for (int row = 0; row < rows.size(); row++) {
-          rowsByOrdinal.put(stored.ordinals()[row], rows.get(row));
-        }
-      }
+    Map<Long, String> rowsByOrdinal = new ConcurrentSkipListMap<>();
+    var space = new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
+    try (var sorter = new ImportSorter(sources, space, tasks)) {
+      sorter.readRows();
+      sorter.writeSegments(
+          resolver,
+          5_000,
+          segment -> {
+            RecordBatch stored = storeSegment(segment).readBatch();
+            List<String> rows = TestRows.formatRows(stored);
+            for (int row = 0; row < rows.size(); row++) {
+              rowsByOrdinal.put(stored.ordinals()[row], rows.get(row));
+            }
+          });
     }
     schema = sources.getSchema();
     notes = sources.getNotes();
     return List.copyOf(rowsByOrdinal.values());
   }
 
-  private Segment storeSegment(EncodedSegment encoded) {
+  private synchronized Segment storeSegment(EncodedSegment encoded) {
     var blobId = new BlobId(GroupId.CATALOG, "import", 1, segments.size());
     var blob = new BlobRef(blobId, ContentHash.ZERO, 0, List.of());
     Segment segment = Segment.open(encoded.bytes(), encoded.statistics());

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Times;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +50,18 @@ class ImportRulesTest {
     assertThat(fixture.importText("symbol,event_time,known_time\nA,5,5\nB,1,5\n")).hasSize(2);
     assertThatThrownBy(() -> fixture.importText("symbol,event_time,known_time\nA,1,5\n"))
         .hasMessageContaining("repeats a row of the dataset");
+  }
+
+  @Test
+  void retainsOnlyTheStoredRowsThatAnImportCanRepeat() {
+    fixture.importText(
+        "symbol,event_time,known_time,record_id\nA,1,9,1\nA,2,9,2\nA,3,9,3\nB,1,9,4");
+
+    assertThat(
+            fixture
+                .getStoredRecords()
+                .findIdentities(Map.of("A", LongSet.of(Times.SECOND, Times.DAY))))
+        .isEqualTo(Map.of("A", List.of(new StoredRecords.Identity(Times.SECOND, 1))));
   }
 
   @Test

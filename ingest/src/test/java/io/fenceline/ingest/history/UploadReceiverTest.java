@@ -9,7 +9,6 @@ import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.ingest.sort.ScratchSpace;
-import io.fenceline.ingest.sort.TaskGroup;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,7 +18,6 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,8 +84,7 @@ class UploadReceiverTest {
   }
 
   private Upload receiveFile(InputStream body, Long tailFirstByteCount) throws IOException {
-    try (var tasks = new TaskGroup(new Semaphore(2));
-        var receiver = new UploadReceiver(body, space, tasks)) {
+    try (var receiver = new UploadReceiver(body, space)) {
       return receiver
           .receiveFiles(
               new ImportRequest("d", null, false, null, null, null, false, tailFirstByteCount))

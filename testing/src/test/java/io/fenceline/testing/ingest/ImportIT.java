@@ -1,9 +1,15 @@
 package io.fenceline.testing.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.datasets.Dataset;
+import io.fenceline.client.ingest.ImportApi.BundleEntry;
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
@@ -12,15 +18,23 @@ import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
+import io.fenceline.ingest.history.Importer;
 import io.fenceline.ingest.market.MarketDataset;
 import io.fenceline.ingest.market.MarketFiles;
 import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.ingest.sort.Workspace;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,6 +50,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportIT {
   private static final String HEADER = "symbol,event_time,known_time,price\n";
@@ -208,6 +225,38 @@ class ImportIT {
     assertThat(Recordings.exportColumn(cluster, "renewed", "symbol")).containsExactly("A");
   }
 
+  @ParameterizedTest
+  @ValueSource(chars = {'8', 'x'})
+  void storesNothingIfTheDiskChangesAnUploadedPrice(char damagedPrice, @TempDir Path directory) {
+    String text = HEADER + formatRow("A", 5, "7").repeat(200_000);
+    String bundle = Codec.toJson(new BundleEntry("t.csv", text.length())) + "\n" + text;
+    var content =
+        new ByteArrayInputStream(bundle.getBytes(UTF_8)) {
+          @Override
+          public void close() {
+            replaceLastCharacterOfRow(directory.toFile().listFiles()[0], damagedPrice);
+          }
+        };
+    // The sequence closes the content when the importer has stored the file and reads on.
+    var body = new SequenceInputStream(content, InputStream.nullInputStream());
+    var request = new ImportRequest("damaged", null, true, null, null, Repeats.REVISIONS, false);
+
+    try (var context = IngestContext.open(cluster.getContext())) {
+      var importer =
+          new Importer(
+              new IngestContext(
+                  context.node(),
+                  context.catalog(),
+                  context.blobs(),
+                  context.leaseKeeper(),
+                  new Workspace(directory)));
+
+      assertThatThrownBy(() -> importer.importFiles(request, body))
+          .hasMessageContaining("disk has damaged");
+      assertThat(context.findDataset("damaged")).isEmpty();
+    }
+  }
+
   @Test
   void widensAndAddsColumns() {
     String wider = HEADER.replace("price", "Price,size") + formatRow("A", 2, "1.5,7");
@@ -239,6 +288,17 @@ class ImportIT {
     Path file = cluster.writeFile(UUID.randomUUID() + ".csv", text);
     return cluster.runCli(
         Stream.concat(Stream.of("import", dataset, file), Stream.of(flags)).toArray());
+  }
+
+  private static void replaceLastCharacterOfRow(File scratchFile, char character) {
+    try (var file = new RandomAccessFile(scratchFile, "rw")) {
+      file.readLine();
+      file.readLine();
+      file.seek(file.getFilePointer() - 2);
+      file.write(character);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static String formatRow(String key, int day, String values) {
