@@ -1,8 +1,6 @@
 package io.fenceline.ingest.table;
 
-import dev.hardwood.internal.compression.Decompressor;
-import dev.hardwood.internal.metadata.DataPageHeaderV2;
-import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
@@ -19,30 +17,25 @@ final class ParquetPage {
   private static final int MAX_BYTE_COUNT = 512 << 20;
 
   /** What the pages of one column in one row group share. */
-  record Source(SourceFile file, ColumnSchema column, Decompressor decompressor) {}
+  record Source(SourceFile file, ColumnSchema column, CompressionCodec codec) {}
 
   private final Source source;
-  private final PageHeader header;
+  private final ParquetPageHeader header;
   private final long bodyOffset;
   private final @Nullable ParquetPage dictionary;
   private final int rowCount;
   private @Nullable ParquetValues values;
 
-  ParquetPage(Source source, PageHeader header, long bodyOffset, @Nullable ParquetPage dictionary)
+  ParquetPage(
+      Source source, ParquetPageHeader header, long bodyOffset, @Nullable ParquetPage dictionary)
       throws IOException {
     this.source = source;
     this.header = header;
     this.bodyOffset = bodyOffset;
     this.dictionary = dictionary;
-    rowCount =
-        switch (header.type()) {
-          case DATA_PAGE -> header.dataPageHeader().numValues();
-          case DATA_PAGE_V2 -> header.dataPageHeaderV2().numValues();
-          case DICTIONARY_PAGE -> header.dictionaryPageHeader().numValues();
-          case INDEX_PAGE -> 0;
-        };
-    checkByteCount(header.compressedPageSize());
-    checkByteCount(header.uncompressedPageSize());
+    rowCount = header.layout().valueCount();
+    checkByteCount(header.storedByteCount());
+    checkByteCount(header.uncompressedByteCount());
     checkByteCount((long) Long.BYTES * rowCount);
   }
 
@@ -78,12 +71,12 @@ final class ParquetPage {
   }
 
   private ByteBuffer readBody(Arena arena) throws IOException {
-    ByteBuffer body = arena.allocate(header.compressedPageSize()).asByteBuffer();
+    ByteBuffer body = arena.allocate(header.storedByteCount()).asByteBuffer();
     source.file().readFully(bodyOffset, body);
-    if (header.crc() != null) {
+    if (header.checksum() != null) {
       var checksum = new CRC32();
       checksum.update(body.duplicate());
-      if ((int) checksum.getValue() != header.crc()) {
+      if ((int) checksum.getValue() != header.checksum()) {
         throw new IOException("the page at offset %d has a wrong checksum".formatted(bodyOffset));
       }
     }
@@ -91,37 +84,45 @@ final class ParquetPage {
   }
 
   private ParquetValues decodeBody(ByteBuffer body, long[] words) throws IOException {
-    if (header.type() == PageHeader.PageType.DATA_PAGE_V2) {
-      return decodeVersion2(body, header.dataPageHeaderV2(), words);
-    }
-    ByteBuffer input = decompressBytes(body, header.uncompressedPageSize());
-    if (header.type() == PageHeader.PageType.DICTIONARY_PAGE) {
-      return ParquetValues.decode(source.column(), Encoding.PLAIN, input, words, rowCount);
-    }
-    if (isNullable() && header.dataPageHeader().definitionLevelEncoding() != Encoding.RLE) {
+    return switch (header.layout()) {
+      case ParquetPageHeader.Dictionary _ ->
+          ParquetValues.decode(
+              source.column(),
+              Encoding.PLAIN,
+              decompressBytes(body, header.uncompressedByteCount()),
+              words,
+              rowCount);
+      case ParquetPageHeader.Version1 layout -> decodeVersion1(body, layout, words);
+      case ParquetPageHeader.Version2 layout -> decodeVersion2(body, layout, words);
+    };
+  }
+
+  private ParquetValues decodeVersion1(
+      ByteBuffer body, ParquetPageHeader.Version1 layout, long[] words) throws IOException {
+    ByteBuffer input = decompressBytes(body, header.uncompressedByteCount());
+    if (isNullable() && layout.levelEncoding() != Encoding.RLE) {
       throw new IOException("definition levels must have the encoding RLE");
     }
     int levelByteCount = isNullable() ? input.getInt() : 0;
     ByteBuffer levels = input.slice(input.position(), levelByteCount);
     input.position(input.position() + levelByteCount);
-    return decodeRows(levels, header.dataPageHeader().encoding(), input, words);
+    return decodeRows(levels, layout.valueEncoding(), input, words);
   }
 
-  private ParquetValues decodeVersion2(ByteBuffer body, DataPageHeaderV2 page, long[] words)
-      throws IOException {
-    ByteBuffer levels =
-        body.slice(page.repetitionLevelsByteLength(), page.definitionLevelsByteLength());
-    int valuesOffset = page.repetitionLevelsByteLength() + page.definitionLevelsByteLength();
+  private ParquetValues decodeVersion2(
+      ByteBuffer body, ParquetPageHeader.Version2 layout, long[] words) throws IOException {
+    ByteBuffer levels = body.slice(layout.levelOffset(), layout.levelByteCount());
+    int valuesOffset = layout.levelOffset() + layout.levelByteCount();
     ByteBuffer input = body.position(valuesOffset).slice().order(ByteOrder.LITTLE_ENDIAN);
-    if (page.isCompressed() && input.hasRemaining()) {
-      input = decompressBytes(input, header.uncompressedPageSize() - valuesOffset);
+    if (layout.isCompressed() && input.hasRemaining()) {
+      input = decompressBytes(input, header.uncompressedByteCount() - valuesOffset);
     }
-    return decodeRows(levels, page.encoding(), input, words);
+    return decodeRows(levels, layout.valueEncoding(), input, words);
   }
 
   /** The result is valid until this thread decompresses again. */
   private ByteBuffer decompressBytes(ByteBuffer input, int byteCount) throws IOException {
-    return ByteBuffer.wrap(source.decompressor().decompress(input, byteCount), 0, byteCount)
+    return HardwoodInternals.decompressBytes(source.codec(), input, byteCount)
         .order(ByteOrder.LITTLE_ENDIAN);
   }
 

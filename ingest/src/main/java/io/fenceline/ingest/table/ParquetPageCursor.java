@@ -1,10 +1,7 @@
 package io.fenceline.ingest.table;
 
-import dev.hardwood.internal.compression.DecompressorFactory;
-import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.thrift.PageHeaderReader;
-import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.EOFException;
@@ -21,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the pages taken from a row group hold exactly its rows, so columns stay aligned.
  */
 final class ParquetPageCursor {
-  private static final DecompressorFactory DECOMPRESSORS = new DecompressorFactory(null);
+
   private static final int MIN_HEADER_READ_BYTES = 256;
   private static final int MAX_HEADER_READ_BYTES = 16 << 20;
 
@@ -61,15 +58,16 @@ final class ParquetPageCursor {
     while (source == null || unreadGroupRowCount == 0) {
       openRowGroup(rowGroups.next());
     }
-    PageHeader header = readHeader();
-    if (header.type() == PageHeader.PageType.DICTIONARY_PAGE) {
+    ParquetPageHeader header = readHeader();
+    offset += header.headerByteCount();
+    if (header.layout() instanceof ParquetPageHeader.Dictionary) {
       dictionary = new ParquetPage(source, header, offset, null);
     } else {
       page = new ParquetPage(source, header, offset, dictionary);
       pageRow = 0;
       unreadGroupRowCount -= page.getRowCount();
     }
-    offset += header.compressedPageSize();
+    offset += header.storedByteCount();
     if (offset > endOffset || unreadGroupRowCount < 0) {
       throw new IOException("a page of column '%s' exceeds its row group".formatted(column.name()));
     }
@@ -79,9 +77,13 @@ final class ParquetPageCursor {
 
   private void openRowGroup(RowGroup group) {
     ColumnChunk chunk = group.columns().get(column.columnIndex());
-    source =
-        new ParquetPage.Source(
-            file, column, DECOMPRESSORS.getDecompressor(chunk.metaData().codec()));
+    CompressionCodec codec = chunk.metaData().codec();
+    if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
+      throw file.createError(
+          "the compression %s is not supported. Write the file with snappy, zstd, lz4 or gzip"
+              .formatted(codec));
+    }
+    source = new ParquetPage.Source(file, column, codec);
     offset = chunk.chunkStartOffset();
     endOffset = offset + chunk.metaData().totalCompressedSize();
     unreadGroupRowCount = group.numRows();
@@ -89,15 +91,12 @@ final class ParquetPageCursor {
   }
 
   /** A header does not state its length, and its statistics can hold long strings. */
-  private PageHeader readHeader() throws IOException {
+  private ParquetPageHeader readHeader() throws IOException {
     for (int maxByteCount = MIN_HEADER_READ_BYTES; ; maxByteCount *= 16) {
       ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(endOffset - offset, 0, maxByteCount));
       file.readFully(offset, bytes);
       try {
-        var input = new ThriftCompactReader(bytes);
-        PageHeader header = PageHeaderReader.read(input);
-        offset += input.getBytesRead();
-        return header;
+        return HardwoodInternals.readPageHeader(bytes);
       } catch (EOFException e) {
         if (bytes.capacity() < maxByteCount || maxByteCount >= MAX_HEADER_READ_BYTES) {
           throw e;

@@ -3,7 +3,6 @@ package io.fenceline.ingest.table;
 import static java.util.Objects.requireNonNull;
 
 import dev.hardwood.InputFile;
-import dev.hardwood.internal.reader.ParquetMetadataReader;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the flat columns of a Parquet file. A chunk only locates its pages, and the thread that
  * converts the chunk decodes them.
- *
- * <p>It uses the page-level classes of the Hardwood library, which are not its public API: its
- * column reader expands dictionaries and takes twice the CPU time (journal/import-pipeline.md).
  */
 final class ParquetReader implements FormatReader {
   /** Referenced, because an unreferenced logger is collected with its level. */
@@ -48,7 +44,7 @@ final class ParquetReader implements FormatReader {
 
   ParquetReader(SourceFile file) throws IOException {
     this.file = file;
-    FileMetaData footer = ParquetMetadataReader.readMetadata(new FooterInput(file));
+    FileMetaData footer = HardwoodInternals.readFooter(new FooterInput(file));
     rowGroups = footer.rowGroups();
     fileRowCount = rowGroups.stream().mapToLong(RowGroup::numRows).sum();
     if (fileRowCount != footer.numRows()) {

@@ -1,13 +1,6 @@
 package io.fenceline.ingest.table;
 
-import dev.hardwood.internal.encoding.ByteStreamSplitDecoder;
-import dev.hardwood.internal.encoding.DeltaBinaryPackedDecoder;
-import dev.hardwood.internal.encoding.DeltaByteArrayDecoder;
-import dev.hardwood.internal.encoding.DeltaLengthByteArrayDecoder;
-import dev.hardwood.internal.encoding.PlainDecoder;
-import dev.hardwood.internal.encoding.ValueDecoder;
 import dev.hardwood.metadata.Encoding;
-import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import io.fenceline.core.segment.CountingSort;
 import java.io.IOException;
@@ -30,23 +23,18 @@ record ParquetValues(long[] words, byte[][] binaries, boolean @Nullable [] nulls
     byte[][] binaries = NO_BINARIES;
     switch (column.type()) {
       case BOOLEAN -> decodeBooleans(encoding, input, words, count);
-      case INT32, FLOAT -> {
-        int[] ints = new int[count];
-        openDecoder(column, encoding, input, count).readInts(ints, null, 0);
-        widenInts(ints, words);
-      }
+      case INT32, FLOAT ->
+          widenInts(HardwoodInternals.decodeInts(column, encoding, input, count), words);
       case INT64, DOUBLE -> {
         if (encoding == Encoding.PLAIN) {
           input.asLongBuffer().get(words, 0, count);
         } else {
-          long[] longs = new long[count];
-          openDecoder(column, encoding, input, count).readLongs(longs, null, 0);
+          long[] longs = HardwoodInternals.decodeLongs(column, encoding, input, count);
           System.arraycopy(longs, 0, words, 0, count);
         }
       }
       case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
-        binaries = new byte[count][];
-        openDecoder(column, encoding, input, count).readByteArrays(binaries, null, 0);
+        binaries = HardwoodInternals.decodeBinaries(column, encoding, input, count);
         widenInts(CountingSort.listIndexes(count), words);
       }
     }
@@ -95,30 +83,7 @@ record ParquetValues(long[] words, byte[][] binaries, boolean @Nullable [] nulls
       case PLAIN -> ParquetRuns.unpackBits(input, 1, words, 0, count);
       case RLE ->
           ParquetRuns.decodeRuns(input.position(input.position() + Integer.BYTES), 1, words, count);
-      default -> throw createEncodingError(encoding, PhysicalType.BOOLEAN);
+      default -> throw new IOException("booleans cannot have the encoding " + encoding);
     }
-  }
-
-  /** The library's decoders know no limit but their array's end, so each gets a copy. */
-  private static ValueDecoder openDecoder(
-      ColumnSchema column, Encoding encoding, ByteBuffer input, int count) throws IOException {
-    byte[] bytes = new byte[input.remaining()];
-    input.get(bytes);
-    ValueDecoder decoder =
-        switch (encoding) {
-          case PLAIN -> new PlainDecoder(bytes, 0, column.type(), column.typeLength());
-          case BYTE_STREAM_SPLIT ->
-              new ByteStreamSplitDecoder(bytes, 0, count, column.type(), column.typeLength());
-          case DELTA_BINARY_PACKED -> new DeltaBinaryPackedDecoder(bytes, 0);
-          case DELTA_LENGTH_BYTE_ARRAY -> new DeltaLengthByteArrayDecoder(bytes, 0);
-          case DELTA_BYTE_ARRAY -> new DeltaByteArrayDecoder(bytes, 0);
-          default -> throw createEncodingError(encoding, column.type());
-        };
-    decoder.initialize(count);
-    return decoder;
-  }
-
-  private static IOException createEncodingError(Encoding encoding, PhysicalType type) {
-    return new IOException("the encoding %s is not supported for %s".formatted(encoding, type));
   }
 }

@@ -1,0 +1,122 @@
+package io.fenceline.ingest.table;
+
+import dev.hardwood.InputFile;
+import dev.hardwood.internal.compression.DecompressorFactory;
+import dev.hardwood.internal.encoding.ByteStreamSplitDecoder;
+import dev.hardwood.internal.encoding.DeltaBinaryPackedDecoder;
+import dev.hardwood.internal.encoding.DeltaByteArrayDecoder;
+import dev.hardwood.internal.encoding.DeltaLengthByteArrayDecoder;
+import dev.hardwood.internal.encoding.PlainDecoder;
+import dev.hardwood.internal.encoding.ValueDecoder;
+import dev.hardwood.internal.metadata.DataPageHeader;
+import dev.hardwood.internal.metadata.DataPageHeaderV2;
+import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.internal.reader.ParquetMetadataReader;
+import dev.hardwood.internal.thrift.PageHeaderReader;
+import dev.hardwood.internal.thrift.ThriftCompactReader;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.Encoding;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.schema.ColumnSchema;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * The only class that uses {@code dev.hardwood.internal}, which any release of the library may
+ * change. Thread-safe.
+ *
+ * <p>The public API gives no access to pages. Its column reader expands dictionaries, which adds 10
+ * CPU seconds to an import of 100 million rows (journal/import-speed.md).
+ */
+final class HardwoodInternals {
+  private static final DecompressorFactory DECOMPRESSORS = new DecompressorFactory(null);
+
+  private HardwoodInternals() {}
+
+  static FileMetaData readFooter(InputFile file) throws IOException {
+    return ParquetMetadataReader.readMetadata(file);
+  }
+
+  /** Throws {@link java.io.EOFException} if {@code bytes} end within the header. */
+  static ParquetPageHeader readPageHeader(ByteBuffer bytes) throws IOException {
+    var input = new ThriftCompactReader(bytes);
+    PageHeader header = PageHeaderReader.read(input);
+    return new ParquetPageHeader(
+        input.getBytesRead(),
+        header.compressedPageSize(),
+        header.uncompressedPageSize(),
+        header.crc(),
+        getLayout(header));
+  }
+
+  /** The result is valid until this thread decompresses again. */
+  static ByteBuffer decompressBytes(CompressionCodec codec, ByteBuffer input, int byteCount)
+      throws IOException {
+    return ByteBuffer.wrap(
+        DECOMPRESSORS.getDecompressor(codec).decompress(input, byteCount), 0, byteCount);
+  }
+
+  static int[] decodeInts(ColumnSchema column, Encoding encoding, ByteBuffer input, int count)
+      throws IOException {
+    int[] values = new int[count];
+    openDecoder(column, encoding, input, count).readInts(values, null, 0);
+    return values;
+  }
+
+  static long[] decodeLongs(ColumnSchema column, Encoding encoding, ByteBuffer input, int count)
+      throws IOException {
+    long[] values = new long[count];
+    openDecoder(column, encoding, input, count).readLongs(values, null, 0);
+    return values;
+  }
+
+  static byte[][] decodeBinaries(
+      ColumnSchema column, Encoding encoding, ByteBuffer input, int count) throws IOException {
+    byte[][] values = new byte[count][];
+    openDecoder(column, encoding, input, count).readByteArrays(values, null, 0);
+    return values;
+  }
+
+  private static ParquetPageHeader.Layout getLayout(PageHeader header) throws IOException {
+    return switch (header.type()) {
+      case DICTIONARY_PAGE ->
+          new ParquetPageHeader.Dictionary(header.dictionaryPageHeader().numValues());
+      case DATA_PAGE -> {
+        DataPageHeader page = header.dataPageHeader();
+        yield new ParquetPageHeader.Version1(
+            page.numValues(), page.definitionLevelEncoding(), page.encoding());
+      }
+      case DATA_PAGE_V2 -> {
+        DataPageHeaderV2 page = header.dataPageHeaderV2();
+        yield new ParquetPageHeader.Version2(
+            page.numValues(),
+            page.repetitionLevelsByteLength(),
+            page.definitionLevelsByteLength(),
+            page.encoding(),
+            page.isCompressed());
+      }
+      case INDEX_PAGE -> throw new IOException("index pages are not supported");
+    };
+  }
+
+  /** The library's decoders know no limit but their array's end, so each gets a copy. */
+  private static ValueDecoder openDecoder(
+      ColumnSchema column, Encoding encoding, ByteBuffer input, int count) throws IOException {
+    byte[] bytes = new byte[input.remaining()];
+    input.get(bytes);
+    ValueDecoder decoder =
+        switch (encoding) {
+          case PLAIN -> new PlainDecoder(bytes, 0, column.type(), column.typeLength());
+          case BYTE_STREAM_SPLIT ->
+              new ByteStreamSplitDecoder(bytes, 0, count, column.type(), column.typeLength());
+          case DELTA_BINARY_PACKED -> new DeltaBinaryPackedDecoder(bytes, 0);
+          case DELTA_LENGTH_BYTE_ARRAY -> new DeltaLengthByteArrayDecoder(bytes, 0);
+          case DELTA_BYTE_ARRAY -> new DeltaByteArrayDecoder(bytes, 0);
+          default ->
+              throw new IOException(
+                  "the encoding %s is not supported for %s".formatted(encoding, column.type()));
+        };
+    decoder.initialize(count);
+    return decoder;
+  }
+}
