@@ -44,9 +44,10 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
       return POLL_WAIT.multipliedBy(2);
     }
 
+    /** An idle worker pings rarely. One that gets work must leave a silent scheduler sooner. */
     @Override
     public Duration getSilenceTimeout() {
-      return Duration.ofSeconds(2);
+      return Duration.ofSeconds(receivedLeases.isEmpty() ? 2 : 1);
     }
   }
 
@@ -87,7 +88,7 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
   /**
    * Capacity and demand over all shards.
    *
-   * @param maxWorkerMemoryBytes the largest memory estimate that a connected worker accepts
+   * @param maxWorkerMemoryBytes the largest memory estimate that a known worker accepts
    */
   record ClusterLoad(
       int workerCount,

@@ -80,8 +80,10 @@ public final class WorkerSession implements AutoCloseable {
     var session = new WorkerSession(context, capacity, resultFormat, executor);
     session.loops.add(
         PeriodicTask.start("directive-poll", POLL_RETRY_INTERVAL, session::pollDirectives));
+    // Hashing and TLS can occupy all carriers of virtual threads for longer than a report timeout.
     session.loops.add(
-        PeriodicTask.start("progress-report", POLL_RETRY_INTERVAL, session::reportProgress));
+        PeriodicTask.startOnPlatformThread(
+            "progress-report", POLL_RETRY_INTERVAL, session::reportProgress));
     return session;
   }
 
@@ -175,11 +177,13 @@ public final class WorkerSession implements AutoCloseable {
           attempts.values().stream().map(AttemptLease::getProgress).toList();
       if (!progress.isEmpty() || !standbys.listRunIds().isEmpty()) {
         var report = new ReportProgress(context.getNodeId(), progress, standbys.listReadyRunIds());
+        long startNanos = System.nanoTime();
         intervalNanos = context.getGroupClient().call(report).nanos();
+        Futures.sleep(Duration.ofNanos(startNanos + intervalNanos - System.nanoTime()));
       } else if (!isClosed) {
         workSignal.acquireUninterruptibly();
+        Futures.sleep(Duration.ofNanos(intervalNanos));
       }
-      Futures.sleep(Duration.ofNanos(intervalNanos));
     }
   }
 }
