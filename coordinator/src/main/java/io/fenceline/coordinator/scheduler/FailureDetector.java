@@ -17,6 +17,14 @@ import java.util.function.Function;
 final class FailureDetector {
   private static final long RECONNECT_TIMEOUT_NANOS = 100 * Times.MILLISECOND;
 
+  /** Applies to an attempt that the reports of its worker omit, such as an undelivered one. */
+  private static final long OMISSION_TIMEOUT_NANOS = 3 * Times.SECOND;
+
+  /**
+   * For this time a new scheduler, which knows no worker's gaps yet, doubles the report timeouts.
+   */
+  private static final long START_UP_NANOS = 5 * Times.SECOND;
+
   private static final long STALL_TIMEOUT_NANOS = 10 * Times.SECOND;
   private static final long STRAGGLER_MIN_NANOS = 4 * Times.SECOND;
   private static final double STRAGGLER_RATE_RATIO = 20;
@@ -27,15 +35,24 @@ final class FailureDetector {
 
   private final WorkerPool workers;
   private final BiConsumer<Placement, String> revoker;
+  private final long startNanos;
   private long lastCheckNanos;
+  private long lastRegistrationNanos;
 
   /** A token bucket: the number of suspected workers whose leases can be revoked now. */
-  private double revocationBudget;
+  private double revocationBudget = 1;
 
   FailureDetector(WorkerPool workers, BiConsumer<Placement, String> revoker, long nowNanos) {
     this.workers = workers;
     this.revoker = revoker;
+    startNanos = nowNanos;
     lastCheckNanos = nowNanos;
+    lastRegistrationNanos = nowNanos;
+  }
+
+  /** While workers are still finding a new scheduler, the missing ones do not count as silent. */
+  void recordRegistration(long nowNanos) {
+    lastRegistrationNanos = nowNanos;
   }
 
   void checkWorkers(long nowNanos) {
@@ -45,8 +62,10 @@ final class FailureDetector {
     int availableCount = 0;
 
     for (WorkerState worker : workers.listWorkers()) {
-      worker.isSuspected |= isSilent(worker, nowNanos);
-      suspectedCount += worker.isSuspected && !worker.listAttempts().isEmpty() ? 1 : 0;
+      if (isSilent(worker, nowNanos)) {
+        worker.liveness.setSuspected(true);
+      }
+      suspectedCount += worker.liveness.isSuspected() && !worker.listAttempts().isEmpty() ? 1 : 0;
       availableCount += worker.isAvailable() ? 1 : 0;
     }
     boolean isSuspicionCredible =
@@ -55,10 +74,10 @@ final class FailureDetector {
       revokeAttempts(worker, attempt -> findCertainFailure(attempt, nowNanos));
 
       if (isSuspicionCredible
-          && (worker.isPresumedFailed || revocationBudget >= 1)
+          && (worker.liveness.isPresumedFailed || revocationBudget >= 1)
           && revokeAttempts(worker, attempt -> findSuspectedFailure(attempt, nowNanos))) {
-        revocationBudget -= worker.isPresumedFailed ? 0 : 1;
-        worker.isPresumedFailed = worker.isSuspected;
+        revocationBudget -= worker.liveness.isPresumedFailed ? 0 : 1;
+        worker.liveness.isPresumedFailed = worker.liveness.isSuspected();
       }
     }
   }
@@ -85,23 +104,25 @@ final class FailureDetector {
   }
 
   private static boolean isForgettable(WorkerState worker, long nowNanos) {
-    return !worker.isConnected
+    return !worker.liveness.isConnected()
         && worker.getUsedSlotCount() + worker.getStreamCount() == 0
-        && nowNanos - worker.lastContactNanos > SESSION_TIMEOUT_NANOS;
+        && worker.liveness.getSilenceNanos(nowNanos) > SESSION_TIMEOUT_NANOS;
   }
 
   /** An idle worker is expected only to poll; one with an attempt, to report its progress. */
   private boolean isSilent(WorkerState worker, long nowNanos) {
-    long silenceNanos = nowNanos - worker.lastContactNanos;
-    if (worker.listAttempts().isEmpty()) {
-      return silenceNanos > SESSION_TIMEOUT_NANOS;
-    }
-    long oldestAttemptNanos = nowNanos - worker.listAttempts().iterator().next().startNanos;
-    return Math.min(silenceNanos, oldestAttemptNanos) > getReportTimeoutNanos(worker) * 2 / 3;
+    long timeoutNanos =
+        worker.listAttempts().isEmpty()
+            ? SESSION_TIMEOUT_NANOS
+            : computeWorkerTimeoutNanos(worker, nowNanos) * 2 / 3;
+    return worker.liveness.getSilenceNanos(nowNanos) > timeoutNanos;
   }
 
-  private long getReportTimeoutNanos(WorkerState worker) {
-    return worker.reportTiming.computeTimeoutNanos(workers.listWorkers().size());
+  private long computeWorkerTimeoutNanos(WorkerState worker, long nowNanos) {
+    long timeoutNanos = worker.liveness.timing.computeTimeoutNanos(workers.listWorkers().size());
+    return nowNanos - startNanos < START_UP_NANOS
+        ? Math.min(2 * timeoutNanos, ReportTiming.MAX_TIMEOUT_NANOS)
+        : timeoutNanos;
   }
 
   private static Optional<String> findCertainFailure(Placement attempt, long nowNanos) {
@@ -113,33 +134,46 @@ final class FailureDetector {
       return Optional.of("the worker restarted");
     }
     boolean isDisconnected =
-        !worker.isConnected && nowNanos - worker.lastContactNanos >= RECONNECT_TIMEOUT_NANOS;
+        !worker.liveness.isConnected()
+            && worker.liveness.getSilenceNanos(nowNanos) >= RECONNECT_TIMEOUT_NANOS;
     return isDisconnected ? Optional.of("the worker's connection closed") : Optional.empty();
   }
 
-  private Optional<String> findSuspectedFailure(Placement attempt, long nowNanos) {
-    long backoffFactor = 1L << Math.min(attempt.attemptIndex, MAX_BACKOFF_EXPONENT);
+  private long computeAttemptTimeoutNanos(Placement attempt, long nowNanos) {
     // A retry that has reported for a whole lease duration is no longer part of a revocation loop.
     boolean isEstablished = attempt.lastReportNanos - attempt.startNanos > Lease.DURATION.toNanos();
-    long reportTimeoutNanos =
+    long timeoutNanos =
         isEstablished || attempt.attemptIndex == 0
-            ? getReportTimeoutNanos(attempt.worker)
-            : ReportTiming.MAX_TIMEOUT_NANOS * backoffFactor / 2;
+            ? computeWorkerTimeoutNanos(attempt.worker, nowNanos)
+            : ReportTiming.MAX_TIMEOUT_NANOS * computeBackoffFactor(attempt) / 2;
     // A successor without a standby must rebuild the lookback, which can take longer than a lease.
-    if (attempt.run.spec.mode() == RunMode.LIVE
-        && attempt.kind == TaskKind.STREAM
-        && attempt.run.standbyReportNanos < nowNanos - reportTimeoutNanos / 2) {
-      reportTimeoutNanos = Lease.DURATION.toNanos();
-    }
-    // A worker needs longer to find a new scheduler.
-    if (nowNanos - attempt.lastReportNanos
-        > reportTimeoutNanos * (attempt.worker.isRegistered() ? 1 : 2)) {
+    boolean lacksStandby =
+        attempt.run.spec.mode() == RunMode.LIVE
+            && attempt.kind == TaskKind.STREAM
+            && attempt.run.standbyReportNanos < nowNanos - timeoutNanos / 2;
+    return lacksStandby ? Lease.DURATION.toNanos() : timeoutNanos;
+  }
+
+  private static long computeBackoffFactor(Placement attempt) {
+    return 1L << Math.min(attempt.attemptIndex, MAX_BACKOFF_EXPONENT);
+  }
+
+  private Optional<String> findSuspectedFailure(Placement attempt, long nowNanos) {
+    long timeoutNanos = computeAttemptTimeoutNanos(attempt, nowNanos);
+    long silenceNanos = attempt.worker.liveness.getSilenceNanos(nowNanos);
+    if (silenceNanos > timeoutNanos
+        && (attempt.worker.isRegistered() || nowNanos - lastRegistrationNanos > timeoutNanos)) {
       return Optional.of(
-          "the worker sent no report for %d ms"
-              .formatted((nowNanos - attempt.lastReportNanos) / Times.MILLISECOND));
+          "the worker sent no report for %d ms".formatted(silenceNanos / Times.MILLISECOND));
+    }
+    long omissionNanos = nowNanos - attempt.lastReportNanos;
+    if (omissionNanos > Math.max(timeoutNanos, OMISSION_TIMEOUT_NANOS)) {
+      return Optional.of(
+          "the worker did not report the task for %d ms"
+              .formatted(omissionNanos / Times.MILLISECOND));
     }
     long stallNanos = attempt.lastReportNanos - attempt.lastProgressNanos;
-    if (attempt.usesSlot() && stallNanos > STALL_TIMEOUT_NANOS * backoffFactor) {
+    if (attempt.usesSlot() && stallNanos > STALL_TIMEOUT_NANOS * computeBackoffFactor(attempt)) {
       return Optional.of(
           "the task made no progress for %d ms".formatted(stallNanos / Times.MILLISECOND));
     }

@@ -1,25 +1,27 @@
 package io.fenceline.coordinator.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.RunGroup;
 import io.fenceline.rpc.gate.RunSpec;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the range runs of all shards: the owner with the fewest slots first, then that owner's
  * burst with the fewest, then the shortest run.
+ *
+ * <p>Each level sorts the first positions of the level below, so a change costs logarithmic time.
+ * Not thread-safe.
  */
 final class FairQueue {
   /** How long after two owners have competed for slots a further arrival is expected. */
@@ -28,86 +30,112 @@ final class FairQueue {
   /** A run joins the burst of its owner's previous run if it follows within this time. */
   private static final long BURST_GAP_NANOS = 500 * Times.MILLISECOND;
 
-  private static final Comparator<RunDemand> RUN_ORDER =
-      Comparator.comparingDouble(RunDemand::getVirtualFinishNanos);
-  private static final Comparator<Queue<RunDemand>> BURST_ORDER =
-      Comparator.comparing(
-          Queue::element,
-          Comparator.<RunDemand>comparingInt(run -> run.burst.owner.slotCount)
-              .thenComparingInt(run -> run.burst.slotCount)
-              .thenComparing(RUN_ORDER));
+  /** The sort key of a run that needs a task. The slot counts of higher levels are 0. */
+  private record Position(
+      int ownerSlotCount, int burstSlotCount, double finishNanos, RunDemand run) {}
+
+  private static final Comparator<Position> ORDER =
+      Comparator.comparingInt(Position::ownerSlotCount)
+          .thenComparingInt(Position::burstSlotCount)
+          .thenComparingDouble(Position::finishNanos)
+          .thenComparingLong(position -> position.run().sequence);
 
   /** One owner's running runs. Only its range runs are in {@code bursts}. */
   private static final class Owner {
     final SequencedSet<Burst> bursts = new LinkedHashSet<>();
+    final SortedIndex<Burst, Position> waitingBursts = new SortedIndex<>(ORDER);
     int runCount;
     int slotCount;
+    int groupSlotCount;
   }
 
   /** Runs that one owner submitted together, such as a sweep. They share one part of its slots. */
-  static final class Burst {
+  final class Burst {
     private final Owner owner;
-    private final Set<RunDemand> runs = new LinkedHashSet<>();
+    private final SortedIndex<RunDemand, Position> waitingRuns = new SortedIndex<>(ORDER);
     private long lastArrivalNanos;
+    private int runCount;
     private int slotCount;
 
     private Burst(Owner owner) {
       this.owner = owner;
     }
 
-    void addSlots(int count) {
+    void addSlots(RunDemand run, int count) {
       slotCount += count;
       owner.slotCount += count;
+      owner.groupSlotCount += run.spec.group() == null ? 0 : count;
+      markChanged(run);
     }
 
-    List<RunDemand> listRuns(RunGroup group) {
-      return runs.stream().filter(run -> group.equals(run.spec.group())).toList();
+    /** Must accompany each change of the unreserved windows or the cost of one of its runs. */
+    void markChanged(RunDemand run) {
+      changedRuns.add(run);
     }
 
     long getLastArrivalNanos() {
       return lastArrivalNanos;
     }
 
-    int getOwnerSlotCount() {
-      return owner.slotCount;
+    int getSlotCount() {
+      return slotCount;
     }
   }
 
-  private final Map<String, Owner> owners = new LinkedHashMap<>();
+  private final Map<String, Owner> owners = new HashMap<>();
+  private final Map<RunGroup, Set<RunDemand>> runsByGroup = new HashMap<>();
+  private final SortedIndex<Owner, Position> waitingOwners = new SortedIndex<>(ORDER);
+
+  /** The runs whose positions are outdated. */
+  private final SequencedSet<RunDemand> changedRuns = new LinkedHashSet<>();
+
+  private long nextSequence;
   private int competingOwnerCount;
   private long contendedUntilNanos = Long.MIN_VALUE;
 
   RunDemand addRun(RunSpec spec, long nowNanos) {
     Owner owner = owners.computeIfAbsent(spec.owner(), _ -> new Owner());
+    Burst burst = spec.isStream() ? new Burst(owner) : joinBurst(owner, nowNanos);
     owner.runCount++;
-    var run =
-        new RunDemand(
-            spec, spec.isStream() ? new Burst(owner) : joinBurst(owner, nowNanos), nowNanos);
-    run.burst.runs.add(run);
+    burst.runCount++;
+    var run = new RunDemand(spec, burst, nextSequence++, nowNanos);
+    if (spec.group() != null) {
+      runsByGroup.computeIfAbsent(spec.group(), _ -> new LinkedHashSet<>()).add(run);
+    }
     return run;
   }
 
   void removeRun(RunDemand run) {
+    run.setPendingWindows(List.of());
     Owner owner = run.burst.owner;
-    run.burst.runs.remove(run);
-    if (run.burst.runs.isEmpty() && owner.bursts.remove(run.burst) && owner.bursts.isEmpty()) {
+    if (--run.burst.runCount == 0 && owner.bursts.remove(run.burst) && owner.bursts.isEmpty()) {
       competingOwnerCount--;
     }
     if (--owner.runCount == 0) {
       owners.remove(run.spec.owner());
     }
+    if (run.spec.group() != null) {
+      listGroupRuns(run).remove(run);
+      runsByGroup.remove(run.spec.group(), Set.of());
+    }
+  }
+
+  /** Returns the running runs of the group that {@code run} is in. */
+  Set<RunDemand> listGroupRuns(RunDemand run) {
+    return requireNonNull(runsByGroup.get(run.spec.group()));
   }
 
   /**
-   * Returns the most slots that the owner of {@code run} may use. Under contention, a quarter stays
-   * free for arrivals. A sweep gets fewer, because busy slots also slow each other's memory
-   * accesses.
+   * Returns the most slots that an owner may use. Under contention, a quarter stays free for
+   * arrivals.
    */
-  int computeOwnerLimit(RunDemand run, int slotCount, long nowNanos) {
-    if (!isContended(nowNanos)) {
-      return slotCount;
-    }
-    return run.spec.group() == null ? slotCount - slotCount / 4 : Math.ceilDiv(slotCount, 3);
+  private int computeOwnerLimit(int slotCount, long nowNanos) {
+    return isContended(nowNanos) ? slotCount - slotCount / 4 : slotCount;
+  }
+
+  /** An owner's groups get fewer, because busy slots also slow each other's memory accesses. */
+  private int computeGroupLimit(int slotCount, long nowNanos) {
+    return isContended(nowNanos) ? Math.ceilDiv(slotCount, 3) : slotCount;
   }
 
   /** Returns whether owners have recently competed for slots. */
@@ -119,12 +147,13 @@ final class FairQueue {
    * Returns the part of its owner's slots that a range run or its group gets: 0 for one of many.
    */
   int computeRunShare(RunDemand run, int slotCount, long nowNanos) {
-    int ownerShare =
-        Math.min(slotCount / competingOwnerCount, computeOwnerLimit(run, slotCount, nowNanos));
-    int groupRunCount = run.spec.group() == null ? 1 : run.spec.group().runCount();
-    return ownerShare
+    int limit =
+        run.spec.group() == null
+            ? computeOwnerLimit(slotCount, nowNanos)
+            : computeGroupLimit(slotCount, nowNanos);
+    return Math.min(slotCount / competingOwnerCount, limit)
         / run.burst.owner.bursts.size()
-        / Math.ceilDiv(run.burst.runs.size(), groupRunCount);
+        / Math.ceilDiv(run.burst.runCount, run.getGroupRunCount());
   }
 
   Map<String, Integer> countRunsByOwner() {
@@ -134,22 +163,58 @@ final class FairQueue {
   }
 
   /**
-   * Offers runs to {@code placeTask} in order, until it has placed {@code maxTaskCount} tasks. A
-   * run is not offered again after {@code placeTask} returned false.
+   * Offers runs to {@code placeTask} in order, within their owners' limits for {@code slotCount}
+   * slots, until it has placed {@code maxTaskCount} tasks. A run is not offered again after {@code
+   * placeTask} returned false.
    */
-  void drainRuns(int maxTaskCount, Predicate<RunDemand> placeTask) {
-    List<Queue<RunDemand>> queues = listBurstQueues();
-    for (int taskCount = 0; taskCount < maxTaskCount && !queues.isEmpty(); ) {
-      Queue<RunDemand> queue = Collections.min(queues, BURST_ORDER);
-      // Another run of its group can have reserved its last windows.
-      boolean isPlaced =
-          queue.element().countUnreservedWindows() > 0 && placeTask.test(queue.element());
-      taskCount += isPlaced ? 1 : 0;
-      if (!isPlaced || queue.element().countUnreservedWindows() == 0) {
-        queue.remove();
-        queues.removeIf(Queue::isEmpty);
+  void drainRuns(int slotCount, int maxTaskCount, long nowNanos, Predicate<RunDemand> placeTask) {
+    int ownerLimit = computeOwnerLimit(slotCount, nowNanos);
+    int groupLimit = computeGroupLimit(slotCount, nowNanos);
+    Set<RunDemand> refusedRuns = new LinkedHashSet<>();
+    int taskCount = 0;
+    for (Position first = findFirstPosition(refusedRuns);
+        first != null && first.ownerSlotCount() < ownerLimit && taskCount < maxTaskCount;
+        first = findFirstPosition(refusedRuns)) {
+      RunDemand run = first.run();
+      if ((run.spec.group() == null || run.burst.owner.groupSlotCount < groupLimit)
+          && placeTask.test(run)) {
+        taskCount++;
+      } else {
+        refusedRuns.add(run);
+        changedRuns.add(run);
       }
     }
+    changedRuns.addAll(refusedRuns);
+  }
+
+  private @Nullable Position findFirstPosition(Set<RunDemand> excludedRuns) {
+    while (!changedRuns.isEmpty()) {
+      RunDemand run = changedRuns.removeFirst();
+      updatePositions(run, run.countUnreservedWindows() > 0 && !excludedRuns.contains(run));
+    }
+    return waitingOwners.findFirstEntry();
+  }
+
+  private void updatePositions(RunDemand run, boolean isWaiting) {
+    Burst burst = run.burst;
+    Owner owner = burst.owner;
+    burst.waitingRuns.setEntry(
+        run, isWaiting ? new Position(0, 0, run.getVirtualFinishNanos(), run) : null);
+    owner.waitingBursts.setEntry(
+        burst, addSlotCounts(burst.waitingRuns.findFirstEntry(), 0, burst.slotCount));
+    waitingOwners.setEntry(
+        owner, addSlotCounts(owner.waitingBursts.findFirstEntry(), owner.slotCount, 0));
+  }
+
+  private static @Nullable Position addSlotCounts(
+      @Nullable Position position, int ownerSlotCount, int burstSlotCount) {
+    return position == null
+        ? null
+        : new Position(
+            position.ownerSlotCount() + ownerSlotCount,
+            position.burstSlotCount() + burstSlotCount,
+            position.finishNanos(),
+            position.run());
   }
 
   private Burst joinBurst(Owner owner, long nowNanos) {
@@ -163,23 +228,5 @@ final class FairQueue {
     Burst burst = owner.bursts.getLast();
     burst.lastArrivalNanos = nowNanos;
     return burst;
-  }
-
-  /** Returns, for each burst that needs a task, its runs that do, in order. */
-  private List<Queue<RunDemand>> listBurstQueues() {
-    List<Queue<RunDemand>> queues = new ArrayList<>();
-    for (Owner owner : owners.values()) {
-      for (Burst burst : owner.bursts) {
-        List<RunDemand> runs =
-            burst.runs.stream()
-                .filter(run -> run.countUnreservedWindows() > 0)
-                .sorted(RUN_ORDER)
-                .toList();
-        if (!runs.isEmpty()) {
-          queues.add(new ArrayDeque<>(runs));
-        }
-      }
-    }
-    return queues;
   }
 }

@@ -6,6 +6,7 @@ import io.fenceline.coordinator.gate.Task;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A task on a worker: a reservation while its grant is in flight, or an attempt with its lease. */
@@ -18,23 +19,31 @@ final class Placement {
   final int attemptIndex;
   final Task.@Nullable Attempt attempt;
   final long startNanos;
-  private final @Nullable SharedSlot sharedSlot;
+  final @Nullable SharedSlot sharedSlot;
 
   long lastReportNanos;
   long lastProgressNanos;
   long workUnitCount;
   boolean isRevoking;
 
-  Placement(RunDemand run, WorkerState worker, Task task, long startNanos) {
+  /** Whether the attempt can be older than {@code startNanos}, as after a failover. */
+  boolean isAdopted;
+
+  Placement(
+      RunDemand run,
+      WorkerState worker,
+      Task task,
+      @Nullable SharedSlot sharedSlot,
+      long startNanos) {
     this.run = run;
     this.worker = worker;
+    this.sharedSlot = sharedSlot;
     this.startNanos = startNanos;
     taskId = task.taskId();
     kind = task.kind();
     windows = task.windows();
     attemptIndex = task.getAttemptIndex();
     attempt = task.attempt();
-    sharedSlot = run.resolveSharedSlot(task, worker);
     lastReportNanos = startNanos;
     lastProgressNanos = startNanos;
   }
@@ -49,12 +58,15 @@ final class Placement {
     return this;
   }
 
+  /** Does nothing if it is detached already. */
   void detach() {
+    if (!run.removePlacement(this)) {
+      return;
+    }
     if (sharedSlot == null || --sharedSlot.placementCount == 0) {
       addUsage(-1);
     }
     worker.removePlacement(this);
-    run.removePlacement(this);
   }
 
   long getMemoryBytes() {
@@ -69,7 +81,21 @@ final class Placement {
     return requireNonNull(attempt);
   }
 
+  /** Returns whether it could share a slot with {@code task} of the grouped {@code otherRun}. */
+  boolean isSiblingOf(RunDemand otherRun, Task task) {
+    return windows.end() == task.windows().end()
+        && Objects.equals(run.spec.group(), otherRun.spec.group());
+  }
+
   Assignment toAssignment() {
+    return createAssignment(sharedSlot == null ? 1 : sharedSlot.taskCount);
+  }
+
+  Assignment toUngroupedAssignment() {
+    return createAssignment(1);
+  }
+
+  private Assignment createAssignment(int slotTaskCount) {
     Task.Attempt granted = requireAttempt();
     return new Assignment(
         granted.lease(),
@@ -78,7 +104,7 @@ final class Placement {
         granted.windows(),
         granted.isPublished(),
         attemptIndex,
-        sharedSlot == null ? 1 : sharedSlot.taskCount);
+        slotTaskCount);
   }
 
   void recordProgress(long newWorkUnitCount, long nowNanos) {
@@ -96,6 +122,9 @@ final class Placement {
 
   private void addUsage(int count) {
     worker.addUsage(this, count);
-    run.burst.addSlots(usesSlot() ? count : 0);
+    if (usesSlot()) {
+      RunDemand chargedRun = sharedSlot == null ? run : sharedSlot.chargedRun;
+      chargedRun.burst.addSlots(chargedRun, count);
+    }
   }
 }

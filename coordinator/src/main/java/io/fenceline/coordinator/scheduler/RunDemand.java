@@ -4,15 +4,14 @@ import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WindowSet;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.rpc.gate.CostEstimate;
+import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,25 +28,30 @@ final class RunDemand {
   long standbyReportNanos = Long.MIN_VALUE;
 
   final FairQueue.Burst burst;
+
+  /** Orders runs that are otherwise equal. */
+  final long sequence;
+
   private final long startNanos;
   private final Set<Placement> placements = new LinkedHashSet<>();
   private final Set<Placement> reservations = new LinkedHashSet<>();
   private final Deque<Double> completedRates = new ArrayDeque<>();
-  private final Map<WindowRange, SharedSlot> reservedSlots = new HashMap<>();
   private List<WindowRange> pendingWindows = List.of();
   private @Nullable WindowSet unreservedWindows;
   private long unreservedWindowCount;
   private double costScale = 1;
 
-  RunDemand(RunSpec spec, FairQueue.Burst burst, long startNanos) {
+  RunDemand(RunSpec spec, FairQueue.Burst burst, long sequence, long startNanos) {
     this.spec = spec;
     this.burst = burst;
+    this.sequence = sequence;
     this.startNanos = startNanos;
   }
 
   void setPendingWindows(List<WindowRange> windows) {
     pendingWindows = windows;
     unreservedWindows = null;
+    burst.markChanged(this);
   }
 
   /** Returns the pending windows that no grant in flight covers. */
@@ -74,6 +78,17 @@ final class RunDemand {
     return spec.group() == null ? spec.flow().cost() : spec.group().cost();
   }
 
+  /** Returns its flow with the cost of its group. */
+  FlowDescriptor getGroupFlow() {
+    FlowDescriptor flow = spec.flow();
+    return new FlowDescriptor(
+        flow.flowId(), flow.definition(), flow.kernelVersion(), flow.inputKey(), getCost());
+  }
+
+  int getGroupRunCount() {
+    return spec.group() == null ? 1 : spec.group().runCount();
+  }
+
   Task createTask(WindowRange windows) {
     return new Task(Grant.NEW_TASK, spec.runId(), TaskKind.RANGE, windows, null, null);
   }
@@ -82,18 +97,16 @@ final class RunDemand {
     return startNanos;
   }
 
-  /** Makes the new task over {@code windows} share {@code slot}. */
-  void reserveSharedSlot(WindowRange windows, SharedSlot slot) {
-    reservedSlots.put(windows, slot);
-  }
-
-  /** Returns the slot that was reserved for {@code task}. Its grant ends the reservation. */
-  @Nullable SharedSlot resolveSharedSlot(Task task, WorkerState worker) {
-    SharedSlot slot =
-        task.attempt() == null
-            ? reservedSlots.get(task.windows())
-            : reservedSlots.remove(task.windows());
-    return slot != null && slot.worker.equals(worker) && task.recovery() == null ? slot : null;
+  /** Returns the reservation whose grant has given {@code task} to {@code worker}. */
+  @Nullable Placement findReservation(Task task, WorkerState worker) {
+    for (Placement reservation : reservations) {
+      if (reservation.worker.equals(worker)
+          && reservation.kind == task.kind()
+          && reservation.windows.end() == task.windows().end()) {
+        return reservation;
+      }
+    }
+    return null;
   }
 
   double getWindowNanos() {
@@ -113,22 +126,23 @@ final class RunDemand {
 
   void addPlacement(Placement placement) {
     placements.add(placement);
-
-    if (placement.taskId == Grant.NEW_TASK) {
+    if (placement.attempt == null) {
       reservations.add(placement);
-      if (unreservedWindows != null) {
-        unreservedWindows.remove(placement.windows);
-        unreservedWindowCount -= placement.windows.getWindowCount();
-      }
     }
+    if (placement.taskId == Grant.NEW_TASK && unreservedWindows != null) {
+      unreservedWindows.remove(placement.windows);
+      unreservedWindowCount -= placement.windows.getWindowCount();
+    }
+    burst.markChanged(this);
   }
 
-  void removePlacement(Placement placement) {
-    placements.remove(placement);
-
+  /** Returns false if it does not have {@code placement}. */
+  boolean removePlacement(Placement placement) {
     if (reservations.remove(placement)) {
       unreservedWindows = null;
     }
+    burst.markChanged(this);
+    return placements.remove(placement);
   }
 
   /**

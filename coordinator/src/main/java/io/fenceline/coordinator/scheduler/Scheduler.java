@@ -7,7 +7,6 @@ import io.fenceline.coordinator.gate.WorkProtocol.WorkUpdate;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.gate.RunGroup;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
@@ -16,6 +15,7 @@ import io.fenceline.rpc.gate.SchedulerRequest.ReportInterval;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.gate.WorkerCapacity;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ public final class Scheduler {
   private final WorkerPool workers = new WorkerPool();
   private final Set<NodeId> notifiedWorkerIds = new LinkedHashSet<>();
   private final List<ShardView> shards;
-  private final GroupPlacer groupPlacer = new GroupPlacer(workers, this::getShard);
+  private final GroupPlacer groupPlacer = new GroupPlacer(workers, queue, this::getShard);
   private final FailureDetector failureDetector;
   private final StandbyPlanner standbyPlanner;
 
@@ -80,7 +81,11 @@ public final class Scheduler {
   }
 
   public void recordPoll(PollDirectives poll) {
-    getWorker(poll.workerId()).recordPoll(poll, clock.getAsLong());
+    WorkerState worker = getWorker(poll.workerId());
+    if (!worker.isRegistered()) {
+      failureDetector.recordRegistration(clock.getAsLong());
+    }
+    worker.recordPoll(poll, clock.getAsLong());
     notifiedWorkerIds.add(poll.workerId());
   }
 
@@ -96,9 +101,7 @@ public final class Scheduler {
 
   /** Records that the connection of a worker's latest poll has closed. */
   public void recordDisconnect(NodeId workerId) {
-    WorkerState worker = getWorker(workerId);
-    worker.isConnected = false;
-    worker.lastContactNanos = clock.getAsLong();
+    getWorker(workerId).liveness.recordDisconnect(clock.getAsLong());
   }
 
   /**
@@ -116,7 +119,7 @@ public final class Scheduler {
   /** Places what can be placed, and returns the requests to send. */
   public List<DispatchWork> dispatchWork() {
     long nowNanos = clock.getAsLong();
-    workers.slowStart.startDispatch();
+    workers.startDispatch();
     placeWaitingTasks(TaskKind.STREAM, Integer.MAX_VALUE, nowNanos);
     placeWaitingTasks(TaskKind.RANGE, Integer.MAX_VALUE, nowNanos);
     fillFreeSlots(nowNanos);
@@ -127,8 +130,9 @@ public final class Scheduler {
   public void deliverDirectives(
       Predicate<NodeId> isPolling, BiConsumer<NodeId, Directives> receiver) {
     for (NodeId workerId : notifiedWorkerIds) {
+      WorkerState worker = getWorker(workerId);
       Directives directives =
-          isPolling.test(workerId) ? getWorker(workerId).takeDirectives() : null;
+          isPolling.test(workerId) ? worker.directives.takeReply(worker.incarnation) : null;
       if (directives != null) {
         receiver.accept(workerId, directives);
       }
@@ -137,17 +141,18 @@ public final class Scheduler {
   }
 
   public ClusterLoad getLoad() {
-    List<WorkerState> available = workers.listAvailableWorkers();
+    List<WorkerState> available =
+        workers.listWorkers().stream().filter(WorkerState::isAvailable).toList();
+    // A run must not be refused because the only worker that it fits is briefly unavailable.
+    List<WorkerCapacity> capacities =
+        workers.listWorkers().stream().map(WorkerState::getCapacity).toList();
     return new ClusterLoad(
         available.size(),
         available.stream().mapToInt(worker -> worker.getCapacity().slotCount()).sum(),
         available.stream().mapToInt(WorkerState::getUsedSlotCount).sum(),
         available.stream().mapToInt(WorkerState::getStreamCount).sum(),
-        available.stream().mapToLong(worker -> worker.getCapacity().memoryBytes()).max().orElse(0),
-        available.stream()
-            .mapToLong(worker -> worker.getCapacity().lookbackBytes())
-            .max()
-            .orElse(0),
+        capacities.stream().mapToLong(WorkerCapacity::memoryBytes).max().orElse(0),
+        capacities.stream().mapToLong(WorkerCapacity::lookbackBytes).max().orElse(0),
         queue.countRunsByOwner());
   }
 
@@ -159,7 +164,7 @@ public final class Scheduler {
       while (placedCount < maxCount && tasks.hasNext()) {
         ShardView.WaitingTask waiting = tasks.next();
         if (nowNanos - waiting.sinceNanos() >= computeBackoffNanos(waiting.task())
-            && placeTask(waiting.run(), waiting.task(), nowNanos)) {
+            && placeWaitingTask(waiting, nowNanos)) {
           placedCount++;
         }
       }
@@ -167,26 +172,33 @@ public final class Scheduler {
     return placedCount;
   }
 
+  private boolean placeWaitingTask(ShardView.WaitingTask waiting, long nowNanos) {
+    return groupPlacer.canPlace(waiting.run(), waiting.task())
+        ? groupPlacer.placeRetries(waiting, nowNanos)
+        : placeTask(waiting.run(), waiting.task(), nowNanos);
+  }
+
   private void fillFreeSlots(long nowNanos) {
-    var slots = new SlotCounts();
-    for (WorkerState worker : workers.listWorkers()) {
-      if (workers.slowStart.isUsable(worker)) {
-        slots.totalCount += worker.getCapacity().slotCount();
-        slots.freeCount += Math.max(0, worker.getFreeSlotCount());
-        slots.rollUpCount += worker.getRollUpCount();
-      }
-    }
-    int rollUpLimit = Math.ceilDiv(slots.totalCount, SLOTS_PER_ROLL_UP) - slots.rollUpCount;
-    slots.freeCount -=
-        placeWaitingTasks(TaskKind.ROLL_UP, Math.min(rollUpLimit, slots.freeCount), nowNanos);
-    if (slots.freeCount > 0) {
-      queue.drainRuns(slots.freeCount, run -> placeNewTask(run, slots.totalCount, nowNanos));
-    }
+    int slotCount = countSlots(WorkerTier::getSlotCount);
+    int rollUpLimit =
+        Math.ceilDiv(slotCount, SLOTS_PER_ROLL_UP) - countSlots(WorkerTier::getRollUpCount);
+    placeWaitingTasks(
+        TaskKind.ROLL_UP,
+        Math.min(rollUpLimit, countSlots(WorkerTier::getFreeSlotCount)),
+        nowNanos);
+    queue.drainRuns(
+        slotCount,
+        countSlots(WorkerTier::getFreeSlotCount),
+        nowNanos,
+        run -> placeNewTask(run, slotCount, nowNanos));
+  }
+
+  private int countSlots(ToIntFunction<WorkerTier> getCount) {
+    return workers.slowStart.listUsableTiers().stream().mapToInt(getCount).sum();
   }
 
   private boolean placeNewTask(RunDemand run, int slotCount, long nowNanos) {
-    if (!getShard(run).isReachable()
-        || run.burst.getOwnerSlotCount() >= queue.computeOwnerLimit(run, slotCount, nowNanos)) {
+    if (!getShard(run).isReachable()) {
       return false;
     }
     WindowRange windows =
@@ -195,16 +207,16 @@ public final class Scheduler {
             queue.computeRunShare(run, slotCount, nowNanos),
             queue.isContended(nowNanos),
             getShard(run).getGrantNanos());
-    RunGroup group = run.spec.group();
-    return (group != null && groupPlacer.canPlace(run, group))
-        ? groupPlacer.placeTasks(run, group, windows, nowNanos)
-        : placeTask(run, run.createTask(windows), nowNanos);
+    Task task = run.createTask(windows);
+    return groupPlacer.canPlace(run, task)
+        ? groupPlacer.placeNewTasks(run, task, nowNanos)
+        : placeTask(run, task, nowNanos);
   }
 
   private boolean placeTask(RunDemand run, Task task, long nowNanos) {
-    WorkerState worker = workers.chooseWorker(run.spec.flow(), task);
+    WorkerState worker = workers.chooseWorker(run, run.spec.flow(), task);
     if (worker != null) {
-      getShard(run).addGrant(run, task, worker, nowNanos);
+      getShard(run).addGrant(new Placement(run, worker, task, null, nowNanos));
     }
     return worker != null;
   }
@@ -231,12 +243,5 @@ public final class Scheduler {
 
   private ShardView getShard(GroupId groupId) {
     return shards.get(groupId.getShardIndex());
-  }
-
-  /** The slots of the available workers during one dispatch. */
-  private static final class SlotCounts {
-    int totalCount;
-    int freeCount;
-    int rollUpCount;
   }
 }

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SchedulerLoop implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SchedulerLoop.class);
-  private static final long TICK_NANOS = 50 * Times.MILLISECOND;
+  private static final long TICK_NANOS = 25 * Times.MILLISECOND;
   private static final long MAX_CLOCK_STEP_NANOS = 2 * TICK_NANOS;
   private static final Duration DISPATCH_RETRY_TIMEOUT = Duration.ofMillis(200);
 
@@ -121,7 +121,7 @@ final class SchedulerLoop implements AutoCloseable {
         scheduler.deliverDirectives(pollsByDeadline::containsKey, this::answerPoll);
         scheduler.dispatchWork().forEach(this::sendDispatch);
       }
-    } catch (InterruptedException | RuntimeException e) {
+    } catch (InterruptedException | RuntimeException | Error e) {
       LOGGER.error("The scheduler failed, and will rebuild its state", e);
       close();
     }

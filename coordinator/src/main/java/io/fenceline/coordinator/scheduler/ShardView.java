@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -112,10 +113,7 @@ final class ShardView {
       return;
     }
     if (update.isSnapshot()) {
-      List.copyOf(attemptsByTaskId.keySet()).forEach(taskId -> removeTask(taskId, false, nowNanos));
-      waitingTasks.clear();
-      runs.values().forEach(queue::removeRun);
-      runs.clear();
+      removeWorkAbsentFrom(events, nowNanos);
     } else if (isSameJournal && newEventCount <= events.size()) {
       events = events.subList(events.size() - (int) newEventCount, events.size());
     } else {
@@ -125,12 +123,17 @@ final class ShardView {
     cursor = update.cursor();
   }
 
-  void addGrant(RunDemand run, Task task, WorkerState worker, long nowNanos) {
+  void addGrant(Placement reservation) {
+    WorkerState worker = reservation.worker;
     nextBatch.grants.add(
         new Grant(
-            task.runId(), task.taskId(), task.windows(), worker.workerId, worker.incarnation));
-    nextBatch.reservations.add(new Placement(run, worker, task, nowNanos).attach());
-    reservedTaskIds.add(task.taskId());
+            reservation.run.spec.runId(),
+            reservation.taskId,
+            reservation.windows,
+            worker.workerId,
+            worker.incarnation));
+    nextBatch.reservations.add(reservation.attach());
+    reservedTaskIds.add(reservation.taskId);
   }
 
   void addRevocation(Placement placement, String reason) {
@@ -173,9 +176,26 @@ final class ShardView {
     return waitingTasks.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
   }
 
+  /** The remaining runs and attempts keep their measurements, shared slots and deliveries. */
+  private void removeWorkAbsentFrom(List<WorkEvent> snapshot, long nowNanos) {
+    Set<Long> absentTaskIds = new LinkedHashSet<>(attemptsByTaskId.keySet());
+    Set<RunId> absentRunIds = new LinkedHashSet<>(runs.keySet());
+    for (WorkEvent event : snapshot) {
+      if (event instanceof TaskChanged(Task task)) {
+        absentTaskIds.remove(task.taskId());
+      } else if (event instanceof RunStarted(RunSpec spec)) {
+        absentRunIds.remove(spec.runId());
+      }
+    }
+    waitingTasks.clear();
+    absentTaskIds.forEach(taskId -> removeTask(taskId, false, nowNanos));
+    absentRunIds.forEach(runId -> applyEvent(new RunEnded(runId), nowNanos));
+  }
+
   private void applyEvent(WorkEvent event, long nowNanos) {
     switch (event) {
-      case RunStarted(RunSpec spec) -> runs.put(spec.runId(), queue.addRun(spec, nowNanos));
+      case RunStarted(RunSpec spec) ->
+          runs.computeIfAbsent(spec.runId(), _ -> queue.addRun(spec, nowNanos));
       case PendingChanged(RunId runId, var windows) ->
           requireNonNull(runs.get(runId)).setPendingWindows(windows);
       case RunEnded(RunId runId) -> queue.removeRun(requireNonNull(runs.remove(runId)));
@@ -186,16 +206,35 @@ final class ShardView {
   }
 
   private void putTask(Task task, long nowNanos) {
+    Task.Attempt attempt = task.attempt();
+    Placement known = attemptsByTaskId.get(task.taskId());
+    if (known != null && known.requireAttempt().equals(attempt)) {
+      return;
+    }
     removeTask(task.taskId(), false, nowNanos);
     RunDemand run = requireNonNull(runs.get(task.runId()));
-    Task.Attempt attempt = task.attempt();
     if (attempt == null) {
       getWaitingTasks(task.kind()).put(task.taskId(), new WaitingTask(run, task, nowNanos));
     } else {
-      WorkerState worker = workers.getOrCreateWorker(attempt.lease().holder(), nowNanos);
-      attemptsByTaskId.put(task.taskId(), new Placement(run, worker, task, nowNanos).attach());
-      onDirective.accept(worker);
+      addAttempt(
+          run, task, workers.getOrCreateWorker(attempt.lease().holder(), nowNanos), nowNanos);
     }
+  }
+
+  /**
+   * The attempt replaces its reservation at once, because a watch can precede a dispatch's reply.
+   */
+  private void addAttempt(RunDemand run, Task task, WorkerState worker, long nowNanos) {
+    Placement reservation = run.findReservation(task, worker);
+    if (reservation != null) {
+      reservation.detach();
+    }
+    SharedSlot slot =
+        reservation == null ? SharedSlot.inferSlot(run, task, worker) : reservation.sharedSlot;
+    var placement = new Placement(run, worker, task, slot, nowNanos);
+    placement.isAdopted = reservation == null;
+    attemptsByTaskId.put(task.taskId(), placement.attach());
+    onDirective.accept(worker);
   }
 
   private void removeTask(long taskId, boolean isCompleted, long nowNanos) {
@@ -204,17 +243,20 @@ final class ShardView {
     if (placement == null) {
       return;
     }
-    placement.detach();
-    if (!isCompleted) {
-      placement.worker.addEndedLease(placement.requireAttempt().lease());
+    if (isCompleted) {
+      recordCompletion(placement, nowNanos);
+    } else {
+      placement.worker.directives.addEndedLease(placement.requireAttempt().lease());
       onDirective.accept(placement.worker);
-      return;
     }
-    placement.worker.recordContact(nowNanos);
-    if (placement.kind == TaskKind.RANGE) {
-      placement.worker.completedTaskCount++;
-      workers.slowStart.offerWarmUp(placement, nowNanos, onDirective);
-      placement.run.recordCompletion(placement, nowNanos, grantNanos);
+    placement.detach();
+  }
+
+  private void recordCompletion(Placement attempt, long nowNanos) {
+    attempt.worker.recordCompletion(attempt, nowNanos);
+    if (attempt.kind == TaskKind.RANGE && !attempt.isAdopted) {
+      workers.slowStart.offerWarmUp(attempt, nowNanos, onDirective);
+      attempt.run.recordCompletion(attempt, nowNanos, grantNanos);
     }
   }
 }

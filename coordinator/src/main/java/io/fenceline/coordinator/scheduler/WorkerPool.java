@@ -1,11 +1,11 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.coordinator.gate.Task;
+import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.NodeId;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.gate.WorkerCapacity;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -31,9 +31,6 @@ final class WorkerPool {
 
   private static final double MAX_SHARED_INPUT_NANOS = 60e6;
 
-  /** The window time of streams that counts as a fully loaded worker. */
-  private static final double FULL_STREAM_NANOS = 100e6;
-
   /** The window time of streams and standbys above which a worker gets no further standby. */
   private static final double MAX_STANDBY_LOAD_NANOS = 200e6;
 
@@ -43,10 +40,18 @@ final class WorkerPool {
 
   private final Map<NodeId, WorkerState> workers = new LinkedHashMap<>();
 
-  final SlowStart slowStart = new SlowStart(workers.values());
+  final SlowStart slowStart = new SlowStart();
+  private long nextSequence;
+
+  /**
+   * Gets no further task in this dispatch, so that it frees the memory that an earlier one needs.
+   */
+  private @Nullable WorkerState heldWorker;
 
   WorkerState getOrCreateWorker(NodeId workerId, long nowNanos) {
-    return workers.computeIfAbsent(workerId, _ -> new WorkerState(workerId, nowNanos));
+    return workers.computeIfAbsent(
+        workerId,
+        _ -> new WorkerState(workerId, nextSequence++, slowStart::updateWorker, nowNanos));
   }
 
   /** Returns a view through which workers can be removed. */
@@ -54,33 +59,49 @@ final class WorkerPool {
     return workers.values();
   }
 
-  List<WorkerState> listAvailableWorkers() {
-    return workers.values().stream().filter(WorkerState::isAvailable).toList();
+  void startDispatch() {
+    heldWorker = null;
   }
 
-  /** Returns the best worker that can take {@code task} now. A retry may use a reserved slot. */
-  @Nullable WorkerState chooseWorker(FlowDescriptor flow, Task task) {
-    Task.Recovery recovery = task.recovery();
-    NodeId previousHolder = recovery == null ? null : recovery.lastAttempt().lease().holder();
-    int reservedSlotCount = recovery == null ? 0 : WorkerCapacity.RESERVED_SLOT_COUNT;
+  /**
+   * Returns the best worker that can take {@code task} now, or null. If only memory is lacking, and
+   * the task is a stream, a retry or the first of its burst, holds a worker for it.
+   */
+  @Nullable WorkerState chooseWorker(RunDemand run, FlowDescriptor flow, Task task) {
+    List<WorkerTier> tiers = slowStart.selectTiers(flow, task);
+    WorkerState worker =
+        task.kind() == TaskKind.STREAM
+            ? chooseStreamWorker(flow, task)
+            : chooseSlotWorker(tiers, flow, task);
+    boolean canStarve = task.taskId() != Grant.NEW_TASK || run.burst.getSlotCount() == 0;
+    if (worker == null && heldWorker == null && canStarve) {
+      heldWorker =
+          tiers.stream()
+              .flatMap(tier -> tier.listCandidates(task.recovery() != null).stream())
+              .map(WorkerTier.Entry::worker)
+              .filter(candidate -> candidate.canRunWhenIdle(flow))
+              .findFirst()
+              .orElse(null);
+    }
+    return worker;
+  }
 
-    double sharingNanos = task.kind() == TaskKind.STREAM ? computeSharingNanos(flow) : 0;
-    int cacheLookupCount = 0;
+  private @Nullable WorkerState chooseSlotWorker(
+      List<WorkerTier> tiers, FlowDescriptor flow, Task task) {
+    int remainingLookupCount = task.kind() == TaskKind.RANGE ? MAX_CACHE_LOOKUP_COUNT : 0;
     WorkerState bestWorker = null;
     double bestCost = Double.POSITIVE_INFINITY;
-    for (WorkerState worker : slowStart.listCandidates(flow, task)) {
-      boolean hasSlot =
-          task.kind() == TaskKind.STREAM || worker.getFreeSlotCount() + reservedSlotCount > 0;
-      if (hasSlot && worker.canRun(flow)) {
-        double cost =
-            computeCost(worker, flow, task, sharingNanos)
-                + (flow.cost().memoryBytes() > worker.getFreeMemoryBytes()
-                    ? STANDBY_EVICTION_PENALTY
-                    : 0)
-                + (worker.workerId.equals(previousHolder) ? PREVIOUS_HOLDER_PENALTY : 0);
-        if (task.kind() == TaskKind.RANGE
-            && cost - CACHE_WEIGHT < bestCost
-            && cacheLookupCount++ < MAX_CACHE_LOOKUP_COUNT) {
+    for (WorkerTier tier : tiers) {
+      for (WorkerTier.Entry candidate : tier.listCandidates(task.recovery() != null)) {
+        if (candidate.load() - (remainingLookupCount > 0 ? CACHE_WEIGHT : 0) >= bestCost) {
+          break;
+        }
+        WorkerState worker = candidate.worker();
+        if (worker.equals(heldWorker) || !worker.canRun(flow)) {
+          continue;
+        }
+        double cost = candidate.load() + computePenalty(worker, flow, task);
+        if (remainingLookupCount-- > 0) {
           cost -=
               CACHE_WEIGHT
                   * worker.cachedWindows.getCachedFraction(flow.inputKey(), task.windows());
@@ -92,6 +113,17 @@ final class WorkerPool {
       }
     }
     return bestWorker;
+  }
+
+  private @Nullable WorkerState chooseStreamWorker(FlowDescriptor flow, Task task) {
+    double sharingNanos = computeSharingNanos(flow);
+    return workers.values().stream()
+        .filter(worker -> worker.canRun(flow))
+        .min(
+            Comparator.comparingDouble(worker ->
+                computeStreamCost(worker, flow, task.runId(), sharingNanos)
+                    + computePenalty(worker, flow, task)))
+        .orElse(null);
   }
 
   /** Returns the best worker for a stream's standby: another one, with spare time and memory. */
@@ -125,18 +157,15 @@ final class WorkerPool {
       WorkerState worker, FlowDescriptor flow, RunId runId, double sharingNanos) {
     double loadNanos =
         worker.getStreamNanos() + (worker.hasStreamOn(flow.inputKey()) ? 0 : sharingNanos);
-    return loadNanos / FULL_STREAM_NANOS
+    return loadNanos / WorkerState.FULL_STREAM_NANOS
         - (worker.standbys.reportedRunIds.contains(runId) ? STANDBY_BONUS : 0);
   }
 
-  private static double computeCost(
-      WorkerState worker, FlowDescriptor flow, Task task, double sharingNanos) {
-    double slotLoad =
-        (worker.getUsedSlotCount() + 0.5) / Math.max(1, worker.getCapacity().slotCount());
-    double streamLoad = worker.getStreamNanos() / FULL_STREAM_NANOS;
-    return switch (task.kind()) {
-      case RANGE, ROLL_UP -> slotLoad + streamLoad;
-      case STREAM -> computeStreamCost(worker, flow, task.runId(), sharingNanos);
-    };
+  private static double computePenalty(WorkerState worker, FlowDescriptor flow, Task task) {
+    Task.Recovery recovery = task.recovery();
+    boolean isPreviousHolder =
+        recovery != null && recovery.lastAttempt().lease().holder().equals(worker.workerId);
+    return (flow.cost().memoryBytes() > worker.getFreeMemoryBytes() ? STANDBY_EVICTION_PENALTY : 0)
+        + (isPreviousHolder ? PREVIOUS_HOLDER_PENALTY : 0);
   }
 }

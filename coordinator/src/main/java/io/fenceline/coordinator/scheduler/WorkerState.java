@@ -7,27 +7,24 @@ import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
-import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WorkerCapacity;
 import io.fenceline.rpc.lease.Lease;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
-/**
- * One worker as the scheduler sees it: its session, its placements and its undelivered directives.
- */
+/** One worker as the scheduler sees it: its session, and what its placements use. */
 final class WorkerState {
+  /** The window time of streams that counts as a fully loaded worker. */
+  static final double FULL_STREAM_NANOS = 100e6;
+
   private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of(), 0);
-  private static final int MAX_ASSIGNMENTS_PER_REPLY = 8;
   private static final int WARM_TASK_COUNT = 30;
 
   /** The least cost of a stream's window, which covers its staging and commit. */
@@ -36,67 +33,77 @@ final class WorkerState {
   private static final long STANDBY_SUSPENSION_NANOS = Times.MINUTE;
 
   final NodeId workerId;
+
+  /** Orders workers of equal load. */
+  final long sequence;
+
   final WorkerStandbys standbys = new WorkerStandbys();
-  final ReportTiming reportTiming = new ReportTiming();
+  final WorkerDirectives directives = new WorkerDirectives(standbys);
+  final WorkerLiveness liveness;
   final CachedWindows cachedWindows = new CachedWindows();
   long incarnation;
-  long lastContactNanos;
-  long completedTaskCount;
-  boolean isConnected;
-  boolean isSuspected;
 
-  /** Whether it has lost a lease during its current silence. */
-  boolean isPresumedFailed;
-
+  private final Consumer<WorkerState> onChange;
   private WorkerCapacity capacity = NO_CAPACITY;
+  private long completedTaskCount;
   private boolean isRegistered;
   private boolean isDraining;
   private final Map<Lease, Placement> attempts = new LinkedHashMap<>();
-  private final Map<Lease, Placement> undeliveredAttempts = new LinkedHashMap<>();
-  private final List<Lease> endedLeases = new ArrayList<>();
   private final Map<ContentHash, Integer> streamCountByInput = new HashMap<>();
-  private List<Assignment> warmUpTasks = List.of();
   private int usedSlotCount;
   private int rollUpCount;
   private int streamCount;
   private long streamNanos;
   private long usedMemoryBytes;
   private long standbyMemoryBytes;
+  private long slotMemoryBytes;
   private long standbysSuspendedUntilNanos = Long.MIN_VALUE;
 
-  WorkerState(NodeId workerId, long nowNanos) {
+  /** {@code onChange} runs after each change of the worker's availability, load or warmth. */
+  WorkerState(NodeId workerId, long sequence, Consumer<WorkerState> onChange, long nowNanos) {
     this.workerId = workerId;
-    lastContactNanos = nowNanos;
+    this.sequence = sequence;
+    this.onChange = onChange;
+    liveness = new WorkerLiveness(() -> onChange.accept(this), nowNanos);
   }
 
   void recordPoll(PollDirectives poll, long nowNanos) {
-    if (incarnation != poll.incarnation()) {
-      cachedWindows.clear();
-      completedTaskCount = 0;
-      reportTiming.resetTimeout();
+    recordContact(nowNanos);
+    if (!isRegistered || incarnation != poll.incarnation()) {
+      recordNewProcess(poll);
     }
     completedTaskCount = Math.max(completedTaskCount, poll.endedAttemptCount());
-    incarnation = poll.incarnation();
     capacity = poll.capacity();
     isDraining = poll.isDraining();
-    isRegistered = true;
     standbys.reportedRunIds = Set.copyOf(poll.standbyRunIds());
-    isConnected = true;
-    poll.receivedLeases().forEach(undeliveredAttempts::remove);
-    recordContact(nowNanos);
+    poll.receivedLeases().forEach(directives.undeliveredAttempts::remove);
+    liveness.recordConnect();
+  }
+
+  private void recordNewProcess(PollDirectives poll) {
+    isRegistered = true;
+    incarnation = poll.incarnation();
+    completedTaskCount = poll.endedAttemptCount();
+    cachedWindows.clear();
+    if (!isWarm()) {
+      liveness.timing.recordColdStart();
+    }
   }
 
   void recordProgress(ReportProgress report, long nowNanos) {
     recordContact(nowNanos);
-    long gapNanos = 0;
     for (AttemptProgress progress : report.attempts()) {
       Placement placement = attempts.get(progress.lease());
       if (placement != null) {
-        gapNanos = Math.max(gapNanos, nowNanos - placement.lastReportNanos);
         placement.recordProgress(progress.workUnitCount(), nowNanos);
       }
     }
-    reportTiming.recordGap(gapNanos);
+  }
+
+  /** Must precede the removal of {@code attempt}. */
+  void recordCompletion(Placement attempt, long nowNanos) {
+    completedTaskCount += attempt.kind == TaskKind.RANGE ? 1 : 0;
+    recordContact(nowNanos);
   }
 
   /** Returns whether a poll has told this scheduler the worker's incarnation. */
@@ -110,14 +117,17 @@ final class WorkerState {
   }
 
   boolean isAvailable() {
-    return isConnected && !isSuspected && !isDraining;
+    return liveness.isConnected() && !liveness.isSuspected() && !isDraining;
   }
 
   /** Returns whether the worker has a flow's kernel version and, without standbys, its memory. */
   boolean canRun(FlowDescriptor flow) {
-    return isAvailable()
-        && flow.cost().memoryBytes() <= getFreeMemoryBytes() + standbyMemoryBytes
-        && capacity.kernelVersions().contains(flow.kernelVersion());
+    return canRunWithin(flow, getFreeMemoryBytes() + standbyMemoryBytes);
+  }
+
+  /** Like {@link #canRun}, once the tasks in its slots have ended. */
+  boolean canRunWhenIdle(FlowDescriptor flow) {
+    return canRunWithin(flow, getFreeMemoryBytes() + standbyMemoryBytes + slotMemoryBytes);
   }
 
   long getFreeMemoryBytes() {
@@ -125,10 +135,11 @@ final class WorkerState {
   }
 
   boolean acceptsStandbys(long nowNanos) {
-    return isConnected
+    return liveness.isConnected()
         && !isDraining
         && nowNanos >= standbysSuspendedUntilNanos
-        && (!isSuspected || nowNanos - lastContactNanos < Lease.DURATION.toNanos());
+        && (!liveness.isSuspected()
+            || liveness.getSilenceNanos(nowNanos) < Lease.DURATION.toNanos());
   }
 
   void addStandby(Assignment primary) {
@@ -151,9 +162,10 @@ final class WorkerState {
     return usedSlotCount;
   }
 
-  /** Returns -1 while the reserved slot is in use. */
-  int getFreeSlotCount() {
-    return capacity.slotCount() - usedSlotCount;
+  /** Returns the load of its slots, halfway through adding a task, and of its streams. */
+  double getLoad() {
+    return (usedSlotCount + 0.5) / Math.max(1, capacity.slotCount())
+        + streamNanos / FULL_STREAM_NANOS;
   }
 
   int getRollUpCount() {
@@ -186,8 +198,11 @@ final class WorkerState {
       standbysSuspendedUntilNanos = placement.startNanos + STANDBY_SUSPENSION_NANOS;
     }
     if (placement.attempt != null) {
+      if (attempts.isEmpty()) {
+        liveness.expectReports(placement.startNanos);
+      }
       attempts.put(placement.attempt.lease(), placement);
-      undeliveredAttempts.put(placement.attempt.lease(), placement);
+      directives.undeliveredAttempts.put(placement.attempt.lease(), placement);
       if (placement.kind == TaskKind.RANGE) {
         cachedWindows.addWindows(placement.run.spec.flow().inputKey(), placement.windows);
       }
@@ -197,49 +212,8 @@ final class WorkerState {
   void removePlacement(Placement placement) {
     if (placement.attempt != null) {
       attempts.remove(placement.attempt.lease());
-      undeliveredAttempts.remove(placement.attempt.lease());
+      directives.undeliveredAttempts.remove(placement.attempt.lease());
     }
-  }
-
-  /** Replaces an offer that has not been delivered. */
-  void offerWarmUp(Assignment completed) {
-    warmUpTasks = List.of(completed);
-  }
-
-  void addEndedLease(Lease lease) {
-    endedLeases.add(lease);
-  }
-
-  /** Returns the next reply to a poll, or null if it would be empty. */
-  @Nullable Directives takeDirectives() {
-    if (undeliveredAttempts.isEmpty()
-        && endedLeases.isEmpty()
-        && warmUpTasks.isEmpty()
-        && !standbys.differsFromPlan()) {
-      return null;
-    }
-    List<Assignment> assignments =
-        undeliveredAttempts.values().stream()
-            .filter(placement -> placement.requireAttempt().incarnation() == incarnation)
-            .limit(MAX_ASSIGNMENTS_PER_REPLY)
-            .map(Placement::toAssignment)
-            .toList();
-    var directives =
-        new Directives(
-            assignments,
-            List.copyOf(endedLeases),
-            standbys.streamMissingStandbys().limit(MAX_ASSIGNMENTS_PER_REPLY).toList(),
-            standbys.listSurplusRunIds(),
-            warmUpTasks);
-    endedLeases.clear();
-    warmUpTasks = List.of();
-    return directives.equals(Directives.NONE) ? null : directives;
-  }
-
-  void recordContact(long nowNanos) {
-    lastContactNanos = nowNanos;
-    isSuspected = false;
-    isPresumedFailed = false;
   }
 
   void addUsage(Placement placement, int count) {
@@ -247,18 +221,31 @@ final class WorkerState {
     usedMemoryBytes += count * placement.getMemoryBytes();
     if (placement.usesSlot()) {
       usedSlotCount += count;
+      slotMemoryBytes += count * placement.getMemoryBytes();
       rollUpCount += placement.kind == TaskKind.ROLL_UP ? count : 0;
     } else {
       streamCount += count;
       addStreamLoad(flow, count);
       addCount(standbys.placedRunIds, placement.run.spec.runId(), count);
     }
+    onChange.accept(this);
+  }
+
+  private void recordContact(long nowNanos) {
+    liveness.recordContact(!attempts.isEmpty(), nowNanos);
+  }
+
+  private boolean canRunWithin(FlowDescriptor flow, long memoryBytes) {
+    return isAvailable()
+        && flow.cost().memoryBytes() <= memoryBytes
+        && capacity.kernelVersions().contains(flow.kernelVersion());
   }
 
   private void addStandbyUsage(FlowDescriptor flow, int count) {
     usedMemoryBytes += count * flow.cost().memoryBytes();
     standbyMemoryBytes += count * flow.cost().memoryBytes();
     addStreamLoad(flow, count);
+    onChange.accept(this);
   }
 
   private void addStreamLoad(FlowDescriptor flow, int count) {

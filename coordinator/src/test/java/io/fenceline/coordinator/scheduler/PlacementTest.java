@@ -2,11 +2,9 @@ package io.fenceline.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.CostEstimate;
-import io.fenceline.rpc.gate.RunGroup;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.TaskKind;
@@ -120,72 +118,6 @@ class PlacementTest {
   }
 
   @Test
-  void runsOfGroupShareSlotsAndAreRetriedAlone() {
-    cluster.addWorkers(2, 1);
-    submitGroup(3, 3, 600);
-
-    for (int round = 0; round < 2; round++) {
-      cluster.advanceMillis(500);
-      for (SchedulerFixture.Worker worker : cluster.workers) {
-        assertThat(worker.assignments.values())
-            .extracting(Assignment::slotTaskCount)
-            .containsExactly(3, 3, 3);
-        assertThat(worker.assignments.values().stream().map(Assignment::windows).distinct())
-            .hasSize(1);
-      }
-      cluster.listAssignments().forEach(cluster::finishTask);
-    }
-    cluster.workers.getFirst().isPaused = true;
-    cluster.advanceMillis(2_000);
-
-    assertThat(cluster.listAssignments())
-        .filteredOn(task -> task.attemptIndex() > 0)
-        .extracting(Assignment::slotTaskCount)
-        .containsExactly(1);
-  }
-
-  @Test
-  void groupsTakeThirdOfSlotsWhileUsersCompete() {
-    cluster.addWorkers(6, 1);
-    cluster.submitBatch("bob", 1);
-
-    submitGroup(3, 3, 0);
-
-    assertThat(cluster.scheduler.getLoad().busySlotCount()).isEqualTo(1 + 2);
-  }
-
-  @Test
-  void incompleteGroupStartsWhenArrivalsStop() {
-    cluster.addWorkers(1, 1);
-    submitGroup(3, 2, 600);
-    assertThat(cluster.listAssignments()).isEmpty();
-
-    cluster.advanceMillis(200);
-
-    assertThat(cluster.listAssignments())
-        .extracting(Assignment::slotTaskCount)
-        .containsExactly(2, 2);
-  }
-
-  @Test
-  void groupThatFitsNoWorkerRunsSeparately() {
-    cluster.addWorkers(1, 1);
-
-    submitGroup(3, 3, SchedulerFixture.WORKER_MEMORY_BYTES + 1);
-
-    assertThat(cluster.listAssignments()).extracting(Assignment::slotTaskCount).containsExactly(1);
-  }
-
-  private void submitGroup(int runCount, int submittedCount, long memoryBytes) {
-    cluster.runGroup =
-        new RunGroup(
-            ContentHash.ZERO, runCount, new CostEstimate(0, Times.MILLISECOND, memoryBytes));
-    for (int index = 0; index < submittedCount; index++) {
-      cluster.submitBatch("alice", 100_000);
-    }
-  }
-
-  @Test
   void slowGrantsMakeTasksFewerAndLonger() {
     cluster.addWorkers(4, 3);
     cluster.grantLatency = Duration.ofMillis(100);
@@ -295,18 +227,48 @@ class PlacementTest {
   void waitsForWorkerWithMemoryAndKernelVersion() {
     cluster.addWorkers(1, 3);
     cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(2), 0));
-    cluster.submitRun(
-        "alice",
-        RunMode.BATCH,
-        new WindowRange(0, 100_000),
-        "input",
-        new CostEstimate(0, Times.MILLISECOND, 4_000));
+    submitWithMemory("alice", 100_000, 4_000);
     assertThat(cluster.listAssignments()).isEmpty();
 
     SchedulerFixture.Worker suitable =
         cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(1, 2), 0));
 
     assertThat(suitable.assignments).hasSize(2);
+  }
+
+  @Test
+  void smallTasksDoNotStarveRunThatNeedsMostMemory() {
+    cluster.addWorkers(2, 3);
+    submitWithMemory("alice", 1_000_000, 300);
+    RunId largeRun = submitWithMemory("bob", 5, 900);
+    cluster.advanceMillis(11_000);
+
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    assertThat(cluster.listAssignments())
+        .extracting(task -> task.run().runId())
+        .hasSize(1 + 3)
+        .contains(largeRun);
+  }
+
+  private RunId submitWithMemory(String owner, long windowCount, long memoryBytes) {
+    var cost = new CostEstimate(0, Times.MILLISECOND, memoryBytes);
+    return cluster.submitRun(owner, RunMode.BATCH, new WindowRange(0, windowCount), "input", cost);
+  }
+
+  @Test
+  void tasksThatStartedUnderAnotherSchedulerDoNotChangeTaskSize() {
+    cluster.addWorkers(2, 1);
+    cluster.submitBatch("alice", 1_000_000);
+    cluster.advanceMillis(400);
+    cluster.replaceScheduler();
+    cluster.advanceMillis(100);
+
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    assertThat(cluster.listAssignments())
+        .extracting(task -> task.windows().getWindowCount())
+        .containsExactly(500L, 500L);
   }
 
   @Test

@@ -27,11 +27,10 @@ class RevocationTest {
   void closedConnectionMovesTaskToReservedSlot() {
     WindowRange windows = victim.assignments.values().iterator().next().windows();
 
-    victim.isPaused = true;
-    cluster.scheduler.recordDisconnect(victim.workerId);
+    cluster.killWorker(victim);
     cluster.advanceMillis(200);
 
-    assertThat(listRetries()).extracting(Assignment::windows).containsExactly(windows);
+    assertThat(cluster.listRetries()).extracting(Assignment::windows).containsExactly(windows);
   }
 
   @Test
@@ -43,7 +42,7 @@ class RevocationTest {
     cluster.replaceScheduler();
     cluster.advanceMillis(200);
 
-    assertThat(listRetries()).hasSize(1);
+    assertThat(cluster.listRetries()).hasSize(1);
     assertThat(cluster.listAssignments())
         .extracting(Assignment::lease)
         .doesNotContainAnyElementsOf(oldLeases);
@@ -51,11 +50,11 @@ class RevocationTest {
 
   @Test
   void regularlyReportingWorkerLosesTaskSoonAfterPause() {
-    cluster.advanceMillis(20_000);
+    cluster.advanceMillis(30_000);
 
     pauseVictim(400);
 
-    assertThat(listRetries()).hasSize(1);
+    assertThat(cluster.listRetries()).hasSize(1);
   }
 
   @Test
@@ -69,15 +68,76 @@ class RevocationTest {
   }
 
   @Test
+  void recurringPausesCostOnlyOneLease() {
+    cluster.advanceMillis(40_000);
+
+    for (int index = 0; index < 5; index++) {
+      pauseVictim(400);
+      cluster.advanceMillis(100);
+      cluster.listRetries().forEach(cluster::finishTask);
+      cluster.advanceMillis(5_000);
+    }
+
+    assertThat(cluster.countRevocations()).isEqualTo(1);
+  }
+
+  @Test
+  void workerThatIsWarmingUpMayPauseForLonger() {
+    cluster.advanceMillis(10_000);
+
+    pauseVictim(500);
+
+    assertThat(cluster.countRevocations()).isZero();
+  }
+
+  @Test
+  void reportingWorkerGetsSecondsToReceiveAssignment() {
+    cluster.advanceMillis(40_000);
+    victim.isPolling = false;
+    cluster.finishTask(victim.assignments.values().iterator().next());
+
+    cluster.advanceMillis(2_500);
+    assertThat(cluster.countRevocations()).isZero();
+    cluster.advanceMillis(1_000);
+
+    assertThat(cluster.listRetries()).hasSize(1);
+  }
+
+  @Test
+  void workerThatFailsWithSchedulerLosesTaskSoonAfterOthersRegister() {
+    victim.isPaused = true;
+    cluster.replaceScheduler();
+
+    cluster.advanceMillis(800);
+
+    assertThat(cluster.listRetries()).hasSize(1);
+  }
+
+  @Test
+  void newSchedulerWaitsWhileWorkersKeepRegistering() {
+    List<SchedulerFixture.Worker> lateWorkers = cluster.workers.subList(0, 4);
+    lateWorkers.forEach(worker -> worker.isPaused = true);
+    cluster.replaceScheduler();
+
+    for (SchedulerFixture.Worker worker : lateWorkers) {
+      cluster.advanceMillis(500);
+      worker.isPaused = false;
+    }
+    cluster.advanceMillis(2_000);
+
+    assertThat(cluster.countRevocations()).isZero();
+  }
+
+  @Test
   void pausedWorkerLosesTaskAfterReportTimeout() {
     victim.isPaused = true;
 
     cluster.advanceMillis(1_200);
-    assertThat(listRetries()).isEmpty();
+    assertThat(cluster.listRetries()).isEmpty();
 
     cluster.advanceMillis(600);
 
-    assertThat(listRetries()).hasSize(1);
+    assertThat(cluster.listRetries()).hasSize(1);
   }
 
   @Test
@@ -161,9 +221,5 @@ class RevocationTest {
     victim.isPaused = true;
     cluster.advanceMillis(millis);
     victim.isPaused = false;
-  }
-
-  private List<Assignment> listRetries() {
-    return cluster.listAssignments().stream().filter(task -> task.attemptIndex() > 0).toList();
   }
 }

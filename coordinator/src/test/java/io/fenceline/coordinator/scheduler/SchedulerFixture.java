@@ -49,6 +49,7 @@ final class SchedulerFixture {
     long incarnation;
     int warmUpCount;
     boolean isPaused;
+    boolean isPolling = true;
     long workUnitsPerTick = 1_000;
     private final Map<Lease, Long> workUnitCounts = new HashMap<>();
 
@@ -133,10 +134,28 @@ final class SchedulerFixture {
         .toList();
   }
 
+  List<Assignment> listRetries() {
+    return listAssignments().stream().filter(task -> task.attemptIndex() > 0).toList();
+  }
+
+  GateFixture getShard(GroupId groupId) {
+    return shards.get(groupId.getShardIndex());
+  }
+
+  /** Returns false if {@code lease} has ended. */
+  boolean renewLease(Lease lease) {
+    var request = new RenewLeases(lease.groupId(), lease.holder(), List.of(lease.fenceToken()));
+    return getShard(lease.groupId()).call(request).lostTokens().isEmpty();
+  }
+
+  void killWorker(Worker worker) {
+    worker.isPaused = true;
+    scheduler.recordDisconnect(worker.workerId);
+  }
+
   void finishTask(Assignment assignment) {
     Lease lease = assignment.lease();
-    shards
-        .get(lease.groupId().getShardIndex())
+    getShard(lease.groupId())
         .commitWindows(lease, assignment.windows().start(), assignment.windows().end());
     workers.forEach(worker -> worker.assignments.remove(lease));
     exchangeMessages();
@@ -160,8 +179,7 @@ final class SchedulerFixture {
   private void reportProgress(Worker worker) {
     List<AttemptProgress> progress = new ArrayList<>();
     for (Lease lease : List.copyOf(worker.assignments.keySet())) {
-      var renewal = new RenewLeases(lease.groupId(), lease.holder(), List.of(lease.fenceToken()));
-      if (!shards.get(lease.groupId().getShardIndex()).call(renewal).lostTokens().isEmpty()) {
+      if (!renewLease(lease)) {
         worker.assignments.remove(lease);
       }
       progress.add(
@@ -174,13 +192,7 @@ final class SchedulerFixture {
 
   private void exchangeMessages() {
     pollWorkers();
-    for (GateFixture shard : shards) {
-      GroupId groupId = shard.group.getGroupId();
-      if (shard.shard.handleRequest(scheduler.createWatch(groupId)).getNow(null)
-          instanceof WorkUpdate update) {
-        scheduler.applyUpdate(groupId, update);
-      }
-    }
+    shards.forEach(this::watchShard);
     for (var dispatches = scheduler.dispatchWork();
         !dispatches.isEmpty();
         dispatches = scheduler.dispatchWork()) {
@@ -188,16 +200,27 @@ final class SchedulerFixture {
         shards.forEach(shard -> shard.advanceTime(grantLatency));
       }
       for (DispatchWork dispatch : dispatches) {
-        scheduler.completeDispatch(
-            dispatch.groupId(), shards.get(dispatch.groupId().getShardIndex()).call(dispatch));
+        GateFixture shard = getShard(dispatch.groupId());
+        WorkUpdate reply = shard.call(dispatch);
+        // A shard answers a waiting watch before the dispatch.
+        watchShard(shard);
+        scheduler.completeDispatch(dispatch.groupId(), reply);
       }
     }
     pollWorkers();
   }
 
+  private void watchShard(GateFixture shard) {
+    GroupId groupId = shard.group.getGroupId();
+    if (shard.shard.handleRequest(scheduler.createWatch(groupId)).getNow(null)
+        instanceof WorkUpdate update) {
+      scheduler.applyUpdate(groupId, update);
+    }
+  }
+
   private void pollWorkers() {
     for (Worker worker : workers) {
-      if (!worker.isPaused) {
+      if (!worker.isPaused && worker.isPolling) {
         scheduler.recordPoll(
             new PollDirectives(
                 worker.workerId,

@@ -33,8 +33,7 @@ class StandbyTest {
 
   @Test
   void standbyTakesOverAndGetsItsOwnStandby() {
-    holder.isPaused = true;
-    cluster.scheduler.recordDisconnect(holder.workerId);
+    cluster.killWorker(holder);
     cluster.advanceMillis(1_000);
 
     assertThat(standby.assignments).hasSize(1);
@@ -75,16 +74,24 @@ class StandbyTest {
 
   @Test
   void taskThatNeedsMemoryEvictsStandby() {
-    cluster.submitRun(
-        "bob",
-        RunMode.BATCH,
-        new WindowRange(0, 10_000),
-        "input",
-        new CostEstimate(0, Times.MILLISECOND, 900));
-    cluster.advanceMillis(500);
+    submitBatch(900);
 
     assertThat(standby.assignments).hasSize(1);
     assertThat(listStandbyWorkers()).isEmpty();
+  }
+
+  @Test
+  void taskThatFitsBesideStandbyKeepsIt() {
+    submitBatch(400);
+
+    assertThat(standby.assignments).hasSize(1);
+    assertThat(listStandbyWorkers()).containsExactly(standby);
+  }
+
+  private void submitBatch(long memoryBytes) {
+    var cost = new CostEstimate(0, Times.MILLISECOND, memoryBytes);
+    cluster.submitRun("bob", RunMode.BATCH, new WindowRange(0, 10_000), "input", cost);
+    cluster.advanceMillis(500);
   }
 
   private List<SchedulerFixture.Worker> listStandbyWorkers() {
