@@ -12,6 +12,7 @@ import io.fenceline.coordinator.raft.storage.RaftDirectory;
 import io.fenceline.coordinator.raft.storage.RaftSnapshots;
 import io.fenceline.coordinator.raft.storage.RocksKeyValueStore;
 import io.fenceline.coordinator.raft.storage.StorageException;
+import io.fenceline.coordinator.state.EntryCodec;
 import io.fenceline.coordinator.state.LoggedCommand;
 import io.fenceline.coordinator.state.Replica;
 import io.fenceline.coordinator.state.StateMachine;
@@ -140,7 +141,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
       for (; entries.hasNext(); entries.next()) {
         var proposal = (Proposal) entries.done();
         List<LoggedCommand<C>> commands =
-            LoggedCommand.decodeEntry(entries.getData().duplicate(), definition.commandType());
+            EntryCodec.decodeEntry(entries.getData().duplicate(), definition.commandType());
         for (int index = 0; index < commands.size(); index++) {
           if (batch.size() == MAX_BATCH_COMMAND_COUNT) {
             applyBatch(batch);

@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.raft;
 
 import com.alipay.sofa.jraft.entity.Task;
+import io.fenceline.coordinator.state.EntryCodec;
 import io.fenceline.coordinator.state.LoggedCommand;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -88,6 +89,6 @@ final class ProposalQueue {
     }
     replicatingEntryCount++;
     proposal.replication().thenRun(this::finishReplication);
-    appender.accept(new Task(LoggedCommand.joinEntry(commands), proposal, term));
+    appender.accept(new Task(EntryCodec.encodeEntry(commands), proposal, term));
   }
 }

@@ -50,6 +50,22 @@ class StreamCursorTest {
   }
 
   @Test
+  void checkpointKeepsCursorBacklogAndCommittedParts() {
+    for (int index = 0; index < BACKLOG_END; index++) {
+      gate.commitWindows(lease, index, index + 1);
+    }
+
+    gate.group.restartReplica();
+
+    assertThat(gate.getRun(runId).cursor()).isEqualTo(BACKLOG_END);
+    assertThat(gate.getVerdict(lease.getBlobId(BACKLOG_END - 1))).isEqualTo(Verdict.COMMITTED);
+    gate.commitWindows(lease, BACKLOG_END, BACKLOG_END + 1);
+    assertThat(gate.listTasks())
+        .extracting(Task::windows)
+        .containsExactly(WindowRange.startingAt(BACKLOG_END + 1), new WindowRange(0, BACKLOG_END));
+  }
+
+  @Test
   void subscriberWakesAtCommitOrTimeout() {
     CompletableFuture<RunPage> first =
         gate.send(new ReadRun(runId, WindowRange.startingAt(0), 10, 1_000));

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class ReadBatcherTest {
+class LeadershipCheckTest {
   private static final GroupId GROUP_ID = GroupId.ofGateShard(0);
   private static final long TERM = 5;
   private static final Address FIRST_PEER = new Address("first", 1);

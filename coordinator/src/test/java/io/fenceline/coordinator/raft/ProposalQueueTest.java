@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import io.fenceline.coordinator.state.EntryCodec;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.LoggedCommand;
 import io.fenceline.core.ErrorCode;
@@ -85,7 +86,7 @@ class ProposalQueueTest {
   }
 
   private List<String> listLastCommands() {
-    return LoggedCommand.decodeEntry(entries.getLast().getData().duplicate(), String.class).stream()
+    return EntryCodec.decodeEntry(entries.getLast().getData().duplicate(), String.class).stream()
         .map(LoggedCommand::command)
         .toList();
   }

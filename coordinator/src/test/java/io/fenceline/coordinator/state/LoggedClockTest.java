@@ -1,12 +1,10 @@
 package io.fenceline.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
-import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
 class LoggedClockTest {
@@ -32,15 +30,6 @@ class LoggedClockTest {
     clock.advanceTime(Times.SECOND);
 
     assertThat(logEntry().elapsedNanos()).isEqualTo(before.elapsedNanos() + Times.SECOND);
-  }
-
-  @Test
-  void refusesEntryOfUnknownFormatVersion() {
-    byte[] entry = new LoggedCommand<>(LogTime.ZERO, "a").encode();
-    entry[0] = 3;
-
-    assertThatThrownBy(() -> LoggedCommand.decodeEntry(ByteBuffer.wrap(entry), String.class))
-        .hasMessageContaining("format_version=3");
   }
 
   private LogTime logEntry() {

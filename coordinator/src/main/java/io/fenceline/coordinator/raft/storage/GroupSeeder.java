@@ -7,12 +7,12 @@ import com.alipay.sofa.jraft.entity.RaftOutter;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import io.fenceline.coordinator.state.EntryCodec;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.LoggedCommand;
 import io.fenceline.core.GroupId;
 import io.fenceline.rpc.transport.Address;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -51,7 +51,8 @@ public final class GroupSeeder {
     try (var database = new LogDatabase(directory.getLogDirectory(), false)) {
       var entry = new LogEntry(EnumOutter.EntryType.ENTRY_TYPE_DATA);
       entry.setId(new LogId(2, TERM));
-      entry.setData(ByteBuffer.wrap(new LoggedCommand<>(new LogTime(0, wallNanos), null).encode()));
+      byte[] epochStart = new LoggedCommand<>(new LogTime(0, wallNanos), null).encode();
+      entry.setData(EntryCodec.encodeEntry(List.of(epochStart)));
       var log = new GroupLogStorage(database, groupId);
       log.reset(2);
       log.appendEntry(entry);

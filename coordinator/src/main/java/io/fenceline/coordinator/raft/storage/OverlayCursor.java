@@ -1,17 +1,13 @@
 package io.fenceline.coordinator.raft.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.coordinator.raft.storage.WritePipeline.Write;
 import io.fenceline.coordinator.state.KeyValueStore.Entry;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.Iterator;
-import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
-/** Merges newer writes into the entries of another cursor, which has their order. */
+/** Merges newer writes, in key order, into the entries of another cursor. */
 final class OverlayCursor implements EntryCursor {
-  private final Comparator<? super byte[]> keyOrder;
   private final Iterator<Write> writes;
   private final EntryCursor olderEntries;
   private @Nullable Write nextWrite;
@@ -20,10 +16,9 @@ final class OverlayCursor implements EntryCursor {
   /** An older entry is read only when it is needed, because that can cross many deleted keys. */
   private boolean isEntryConsumed = true;
 
-  OverlayCursor(NavigableMap<byte[], Write> newerWrites, EntryCursor olderEntries) {
+  OverlayCursor(Iterable<Write> newerWrites, EntryCursor olderEntries) {
     this.olderEntries = olderEntries;
-    keyOrder = requireNonNull(newerWrites.comparator());
-    writes = newerWrites.values().iterator();
+    writes = newerWrites.iterator();
     advanceWrites();
   }
 
@@ -36,7 +31,7 @@ final class OverlayCursor implements EntryCursor {
       Write write = nextWrite;
       Entry entry = nextEntry;
       int order =
-          write == null ? 1 : entry == null ? -1 : keyOrder.compare(write.key(), entry.key());
+          write == null ? 1 : entry == null ? -1 : Arrays.compareUnsigned(write.key(), entry.key());
       isEntryConsumed = order >= 0;
       if (write == null || order > 0) {
         return entry;

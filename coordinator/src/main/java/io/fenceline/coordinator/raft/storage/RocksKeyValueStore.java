@@ -119,9 +119,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
         ReadOptions readOptions = new ReadOptions().setIterateUpperBound(bound);
         RocksIterator iterator = getDatabase().newIterator(readOptions)) {
       iterator.seek(fromKey);
-      EntryCursor cursor =
-          pipeline.applyWrites(
-              new StoredCursor(iterator), batch -> batch.subMap(fromKey, true, toKey, false));
+      EntryCursor cursor = pipeline.applyWrites(new StoredCursor(iterator), fromKey, toKey);
       Entry entry = cursor.readEntry();
       while (entry != null && visitor.test(entry)) {
         entry = cursor.readEntry();

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,14 +42,13 @@ final class WritePipeline {
   }
 
   /**
-   * Returns {@code storedEntries} with both batches applied. {@code selector} gives a batch's view
-   * with the key range and the order of {@code storedEntries}.
+   * Applies both batches to {@code storedEntries}, which are those in [{@code fromKey}, {@code
+   * toKey}).
    */
-  EntryCursor applyWrites(
-      EntryCursor storedEntries, UnaryOperator<NavigableMap<byte[], Write>> selector) {
+  EntryCursor applyWrites(EntryCursor storedEntries, byte[] fromKey, byte[] toKey) {
     return new OverlayCursor(
-        selector.apply(openBatch),
-        new OverlayCursor(selector.apply(submittedBatch), storedEntries));
+        openBatch.subMap(fromKey, toKey).values(),
+        new OverlayCursor(submittedBatch.subMap(fromKey, toKey).values(), storedEntries));
   }
 
   /** After a failure in the background, the next submission of a batch throws. */

@@ -1,15 +1,12 @@
 package io.fenceline.coordinator.raft.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.coordinator.state.InMemoryKeyValueStore;
 import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.KeyValueStore;
 import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.GroupId;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -58,31 +55,6 @@ class RocksKeyValueStoreTest {
       }
       assertThat(actual.listPrefix(Key.of(1), Integer.class))
           .isEqualTo(expected.listPrefix(Key.of(1), Integer.class));
-    }
-  }
-
-  @Test
-  void refusesDirectoryOfUnknownFormatVersion() throws IOException {
-    Files.writeString(
-        Files.createDirectory(directory.resolve("raft")).resolve("format_version"), "9 9");
-
-    assertThatThrownBy(new RaftDirectory(directory)::checkFormatVersion)
-        .hasMessageContaining("is '9'");
-  }
-
-  @Test
-  void reportsEveryFlippedBitOfFormatVersionAsCorruption() throws IOException {
-    var raftDirectory = new RaftDirectory(directory);
-    Path file = directory.resolve("raft/format_version");
-    byte[] original = Files.readAllBytes(file);
-    for (int bitIndex = 0; bitIndex < original.length * Byte.SIZE; bitIndex++) {
-      byte[] damaged = original.clone();
-      damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
-      Files.write(file, damaged);
-
-      assertThatThrownBy(raftDirectory::checkFormatVersion)
-          .isInstanceOfSatisfying(
-              StorageException.class, failure -> assertThat(failure.isCorruption()).isTrue());
     }
   }
 

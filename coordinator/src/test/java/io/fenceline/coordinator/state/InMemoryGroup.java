@@ -11,9 +11,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * A group of one replica without threads or files, for tests and simulation. Commands pass through
- * the log encoding. A proposal is applied before the outermost call into the group returns.
- * Thread-safe.
+ * A group of one replica without threads or files. Commands pass through the log encoding. A
+ * proposal is applied before the outermost call into the group returns. Thread-safe.
  */
 public final class InMemoryGroup<C, M extends StateMachine<C>> implements ReplicatedGroup<C, M> {
   private record Proposal(byte[] entry, CompletableFuture<Object> reply) {}
