@@ -3,7 +3,6 @@ package io.fenceline.ingest.table;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.FencelineException;
 import java.io.IOException;
-import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,17 +20,20 @@ final class DelimitedReader implements FormatReader {
 
   private final SourceFile file;
   private final Header header;
-  private final DelimitedRows rows;
+  private final DelimitedSplitter splitter;
 
   /** If {@code isQuoted}, the writer quotes every field, so quotes do not mark strings. */
-  private record Header(
-      char delimiter, long lineNumber, List<String> names, boolean isQuoted, boolean isMatch) {}
+  record Header(
+      char delimiter, int titleRowCount, long lineNumber, List<String> names, boolean isQuoted) {}
 
   DelimitedReader(SourceFile file, ReadOptions options) throws IOException {
     this.file = file;
     header = findHeader(file, options);
     header.names().forEach(name -> file.checkEncoding(header.lineNumber(), name));
-    rows = new DelimitedRows(file, options.getCharset(), header.delimiter());
+    splitter = new DelimitedSplitter(file, options.getCharset(), header.delimiter());
+    for (int count = 0; count <= header.titleRowCount(); count++) {
+      splitter.readBlock(1);
+    }
   }
 
   @Override
@@ -40,14 +42,14 @@ final class DelimitedReader implements FormatReader {
   }
 
   @Override
-  public @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount) {
-    var chunk = new TextChunkBuilder(file, header.names().size(), columnIndexes, maxRowCount);
-    while (!chunk.isFull() && rows.advanceRow()) {
-      if (rows.getLineNumber() > header.lineNumber()) {
-        addRow(chunk);
-      }
+  public @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount)
+      throws IOException {
+    DelimitedSplitter.Block block = splitter.readBlock(maxRowCount);
+    if (block == null) {
+      return null;
     }
-    return chunk.build();
+    var chunk = new DelimitedChunk(file, header, block);
+    return new SourceChunk(block.rowCount(), chunk::decodeColumn, chunk::describeRow);
   }
 
   @Override
@@ -57,33 +59,7 @@ final class DelimitedReader implements FormatReader {
 
   @Override
   public void close() throws IOException {
-    rows.close();
-  }
-
-  private void addRow(TextChunkBuilder chunk) {
-    int fieldCount = rows.getFieldCount();
-    int columnCount = header.names().size();
-    if (fieldCount < columnCount || rows.getNonEmptyWidth() > columnCount) {
-      String detail =
-          fieldCount < columnCount
-              ? "column '%s' is missing".formatted(header.names().get(fieldCount))
-              : "quote values that contain '%s'".formatted(header.delimiter());
-      throw file.createLineError(
-          rows.getLineNumber(),
-          "the row has %d fields, but the header has %d; %s"
-              .formatted(fieldCount, columnCount, detail));
-    }
-    chunk.addRow(rows.getLineNumber());
-    for (int index = 0; index < columnCount; index++) {
-      CharBuffer text = rows.getField(index);
-      boolean isLiteral =
-          rows.isQuoted(index)
-              && !header.isQuoted()
-              && text.toString().indexOf(header.delimiter()) < 0;
-      if (isLiteral || !text.isEmpty()) {
-        chunk.setCell(index, text, isLiteral);
-      }
-    }
+    splitter.close();
   }
 
   /** Without a match, returns the widest row, so that the caller's error lists its names. */
@@ -91,10 +67,15 @@ final class DelimitedReader implements FormatReader {
     List<Header> candidates = new ArrayList<>();
     FencelineException failure = null;
     for (char delimiter : options.findDelimiter().orElse(COMMON_DELIMITERS).toCharArray()) {
-      try (var rows = new DelimitedRows(file, options.getCharset(), delimiter)) {
-        for (int count = 0; count <= MAX_TITLE_ROW_COUNT && rows.advanceRow(); count++) {
-          Header candidate = createHeader(rows, delimiter, options);
-          if (candidate.isMatch()) {
+      try (var splitter = new DelimitedSplitter(file, options.getCharset(), delimiter)) {
+        for (int count = 0; count <= MAX_TITLE_ROW_COUNT; count++) {
+          DelimitedSplitter.Block block = splitter.readBlock(1);
+          if (block == null) {
+            break;
+          }
+          Header candidate =
+              createHeader(new DelimitedRows(file, block, delimiter), delimiter, count);
+          if (!ColumnNames.findMatches(candidate.names(), options.getEventTimeName()).isEmpty()) {
             return candidate;
           }
           if (candidates.isEmpty()
@@ -113,16 +94,14 @@ final class DelimitedReader implements FormatReader {
     return candidates.getLast();
   }
 
-  private static Header createHeader(DelimitedRows rows, char delimiter, ReadOptions options) {
+  private static Header createHeader(DelimitedRows rows, char delimiter, int titleRowCount) {
+    DelimitedRows.Row row = rows.getRows().getFirst();
     List<String> names =
-        IntStream.range(0, rows.getNonEmptyWidth())
-            .mapToObj(index -> rows.getField(index).toString().strip())
+        IntStream.range(0, row.nonEmptyWidth())
+            .mapToObj(index -> rows.getField(row, index).strip())
             .toList();
-    return new Header(
-        delimiter,
-        rows.getLineNumber(),
-        names,
-        IntStream.range(0, names.size()).allMatch(rows::isQuoted),
-        !ColumnNames.findMatches(names, options.getEventTimeName()).isEmpty());
+    boolean isQuoted =
+        IntStream.range(0, names.size()).allMatch(index -> rows.isQuoted(row, index));
+    return new Header(delimiter, titleRowCount, row.lineNumber(), names, isQuoted);
   }
 }

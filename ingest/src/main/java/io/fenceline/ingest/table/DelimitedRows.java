@@ -3,111 +3,77 @@ package io.fenceline.ingest.table;
 import static java.util.Objects.requireNonNullElse;
 
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
-import de.siegmar.fastcsv.reader.CloseableIterator;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import it.unimi.dsi.fastutil.chars.CharArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.Closeable;
-import java.io.IOException;
 import java.io.Reader;
-import java.nio.CharBuffer;
-import java.nio.charset.Charset;
 import java.util.BitSet;
-import org.apache.commons.io.input.SequenceReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A cursor over the non-blank rows of delimited text. Unquoted fields are trimmed. */
-final class DelimitedRows implements Closeable {
-  /**
-   * A last row that this class appends. The parser reads an unclosed quote as one field up to the
-   * end of the file, which shows in the marker's absence.
-   */
-  private static final char END_MARKER = '\uFFFF';
+/**
+ * The non-blank rows of a block of delimited text. Unquoted fields are trimmed. All fields share
+ * one buffer, so that the garbage collector copies few objects. Immutable after construction.
+ */
+final class DelimitedRows {
+  /** {@code nonEmptyWidth} is the number of fields up to the last non-empty one. */
+  record Row(long lineNumber, int firstField, int fieldCount, int nonEmptyWidth) {}
 
-  private final SourceFile file;
-  private final CloseableIterator<Boolean> parser;
-  private final CharArrayList characters = new CharArrayList();
-  private final IntArrayList fieldEnds = new IntArrayList();
+  private final StringBuilder characters;
+  private final IntArrayList fieldOffsets = IntArrayList.of(0);
   private final BitSet quotedFields = new BitSet();
-  private long lineNumber;
-  private int nonEmptyWidth;
-  private boolean isAtEnd;
+  private final List<Row> rows;
 
-  DelimitedRows(SourceFile file, Charset charset, char delimiter) throws IOException {
-    this.file = file;
-    parser =
-        CsvReader.builder()
-            .fieldSeparator(delimiter)
-            .trimWhitespacesAroundQuotes(true)
-            .allowExtraFields(true)
-            .allowMissingFields(true)
-            .build(
-                new FieldHandler(),
-                new SequenceReader(file.openText(charset), Reader.of("\n" + END_MARKER)))
-            .iterator();
-  }
-
-  /** Moves to the next row that has a non-empty field. Returns false at the end. */
-  boolean advanceRow() {
+  DelimitedRows(SourceFile file, DelimitedSplitter.Block block, char delimiter) {
+    characters = new StringBuilder(block.text().length());
+    var handler = new FieldHandler(block.firstLineNumber());
     try {
-      while (!isAtEnd) {
-        boolean hasContent = parser.next();
-        isAtEnd = endsWithMarker(getField(getFieldCount() - 1));
-        if (isAtEnd && (getFieldCount() > 1 || characters.size() > 1 || parser.hasNext())) {
-          throw file.createLineError(lineNumber, "malformed row: a quote is never closed");
-        }
-        if (hasContent && !isAtEnd) {
-          return true;
-        }
-      }
-      return false;
+      rows =
+          CsvReader.builder()
+              .fieldSeparator(delimiter)
+              // The option selects a slower parser.
+              .trimWhitespacesAroundQuotes(block.text().indexOf('"') >= 0)
+              .allowExtraFields(true)
+              .allowMissingFields(true)
+              .build(handler, Reader.of(block.text()))
+              .stream()
+              .toList();
     } catch (CsvParseException e) {
       throw file.createLineError(
-          lineNumber, "malformed row: " + requireNonNullElse(e.getCause(), e).getMessage());
+          handler.lineNumber, "malformed row: " + requireNonNullElse(e.getCause(), e).getMessage());
+    }
+    if (rows.size() != block.rowCount()) {
+      throw file.createLineError(
+          block.firstLineNumber(), "this or a later row has control characters beside its quotes");
     }
   }
 
-  int getFieldCount() {
-    return fieldEnds.size();
+  List<Row> getRows() {
+    return rows;
   }
 
-  /** Returns a view of a field, which the next row overwrites. */
-  CharBuffer getField(int fieldIndex) {
-    int start = fieldIndex == 0 ? 0 : fieldEnds.getInt(fieldIndex - 1);
-    return CharBuffer.wrap(characters.elements(), start, fieldEnds.getInt(fieldIndex) - start);
+  String getField(Row row, int index) {
+    int field = row.firstField() + index;
+    return characters.substring(fieldOffsets.getInt(field), fieldOffsets.getInt(field + 1));
   }
 
-  boolean isQuoted(int fieldIndex) {
-    return quotedFields.get(fieldIndex);
+  boolean isQuoted(Row row, int index) {
+    return quotedFields.get(row.firstField() + index);
   }
 
-  /** Returns the number of fields up to the last non-empty one. */
-  int getNonEmptyWidth() {
-    return nonEmptyWidth;
-  }
+  private final class FieldHandler extends AbstractBaseCsvCallbackHandler<Row> {
+    private final long firstLineNumber;
+    private long lineNumber;
+    private int nonEmptyWidth;
 
-  long getLineNumber() {
-    return lineNumber;
-  }
+    FieldHandler(long firstLineNumber) {
+      this.firstLineNumber = firstLineNumber;
+    }
 
-  @Override
-  public void close() throws IOException {
-    parser.close();
-  }
-
-  private static boolean endsWithMarker(CharBuffer field) {
-    return field.hasRemaining() && field.get(field.limit() - 1) == END_MARKER;
-  }
-
-  /** Fills the cursor's fields. The parsed record is whether the row has content. */
-  private final class FieldHandler extends AbstractBaseCsvCallbackHandler<Boolean> {
     @Override
-    protected void handleBegin(long startingLineNumber) {
-      lineNumber = startingLineNumber;
+    protected void handleBegin(long lineNumberInBlock) {
+      lineNumber = firstLineNumber + lineNumberInBlock - 1;
       nonEmptyWidth = 0;
-      characters.clear();
-      fieldEnds.clear();
-      quotedFields.clear();
     }
 
     @Override
@@ -115,7 +81,7 @@ final class DelimitedRows implements Closeable {
       int start = offset;
       int end = offset + length;
       if (isQuoted) {
-        quotedFields.set(index);
+        quotedFields.set(fieldOffsets.size() - 1);
       }
       while (!isQuoted && start < end && Character.isWhitespace(buffer[start])) {
         start++;
@@ -123,16 +89,18 @@ final class DelimitedRows implements Closeable {
       while (!isQuoted && start < end && Character.isWhitespace(buffer[end - 1])) {
         end--;
       }
-      characters.addElements(characters.size(), buffer, start, end - start);
-      fieldEnds.add(characters.size());
+      fieldOffsets.add(characters.append(buffer, start, end - start).length());
       if (start < end) {
         nonEmptyWidth = index + 1;
       }
     }
 
     @Override
-    protected Boolean buildRecord() {
-      return nonEmptyWidth > 0;
+    protected @Nullable Row buildRecord() {
+      int firstField = fieldOffsets.size() - 1 - getFieldCount();
+      return nonEmptyWidth == 0
+          ? null
+          : new Row(lineNumber, firstField, getFieldCount(), nonEmptyWidth);
     }
   }
 }
