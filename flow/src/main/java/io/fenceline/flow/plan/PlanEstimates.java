@@ -56,8 +56,10 @@ final class PlanEstimates {
       double keyNanos = estimateComputedBarCount(plan, id, barsPerWindow) * demand.barNanos();
       if (readsAllKeys || readsMixedKeys) {
         mixesKeys.set(id);
+        // A panel also summarizes the revised bars of its own lookback again.
+        int revisedAge = retentions[id] + (node instanceof Node.Panel ? plan.getReach(id) : 0);
         keyNanos +=
-            Math.clamp(retentions[id] + 1L - barsPerWindow, 0, REVISED_BAR_COUNT)
+            Math.clamp(revisedAge + 1L - barsPerWindow, 0, REVISED_BAR_COUNT)
                 * (readsMixedKeys ? demand.barNanos() : demand.sparseRevisionNanos());
       }
       nanos += (long) (keyNanos * (plan.getTyping(id).global() && !readsAllKeys ? 1 : keyCount));
