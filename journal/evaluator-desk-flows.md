@@ -115,3 +115,5 @@ stale block when rows widen, survived 1,000.
 - `ts_rank` reads all n rows. `panel_forecast` sums a whole cross-section for each revised bar. A quantile
   under another lookback moves each revised key's sample back and forth one bar at a time.
 - The bands were timed on independent values. A trending series leaves its band more often.
+
+[slow-operators](slow-operators.md) continues from here.
