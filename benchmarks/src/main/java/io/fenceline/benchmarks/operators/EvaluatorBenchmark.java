@@ -51,6 +51,10 @@ public final class EvaluatorBenchmark {
   private EvaluatorBenchmark() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length < 2) {
+      System.err.println("Usage: bin/benchmark EvaluatorBenchmark INTRADAY|DAILY FLOW...");
+      System.exit(2);
+    }
     TickShape shape = TickShape.valueOf(arguments[0]);
     var segments = new TestSegments();
     IntStream.range(0, shape.partitionCount)

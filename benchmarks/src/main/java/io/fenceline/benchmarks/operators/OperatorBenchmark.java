@@ -10,6 +10,7 @@ import io.fenceline.testing.generator.OperatorCases;
 import io.fenceline.testing.generator.SyntheticBars;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -44,6 +45,10 @@ public final class OperatorBenchmark {
   }
 
   public static void main(String[] arguments) {
+    if (arguments.length > 1 || List.of(arguments).contains("--help")) {
+      System.err.println("Usage: bin/benchmark OperatorBenchmark [REGEX]");
+      System.exit(2);
+    }
     System.out.println(
         "| expression | 0% revised | 2% | 20% | 2%, encoded and hashed | planned | MB | planned MB |");
     System.out.println("|---|---|---|---|---|---|---|---|");

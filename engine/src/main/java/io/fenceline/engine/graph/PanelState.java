@@ -39,8 +39,7 @@ final class PanelState extends DerivedState {
   @Override
   void computeRow(long bar, double[] result) {
     statesByBar.headMap(bar - retention - lookback.barCount()).clear();
-    var merger =
-        new MomentMerger(moments, new double[moments.getComponentCount()][1], true, workspace);
+    var merger = new MomentMerger(new double[moments.getComponentCount()][1], true, workspace);
     for (long each = bar - lookback.barCount() + 1; each <= bar; each++) {
       merger.mergeState(statesByBar.computeIfAbsent(each, this::summarizeBar));
     }

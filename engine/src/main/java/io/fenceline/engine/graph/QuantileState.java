@@ -87,6 +87,7 @@ final class QuantileState extends DerivedState {
       }
       return;
     }
+    // Gathering first overlaps the cache misses.
     double[] removed = selection.gatherRow(sampled);
     double[] added = selection.gatherRow(current);
     for (int index = 0; index < selection.getCount(); index++) {
@@ -105,13 +106,14 @@ final class QuantileState extends DerivedState {
    * Brings the selected samples to {@code bar}, except possibly for the value of that bar itself.
    */
   private void moveSamples(long bar) {
+    // The time-of-day lookbacks of consecutive bars share no value.
     long firstBar =
         lookback.scope() == Scope.TIME_OF_DAY ? Long.MAX_VALUE : findFirstBarInScope(bar, lookback);
+    long lastBar = findLastBarInScope(bar);
     long minBar = bar;
     long maxBar = bar;
     movedSlots.clear();
     var reloadedSlots = new IntArrayList();
-    long lastBar = findLastBarInScope(bar);
     for (int index = 0; index < selection.getCount(); index++) {
       int slot = selection.getSlot(index);
       long sampleBar = sampleBars[slot];
@@ -146,7 +148,7 @@ final class QuantileState extends DerivedState {
   /** Gives the samples of {@link #movedSlots} the values of the ages [startAge, endAge). */
   private void replaceAges(long bar, int startAge, int endAge) {
     if (movedSlots.size() <= selection.getMaxSparseCount()) {
-      movedSlots.forEach(slot -> replaceAges(slot, bar, startAge, endAge));
+      movedSlots.forEach(slot -> replaceAgesOfSlot(slot, bar, startAge, endAge));
       return;
     }
     // All slots are selected, and the other samples already have these values.
@@ -155,7 +157,7 @@ final class QuantileState extends DerivedState {
     }
   }
 
-  private void replaceAges(int slot, long bar, int startAge, int endAge) {
+  private void replaceAgesOfSlot(int slot, long bar, int startAge, int endAge) {
     // A separate loop overlaps the cache misses.
     for (int age = startAge; age < endAge; age++) {
       removedValues[age] = getSampledRow(bar - age)[slot];

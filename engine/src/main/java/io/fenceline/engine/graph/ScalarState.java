@@ -22,8 +22,7 @@ final class ScalarState extends DerivedState {
 
           @Override
           public double applyAsDouble(long bar) {
-            while (slot < spec.context().keys.getSortedSlots().length
-                && !source.getKey(slot).equals(key)) {
+            while (slot < spec.context().keys.getKeyCount() && !source.getKey(slot).equals(key)) {
               slot++;
             }
             double[] row = spec.arguments().getFirst().getRow(bar);

@@ -23,9 +23,8 @@ public final class MomentMerger {
    * Starts from the read-only state {@code oldest}. Unless {@code hasEmptySamples}, the result
    * shares its pivots, and has no counts.
    */
-  public MomentMerger(
-      Moments moments, double[][] oldest, boolean hasEmptySamples, Workspace workspace) {
-    this.moments = moments;
+  public MomentMerger(double[][] oldest, boolean hasEmptySamples, Workspace workspace) {
+    moments = Moments.ofState(oldest);
     this.hasEmptySamples = hasEmptySamples;
     count = workspace.getCount();
     older = oldest;

@@ -9,6 +9,15 @@ package io.fenceline.flow.kernel;
  * any finite pivots.
  */
 public record Moments(int variableCount) {
+  /** Returns the layout that has as many components as {@code state}. */
+  static Moments ofState(double[][] state) {
+    var moments = new Moments(1);
+    while (moments.getComponentCount() < state.length) {
+      moments = new Moments(moments.variableCount + 1);
+    }
+    return moments;
+  }
+
   public int getComponentCount() {
     return getProductIndex(variableCount, 0);
   }

@@ -81,7 +81,7 @@ public record Parameter(
   }
 
   /** Makes the parameter optional. With a null {@code value}, an omitted argument stays absent. */
-  public Parameter withDefault(@Nullable String value) {
+  private Parameter withDefault(@Nullable String value) {
     return new Parameter(name, kind, false, minimum, maximum, value);
   }
 

@@ -11,7 +11,6 @@ import java.util.List;
 
 /** The reductions whose state is the {@link Moments} of all their arguments. */
 public abstract class MomentKernel implements ReductionKernel {
-  private Moments moments = new Moments(0);
 
   private MomentKernel() {}
 
@@ -43,8 +42,7 @@ public abstract class MomentKernel implements ReductionKernel {
   @Override
   public double[][] mergeParts(Parts parts, boolean skipsNulls, Workspace workspace) {
     double[][] oldest = parts.readState(0);
-    updateLayout(oldest);
-    var merger = new MomentMerger(moments, oldest, skipsNulls, workspace);
+    var merger = new MomentMerger(oldest, skipsNulls, workspace);
     List<double[][]> bars = new ArrayList<>(MomentMerger.MAX_OBSERVATION_COUNT);
     int usedRowCount = workspace.getUsedRowCount();
     for (int index = 1; index < parts.getPartCount(); index++) {
@@ -69,11 +67,5 @@ public abstract class MomentKernel implements ReductionKernel {
       state[0] = workspace.getConstantRow(parts.getTotalBarCount());
     }
     return state;
-  }
-
-  private void updateLayout(double[][] state) {
-    while (moments.getComponentCount() < state.length) {
-      moments = new Moments(moments.variableCount() + 1);
-    }
   }
 }
