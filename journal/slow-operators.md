@@ -61,3 +61,7 @@ The rows of d20d795 were measured together, so the first three include the fourt
 Reading every kernel and node state against the specification found no wrong result. `KernelRangeTest` compares
 every operator with the reference on ties, signed zeros, non-finite inputs and overflowing differences, in rows
 that are long enough for the vectorized paths. It found none either.
+
+Running operators at the language's limits over 3 keys found that the memory estimate omitted a panel's moments:
+64 regressors over 5,000 bars took 346 MB against an estimate of 1 MB, so admission would have passed a flow that
+exhausts a worker's heap.

@@ -139,6 +139,17 @@ class FlowCompilerTest {
   }
 
   @Test
+  void memoryEstimateCoversThePanelMomentsOfEachBar() {
+    Plan plan =
+        compileBody(
+            "let c = last(trades.price); output x = panel_forecast(c, [%s], 5000)"
+                .formatted("c,".repeat(64)));
+
+    long productCount = 65 * 66 / 2;
+    assertThat(plan.estimateMemoryBytes(3)).isGreaterThan(5000 * productCount * Double.BYTES);
+  }
+
+  @Test
   void boundsEventTimesThroughJoins() {
     Plan plan =
         compileBody("output x = lag(sum(previous(trades.price - asof(quotes.ask, 7m), 5m)), 2)");

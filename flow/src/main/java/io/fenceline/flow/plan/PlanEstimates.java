@@ -1,6 +1,7 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.kernel.Moments;
 import java.util.BitSet;
 
 /**
@@ -23,6 +24,10 @@ final class PlanEstimates {
   /** A value, and its share of the list of changed slots. */
   private static final int CELL_BYTES = Double.BYTES + 1;
 
+  // Storing and merging one component of a panel's moments of one bar, whatever the key count.
+  private static final int PANEL_COMPONENT_BYTES = 40;
+  private static final int PANEL_COMPONENT_NANOS = 40;
+
   private PlanEstimates() {}
 
   static long estimateMemoryBytes(Plan plan, long keyCount) {
@@ -35,6 +40,10 @@ final class PlanEstimates {
       long rowBytes = getRowBytes(plan.getTyping(id).global() ? 1 : keyCount);
       long storedRowCount = storage[id] == RowStorage.STORED ? retentions[id] + 1L : 1;
       byteCount += (storedRowCount + demand.cachedRowCount()) * rowBytes;
+      byteCount +=
+          (retentions[id] + plan.getReach(id) + 1L)
+              * countPanelComponents(plan, id)
+              * PANEL_COMPONENT_BYTES;
       scratchByteCount = Math.max(scratchByteCount, demand.scratchRowCount() * rowBytes);
     }
     return byteCount + scratchByteCount;
@@ -53,7 +62,13 @@ final class PlanEstimates {
       boolean readsMixedKeys =
           !(node instanceof Node.FirstRelease)
               && node.arguments().stream().anyMatch(mixesKeys::get);
-      double keyNanos = estimateComputedBarCount(plan, id, barsPerWindow) * demand.barNanos();
+      long valueCount = Math.min(barsPerWindow, plan.getHistory(id) + 1L);
+      nanos +=
+          valueCount * plan.getReach(id) * countPanelComponents(plan, id) * PANEL_COMPONENT_NANOS;
+      // A new bar that only the node's lookback reads costs about half as much as one with a value.
+      double keyNanos =
+          (valueCount + Math.min(barsPerWindow - valueCount, plan.getReach(id)) / 2.0)
+              * demand.barNanos();
       if (readsAllKeys || readsMixedKeys) {
         mixesKeys.set(id);
         // A panel also summarizes the revised bars of its own lookback again.
@@ -67,10 +82,11 @@ final class PlanEstimates {
     return nanos;
   }
 
-  /** A new bar that only the node's lookback reads costs about half as much as one with a value. */
-  private static double estimateComputedBarCount(Plan plan, int nodeId, long barsPerWindow) {
-    long valueCount = Math.min(barsPerWindow, plan.getHistory(nodeId) + 1L);
-    return valueCount + Math.min(barsPerWindow - valueCount, plan.getReach(nodeId)) / 2.0;
+  /** Returns 0 unless the node is a panel. */
+  private static int countPanelComponents(Plan plan, int nodeId) {
+    return plan.getNodes().get(nodeId) instanceof Node.Panel panel
+        ? new Moments(panel.arguments().size()).getComponentCount()
+        : 0;
   }
 
   private static long getRowBytes(long width) {
