@@ -8,16 +8,24 @@ import static io.fenceline.testing.bars.FolderFixture.createTrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.bars.BarFollower.Cell;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LiveFolderTest {
   private int allocationCount;
@@ -37,6 +45,72 @@ class LiveFolderTest {
 
     assertThat(fixture.readCells(300).values()).containsExactly(2000.0, 2000.0, 2000.0);
     assertThat(allocationCount).isEqualTo(1);
+  }
+
+  @Test
+  void reusesTheMemoryOfKeysThatGetNoMoreRows() {
+    for (long step = 1; step <= 100; step++) {
+      var rows = new RecordBatchBuilder(SCHEMA);
+      for (int row = 0; row < 2000; row++) {
+        rows.addRow("K" + step, step * SECOND - row, 0, step * SECOND, false).setLong(0, 1);
+      }
+      fixture.appendRows(rows, step);
+    }
+
+    assertThat(fixture.readCells(100).values()).containsExactly(2000.0, 2000.0, 2000.0);
+    assertThat(allocationCount).isEqualTo(1);
+  }
+
+  /** With padding, the rows that arrive during the load exceed the limit of its backlog. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "600, 2"})
+  void advancesAndAdmitsSubscribersWhileAnotherOneLoadsANewColumn(
+      int paddingRowCount, int expectedManifestCount) {
+    fixture.appendRows(createTrade(1, 1, 5).setDouble(1, 10), 1);
+    Plan plan = compileOutput("lag(sum(trades.price), 2)");
+    var manifestCount = new AtomicInteger();
+    Runnable concurrentWork =
+        () -> {
+          fixture.appendRows(createTrade(2, 2, 7).setDouble(1, 20), 2);
+          fixture.appendRows(createPadding(paddingRowCount, 3), 3);
+          LiveBarSource lateSource = folder.subscribe(PLAN, 3, Map.of());
+          assertThat(fixture.readCells(3))
+              .isEqualTo(Map.of(new Cell("A", 1), 12.0))
+              .isEqualTo(FolderFixture.readCells(PLAN, lateSource, 3));
+        };
+
+    LiveBarSource source =
+        folder.subscribe(
+            plan,
+            1,
+            _ -> {
+              if (manifestCount.incrementAndGet() == 1) {
+                assertThat(CompletableFuture.runAsync(concurrentWork))
+                    .succeedsWithin(Duration.ofMinutes(2));
+              }
+              return fixture.segments.getManifests();
+            });
+
+    assertThat(manifestCount).hasValue(expectedManifestCount);
+    assertThat(FolderFixture.readCells(plan, source, 1)).isEqualTo(Map.of(new Cell("A", 1), 10.0));
+    assertThat(FolderFixture.readCells(plan, source, 3)).isEqualTo(Map.of(new Cell("A", 1), 30.0));
+  }
+
+  @Test
+  void keepsItsSubscribersWhenALoadFails() {
+    fixture.appendRows(createTrade(1, 1, 5), 1);
+
+    assertThatThrownBy(() ->
+            folder.subscribe(
+                compileOutput("last(trades.price)"),
+                1,
+                _ -> {
+                  throw new IllegalStateException("no manifest");
+                }))
+        .hasMessage("no manifest");
+    fixture.appendRows(createTrade(2, 2, 7), 2);
+
+    assertThat(fixture.readCells(2)).isEqualTo(Map.of(new Cell("A", 1), 12.0));
   }
 
   @Test
@@ -102,6 +176,16 @@ class LiveFolderTest {
 
     assertThatThrownBy(() -> folder.advanceTo(SECOND)).hasMessageContaining("damaged");
     assertThatThrownBy(() -> fixture.readCells(1)).hasMessageContaining("not yet accepted");
+  }
+
+  /** Returns one row without values, and {@code rowCount} rows of 60 KB that no flow reads. */
+  private static RecordBatchBuilder createPadding(int rowCount, long step) {
+    var rows = new RecordBatchBuilder(Schema.of(new Schema.Column("note", ColumnType.STRING)));
+    rows.addRow("B", 1, -1, step * SECOND, false);
+    for (int row = 0; row < rowCount; row++) {
+      rows.addRow("B", 1, row, step * SECOND, false).setString(0, row + "x".repeat(60_000));
+    }
+    return rows;
   }
 
   private MemorySegment allocate(long byteCount, long byteAlignment) {

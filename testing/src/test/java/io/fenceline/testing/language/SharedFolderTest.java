@@ -17,9 +17,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares streams with batch, bit for bit, while streams over other keys and lookbacks join and
@@ -29,17 +35,19 @@ import org.junit.jupiter.api.io.TempDir;
 class SharedFolderTest {
   private static final int FIRST_SEED = Integer.getInteger("fenceline.firstSeed", 0);
   private static final int SEED_COUNT = Integer.getInteger("fenceline.seedCount", 60);
-  private static final int ACTION_COUNT = 80;
+  private static final int ACTION_COUNT = 60;
 
-  @Test
-  void streamsThatShareScansAgreeWithBatch(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamsThatShareScansAgreeWithBatch(boolean joinsConcurrently, @TempDir Path directory) {
     int rowCount = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-      try (Arena arena = Arena.ofConfined()) {
+      try (Arena arena = Arena.ofShared();
+          ExecutorService threads = Executors.newCachedThreadPool()) {
         SegmentAllocator allocator = seed % 3 == 0 ? new ScratchMemory(directory) : arena;
         var scenario = new Scenario(new RandomTicks(seed), allocator);
         for (int index = 0; index < ACTION_COUNT; index++) {
-          scenario.changeStreams();
+          scenario.changeStreams(joinsConcurrently ? threads : Runnable::run);
           rowCount += scenario.advanceAndCheck();
         }
       } catch (AssertionError | RuntimeException e) {
@@ -72,27 +80,49 @@ class SharedFolderTest {
       schedule = ticks.catalog.compileFlow(flows.getFirst()).getSchedule();
     }
 
-    void changeStreams() {
-      if (streams.isEmpty() || random.nextInt(6) == 0) {
-        String flow = generateVariant(flows.get(random.nextInt(5) / 4));
-        Plan plan = ticks.catalog.compileFlow(flow);
-        Schedule own = plan.getSchedule();
-        long window = LiveFolder.findNextStep(own, folder.getTime()) + random.nextInt(-8, 3);
-        window = Math.clamp(window, own.getFirstWindow(), own.getLastWindow());
-        streams.add(new CheckedStream(flow, plan, window, folder, segments));
+    void changeStreams(Executor joinExecutor) {
+      if (streams.isEmpty() || random.nextInt(8) == 0) {
+        List<CompletableFuture<CheckedStream>> joins =
+            Stream.generate(() -> startJoin(joinExecutor)).limit(random.nextInt(1, 3)).toList();
+        for (int count = random.nextInt(8); count > 0; count--) {
+          advanceFolder();
+        }
+        joins.forEach(join -> streams.add(join.join()));
       } else if (random.nextInt(6) == 0) {
         folder.unsubscribe(streams.remove(random.nextInt(streams.size())).source);
       }
     }
 
-    /** Often stops shortly before an as-of time, when scans have worked ahead. */
     int advanceAndCheck() {
+      advanceFolder();
+      return streams.stream().mapToInt(stream -> stream.checkWindows(folder.getTime())).sum();
+    }
+
+    private CompletableFuture<CheckedStream> startJoin(Executor executor) {
+      String flow = generateVariant(flows.get(random.nextInt(5) / 4));
+      Plan plan = ticks.catalog.compileFlow(flow);
+      Schedule own = plan.getSchedule();
+      long step = LiveFolder.findNextStep(own, folder.getTime()) + random.nextInt(-8, 3);
+      long window = Math.clamp(step, own.getFirstWindow(), own.getLastWindow());
+      var hasStarted = new CompletableFuture<Boolean>();
+      CompletableFuture<CheckedStream> join =
+          CompletableFuture.supplyAsync(
+              () -> {
+                hasStarted.complete(true);
+                return new CheckedStream(flow, plan, window, folder, segments);
+              },
+              executor);
+      hasStarted.join();
+      return join;
+    }
+
+    /** Often stops shortly before an as-of time, when scans have worked ahead. */
+    private void advanceFolder() {
       long time = folder.getTime();
       long step = Math.min(LiveFolder.findNextStep(schedule, time), schedule.getLastBar());
       long remaining = Math.max(0, schedule.getBarEnd(step) + schedule.getDelay() - time);
       double[] fractions = {0.5, 0.85, 0.95, 0.95, 1, 1.5};
       folder.advanceTo(time + (long) (remaining * fractions[random.nextInt(fractions.length)]));
-      return streams.stream().mapToInt(stream -> stream.checkWindows(folder.getTime())).sum();
     }
 
     /** Keeps most aggregates, and draws new lookbacks and new keys for each input. */
@@ -136,7 +166,7 @@ class SharedFolderTest {
       this.flow = flow;
       schedule = plan.getSchedule();
       nextWindow = firstWindow;
-      lastWindow = Math.min(firstWindow + ACTION_COUNT, schedule.getLastWindow());
+      lastWindow = Math.min(firstWindow + 2 * ACTION_COUNT, schedule.getLastWindow());
       source = folder.subscribe(plan, firstWindow, segments.getManifests());
       actual = new StepEvaluator(plan, source, _ -> {});
       expected =

@@ -58,7 +58,7 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
     }
   }
 
-  /** Keeps the downloads off the folder's thread, where they would delay the other streams. */
+  /** Downloads in parallel and reports progress, neither of which a join to the folder does. */
   private void downloadLookback(TaskContext task, long frontier) {
     var segments = inputs.manifests().getSegments(task.getPlan(), frontier);
     new ReadAheadLoader(task, inputs.segments(), segments, frontier).downloadAll();

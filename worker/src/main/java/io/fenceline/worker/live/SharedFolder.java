@@ -4,7 +4,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
-import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.Manifest;
@@ -26,13 +26,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one {@link LiveFolder} for all of a worker's streams over the same datasets.
  *
- * <p>The folder is confined to one thread, which never waits for a stream: a stream that falls far
- * behind is unsubscribed, and catches up from bar blocks. After any failure the folder is closed
- * for good, and its streams subscribe to a new one. Thread-safe.
+ * <p>One thread advances the folder, and never waits for a stream: each join has its own thread,
+ * and a stream that falls far behind is unsubscribed and catches up from bar blocks. After any
+ * failure the folder is closed for good, and its streams subscribe to a new one. Thread-safe.
  */
 final class SharedFolder {
   private static final int MAX_QUEUED_ADVANCE_COUNT = 4;
   private static final int MAX_UNREAD_STEP_COUNT = 128;
+  private static final Executor JOIN_THREADS =
+      task -> Thread.ofPlatform().daemon().name("live-join").start(task);
 
   private final InputServices inputs;
   private final LiveFolder folder;
@@ -48,7 +50,6 @@ final class SharedFolder {
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("live-folder").factory());
-  private CompletableFuture<?> lastSubscription = CompletableFuture.allOf();
   private volatile @Nullable FencelineException failure;
 
   private SharedFolder(InputServices inputs, ViewMemory memory, List<Manifest> manifests) {
@@ -83,15 +84,16 @@ final class SharedFolder {
                 && !LiveInputs.isFarBehind(
                     plan, firstWindow, plan.getSchedule().findLastSealedWindow(folder.getTime()))
                 && folder.hasLookback(plan, firstWindow),
-        thread);
+        JOIN_THREADS);
   }
 
-  /** Queues one subscription at a time, so that many of them do not delay an advance. */
-  synchronized CompletableFuture<Subscription> subscribe(Plan plan, long firstWindow) {
-    CompletableFuture<Subscription> subscription =
-        lastSubscription.handleAsync((_, _) -> addSubscription(plan, firstWindow), thread);
-    lastSubscription = subscription.thenRun(() -> {});
-    return subscription;
+  CompletableFuture<Subscription> subscribe(Plan plan, long firstWindow) {
+    return CompletableFuture.supplyAsync(
+            () ->
+                folder.subscribe(
+                    plan, firstWindow, time -> inputs.manifests().getSegments(plan, time)),
+            JOIN_THREADS)
+        .thenApplyAsync(source -> addSubscription(source, plan.getSchedule()), thread);
   }
 
   void unsubscribe(Subscription subscription) {
@@ -123,7 +125,7 @@ final class SharedFolder {
           applyAdvance(advance, downloads);
         }
       } catch (RuntimeException | Error e) {
-        closeFolder(FencelineException.from(e));
+        closeFolder(toStreamFailure(e));
       } finally {
         advancePermits.release();
       }
@@ -135,18 +137,14 @@ final class SharedFolder {
     thread.execute(() -> closeFolder(cause));
   }
 
-  private Subscription addSubscription(Plan plan, long firstWindow) {
+  private Subscription addSubscription(LiveBarSource source, Schedule schedule) {
     FencelineException cause = failure;
     if (cause != null) {
       throw cause;
     }
-    Map<String, List<SegmentRef>> segments =
-        folder.hasLookback(plan, firstWindow)
-            ? Map.of()
-            : inputs.manifests().getSegments(plan, folder.getTime());
-    var subscription = new Subscription(folder.subscribe(plan, firstWindow, segments));
-    subscription.addSteps(subscription.getNextStep() - 1, describeInputs());
-    subscriptions.put(subscription, plan.getSchedule());
+    var subscription = new Subscription(source);
+    subscription.addSteps(findLastStep(schedule, folder.getTime()), describeInputs());
+    subscriptions.put(subscription, schedule);
     return subscription;
   }
 
@@ -193,6 +191,16 @@ final class SharedFolder {
       subscriptions.keySet().forEach(subscription -> subscription.fail(cause));
       subscriptions.clear();
     }
+  }
+
+  /**
+   * Streams exceed a folder's limit together. They join again, and only one that cannot fit fails.
+   */
+  private static FencelineException toStreamFailure(Throwable advanceFailure) {
+    FencelineException cause = FencelineException.from(advanceFailure);
+    return cause.getErrorCode() == ErrorCode.LIMIT_EXCEEDED
+        ? new FencelineException(ErrorCode.OVERLOADED, cause.getMessage(), cause)
+        : cause;
   }
 
   /** Nothing else in a worker uses the common pool, so batch work cannot queue ahead in it. */

@@ -30,7 +30,7 @@ final class AggregateBlocks {
 
   /** Adds a block whose bars follow those of the others. Its key {@code k} has {@code slots[k]}. */
   void addBlock(BarBlock block, int[] slots, StringDictionary strings) {
-    blocks.add(new MappedBlock(block, slots, new StringCodes(block.getStrings(), strings)));
+    blocks.add(new MappedBlock(block, slots, new StringCodes(block.getStrings(), strings::intern)));
     if (block.isCumulative() && currentRow.length < keyCount) {
       currentRow = new double[keyCount];
     }

@@ -42,7 +42,7 @@ public final class BarBlockComputer {
             group.aggregates(),
             builders,
             group.schedule(),
-            strings,
+            strings::intern,
             input ->
                 new SegmentReader(
                     requireNonNull(cursors.get(input.name())),

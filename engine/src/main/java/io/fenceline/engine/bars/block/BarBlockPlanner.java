@@ -41,7 +41,8 @@ public final class BarBlockPlanner {
     this.schedule = plan.getSchedule();
     this.aggregates = aggregates;
     reaches = new InputUsage(aggregates).getReaches();
-    int lookback = InputUsage.findLookbackBars(plan, aggregates);
+    int lookback =
+        aggregates.stream().mapToInt(InputUsage.indexLookbacks(plan)).max().orElseThrow();
     firstNeededBar = schedule.getLastBarOfWindow(firstWindow) - lookback;
     lastNeededBar = schedule.getLastBarOfWindow(lastWindow);
     int roundedLookback = MIN_HORIZON;

@@ -31,7 +31,7 @@ final class ColumnWindow {
     stringCodes =
         column == null || column.getDictionary().size() == 0
             ? null
-            : new StringCodes(column.getDictionary(), strings);
+            : new StringCodes(column.getDictionary(), strings::intern);
     segmentRowCount = segment.getStatistics().rowCount();
     window =
         new double[Math.min(DecodeBuffer.ROW_COUNT, segmentRowCount / MIN_WINDOWS_PER_SEGMENT)];

@@ -1,5 +1,8 @@
 package io.fenceline.engine.bars.fold;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.ContentHash;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
@@ -10,8 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** What a list of aggregates reads of each input. Not modified after construction. */
 public final class InputUsage {
@@ -39,14 +42,15 @@ public final class InputUsage {
             .values());
   }
 
-  /** Returns the greatest age, in bars, at which {@code plan} reads one of {@code aggregates}. */
-  public static int findLookbackBars(Plan plan, List<Node.Aggregate> aggregates) {
-    return IntStream.range(0, plan.getNodes().size())
-        .filter(id ->
-            plan.getNodes().get(id) instanceof Node.Aggregate node && aggregates.contains(node))
-        .map(plan::getHistory)
-        .max()
-        .orElse(0);
+  /** Maps each aggregate of {@code plan} to the greatest age, in bars, at which it is read. */
+  public static ToIntFunction<Node.Aggregate> indexLookbacks(Plan plan) {
+    Map<ContentHash, Integer> lookbacks = new HashMap<>();
+    for (int id = 0; id < plan.getNodes().size(); id++) {
+      if (plan.getNodes().get(id) instanceof Node.Aggregate aggregate) {
+        lookbacks.merge(aggregate.contentId(), plan.getHistory(id), Math::max);
+      }
+    }
+    return aggregate -> requireNonNull(lookbacks.get(aggregate.contentId()));
   }
 
   /**

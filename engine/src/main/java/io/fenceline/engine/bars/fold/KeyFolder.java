@@ -2,7 +2,6 @@ package io.fenceline.engine.bars.fold;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 import io.fenceline.flow.kernel.aggregate.FoldSummary;
@@ -16,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +44,13 @@ public final class KeyFolder {
    * Compiles aggregates that have the same input.
    *
    * @param sinks one for each aggregate
-   * @param strings the codes of strings, shared with the readers
+   * @param interner returns the code that the readers give to a string
    */
   public KeyFolder(
       List<Node.Aggregate> aggregates,
       List<? extends CellSink> sinks,
       Schedule schedule,
-      StringDictionary strings,
+      ToIntFunction<String> interner,
       Function<Input, RecordReader> readerFactory) {
     this.schedule = schedule;
     Map<Input, Long> reachByInput = new InputUsage(aggregates).getReaches();
@@ -63,7 +63,7 @@ public final class KeyFolder {
             input -> readers[inputs.indexOf(input)],
             () -> requireNonNull(currentRange),
             schedule.getCalendar(),
-            strings,
+            interner,
             timelines);
     folders = new AggregateFolder[aggregates.size()];
     for (int index = 0; index < folders.length; index++) {

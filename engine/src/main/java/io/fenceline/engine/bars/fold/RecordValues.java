@@ -1,6 +1,5 @@
 package io.fenceline.engine.bars.fold;
 
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.operator.Options;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled record expression, evaluated column by column for the loaded key. Not thread-safe. */
@@ -24,7 +24,7 @@ final class RecordValues {
       Function<Input, RecordReader> readers,
       Supplier<BarRange> currentRange,
       @Nullable Calendar calendar,
-      StringDictionary strings,
+      ToIntFunction<String> interner,
       List<LatestTimeline> timelines) {
     LatestTimeline addTimeline(RecordValues source, long maxAge) {
       timelines.add(new LatestTimeline(source, maxAge));
@@ -73,7 +73,8 @@ final class RecordValues {
   private Supplier<double[]> compile(RecordExpression expression) {
     return switch (expression) {
       case RecordExpression.Constant(double value) -> compileConstant(value);
-      case RecordExpression.Text(String text) -> compileConstant(context.strings().intern(text));
+      case RecordExpression.Text(String text) ->
+          compileConstant(context.interner().applyAsInt(text));
       case RecordExpression.Column column -> expandRows(reader.bindColumn(column.name()), 0);
       case RecordExpression.InSession _ -> compileInSession();
       case RecordExpression.Elementwise call -> compileCall(call);

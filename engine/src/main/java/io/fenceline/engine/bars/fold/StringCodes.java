@@ -1,18 +1,18 @@
 package io.fenceline.engine.bars.fold;
 
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.StringTable;
 import java.util.Arrays;
+import java.util.function.ToIntFunction;
 
 /** Translates the indexes of a stored string table into a dictionary's codes. Not thread-safe. */
 public final class StringCodes {
   private final StringTable source;
-  private final StringDictionary target;
+  private final ToIntFunction<String> interner;
   private final int[] codes;
 
-  public StringCodes(StringTable source, StringDictionary target) {
+  public StringCodes(StringTable source, ToIntFunction<String> interner) {
     this.source = source;
-    this.target = target;
+    this.interner = interner;
     codes = new int[source.size()];
     Arrays.fill(codes, -1);
   }
@@ -26,7 +26,7 @@ public final class StringCodes {
     }
     int index = (int) value;
     if (codes[index] < 0) {
-      codes[index] = target.intern(source.getString(index));
+      codes[index] = interner.applyAsInt(source.getString(index));
     }
     return codes[index];
   }

@@ -57,6 +57,7 @@ final class DatasetView {
   }
 
   private static final int PREFETCH_ROW_COUNT = 6;
+  private static final int SWEPT_KEY_COUNT = 16;
 
   private final KeySelection selection;
   private final PagePool pool;
@@ -64,6 +65,7 @@ final class DatasetView {
   private KeyPages[] pagesBySlot = {};
   private int[] lastPages = {};
   private long[] lastEventTimes = {};
+  private int sweptSlot;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching reads.
   private long prefetchResult;
@@ -86,9 +88,16 @@ final class DatasetView {
     return pool;
   }
 
-  /** Lets the view drop the rows at or before {@code time}. */
+  /**
+   * Lets the view drop the rows at or before {@code time}. A key frees its pages when it needs a
+   * new one, and each call sweeps a few keys, because some never do.
+   */
   void expireThrough(long time) {
     coverage = coverage.withExpiryTime(Math.max(time, coverage.expiryTime));
+    for (int count = Math.min(SWEPT_KEY_COUNT, pagesBySlot.length); count > 0; count--) {
+      sweptSlot = (sweptSlot + 1) % pagesBySlot.length;
+      pagesBySlot[sweptSlot].releaseExpiredPages(coverage.expiryTime);
+    }
   }
 
   /** Returns the minimum for a key without rows. */

@@ -7,21 +7,26 @@ import java.util.BitSet;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns a folder's slots to keys in order of first use. Not thread-safe. */
+/** Assigns a folder's slots to keys in order of first use. Thread-safe. */
 final class FolderKeys {
   private final StringDictionary keys = new StringDictionary();
   private final KeyInterner interner = new KeyInterner(keys);
+  private String[] snapshot = {};
 
-  int getSlotCount() {
+  synchronized int getSlotCount() {
     return keys.size();
   }
 
-  String[] listKeys() {
-    return keys.toArray();
+  /** Returns the keys by slot, in an array that is shared and must not be modified. */
+  synchronized String[] listKeys() {
+    if (snapshot.length != keys.size()) {
+      snapshot = keys.toArray();
+    }
+    return snapshot;
   }
 
   /** Returns the slot of each key of {@code table}. */
-  int[] resolveSlots(StringTable table) {
+  synchronized int[] resolveSlots(StringTable table) {
     int[] slots = new int[table.size()];
     for (int index = 0; index < slots.length; index++) {
       slots[index] = interner.internKey(table, index);
@@ -30,7 +35,7 @@ final class FolderKeys {
   }
 
   /** Assigns slots to {@code includedKeys}, which is null for all keys, and selects them. */
-  KeySelection selectKeys(@Nullable Collection<String> includedKeys) {
+  synchronized KeySelection selectKeys(@Nullable Collection<String> includedKeys) {
     if (includedKeys == null) {
       return KeySelection.ALL;
     }

@@ -1,6 +1,5 @@
 package io.fenceline.engine.bars.live;
 
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.KeyFolder;
@@ -11,8 +10,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** A folder's datasets, and the codes of the keys and strings in their views. */
-record FolderViews(
-    Function<Input, LiveDataset> datasets, FolderKeys keys, StringDictionary strings) {
+record FolderViews(Function<Input, LiveDataset> datasets, FolderKeys keys, FolderStrings strings) {
   /** Compiles aggregates over the views. {@link ViewReader} describes the last two parameters. */
   KeyFolder createFolder(
       List<Node.Aggregate> aggregates,
@@ -24,7 +22,7 @@ record FolderViews(
         aggregates,
         sinks,
         schedule,
-        strings,
+        strings::internString,
         input ->
             new ViewReader(
                 datasets.apply(input), keys.selectKeys(input.keys()), batchSlots, readsPastSteps));

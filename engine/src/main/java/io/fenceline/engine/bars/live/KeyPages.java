@@ -67,7 +67,7 @@ final class KeyPages {
   }
 
   /** Frees the pages, except the last, whose rows are all at or before {@code expiryTime}. */
-  private void releaseExpiredPages(long expiryTime) {
+  void releaseExpiredPages(long expiryTime) {
     int count = 0;
     while (count + 1 < pages.size()
         && pool.getFirstEventTime(pages.getInt(count + 1)) <= expiryTime) {

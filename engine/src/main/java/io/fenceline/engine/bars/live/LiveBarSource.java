@@ -29,7 +29,6 @@ public final class LiveBarSource implements BarSource {
 
   private final Plan plan;
   private final List<Node.Aggregate> aggregates;
-  private final long firstStep;
   private final Queue<Publication> publications = new ConcurrentLinkedQueue<>();
   private final List<NavigableMap<Long, BarUpdate>> updatesByAggregate = new ArrayList<>();
   private final StringDictionary keys = new StringDictionary();
@@ -39,11 +38,11 @@ public final class LiveBarSource implements BarSource {
   private int[] slotsByFolderSlot = {};
 
   private String[] folderStrings = {};
+  private long firstStep;
 
-  LiveBarSource(Plan plan, long firstStep) {
+  LiveBarSource(Plan plan) {
     this.plan = plan;
     this.aggregates = plan.getAggregates();
-    this.firstStep = firstStep;
     aggregates.forEach(_ -> updatesByAggregate.add(new TreeMap<>()));
   }
 
@@ -52,7 +51,13 @@ public final class LiveBarSource implements BarSource {
     return firstStep;
   }
 
-  void publish(Publication publication) {
+  /** Sets the first step, and drops the earlier ones, which may lack revisions. */
+  void startAtStep(long step) {
+    firstStep = step;
+    publications.clear();
+  }
+
+  void addPublication(Publication publication) {
     publications.add(publication);
   }
 

@@ -1,19 +1,19 @@
 package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.Times;
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
-import io.fenceline.core.segment.SegmentLoader;
-import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.live.DatasetView.Coverage;
 import java.lang.foreign.SegmentAllocator;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Moves one dataset's segments into its view as their rows become known. Not thread-safe. */
+/**
+ * Moves one dataset's segments into its view as their rows become known. Guarded by the {@link
+ * FolderLock}.
+ */
 final class LiveDataset {
   /** Rows stay this much longer than a scan needs them, for streams that join a little behind. */
   private static final long RETENTION_MARGIN = 5 * Times.SECOND;
@@ -23,22 +23,31 @@ final class LiveDataset {
 
   private final String name;
   private final FolderKeys keys;
-  private final StringDictionary strings;
+  private final FolderStrings strings;
   private final List<PendingSegment> pendingSegments = new ArrayList<>();
   private final List<LiveScan> readers = new ArrayList<>();
   private final SegmentAllocator allocator;
+
+  /** What the joins in progress will read. */
+  private final List<Coverage> retainedCoverages = new ArrayList<>();
+
   private DatasetView view;
+  private @Nullable ViewLoader nextViewLoader;
   private long expiryStartTime = Long.MIN_VALUE;
 
   /** The greatest event time at which a changed record concerns a reader. */
   private long foldedTime = Long.MIN_VALUE;
 
-  LiveDataset(String name, FolderKeys keys, StringDictionary strings, SegmentAllocator allocator) {
+  LiveDataset(String name, FolderKeys keys, FolderStrings strings, SegmentAllocator allocator) {
     this.name = name;
     this.keys = keys;
     this.strings = strings;
     this.allocator = allocator;
     view = new DatasetView(Coverage.EMPTY, keys, allocator);
+  }
+
+  String getName() {
+    return name;
   }
 
   DatasetView getView() {
@@ -49,23 +58,40 @@ final class LiveDataset {
     return view.getCoverage().extend(required).equals(view.getCoverage());
   }
 
-  /** Rebuilds the view as of {@code time}, so that it also covers {@code required}. Atomic. */
-  void extendView(Coverage required, long time, List<SegmentRef> manifest, SegmentLoader loader) {
+  /** Keeps the view from dropping any part of {@code coverage}, until {@link #releaseRows}. */
+  void retainRows(Coverage coverage) {
+    retainedCoverages.add(coverage);
+  }
+
+  void releaseRows(Coverage coverage) {
+    retainedCoverages.remove(coverage);
+    dropUnusedView();
+  }
+
+  /**
+   * Returns the loader of a view that covers both the current one and {@code required}. It gets the
+   * rows known after {@code time} until {@link #endLoad}.
+   */
+  ViewLoader startLoad(Coverage required, ViewLoader.Recording recording, long time) {
     // A first subscriber, such as a replay, may stay the only one, so it loads no margin.
+    Coverage current = view.getCoverage();
     Coverage coverage =
-        readers.isEmpty()
+        current.equals(Coverage.EMPTY)
             ? required
-            : view.getCoverage()
-                .extend(required.withExpiryTime(subtractMargin(required.expiryTime())));
-    var newView = new DatasetView(coverage, keys, allocator);
-    manifest.stream()
-        .filter(segment -> segment.statistics().minKnownTime() <= time)
-        .filter(segment -> segment.statistics().maxEventTime() > coverage.expiryTime())
-        .sorted(Comparator.comparingLong(segment -> segment.statistics().maxEventTime()))
-        .map(segment -> new PendingSegment(loader.load(segment), Long.MIN_VALUE, keys, strings))
-        .forEach(segment -> segment.drainRows(time, newView, newView::addVersions));
-    view = newView;
+            : current.extend(required.withExpiryTime(subtractMargin(required.expiryTime())));
+    var nextView = new DatasetView(coverage, keys, allocator);
+    nextViewLoader = new ViewLoader(nextView, keys, strings, recording, time);
+    return nextViewLoader;
+  }
+
+  /** Switches to {@code loadedView}, which is as of {@code time} like the current view. */
+  void replaceView(DatasetView loadedView, long time) {
+    view = loadedView;
     expiryStartTime = BarRange.addSaturating(time, RETENTION_AFTER_REBUILD);
+  }
+
+  void endLoad() {
+    nextViewLoader = null;
   }
 
   void addReader(LiveScan scan) {
@@ -73,9 +99,8 @@ final class LiveDataset {
   }
 
   void removeReader(LiveScan scan) {
-    if (readers.remove(scan) && readers.isEmpty()) {
-      view = new DatasetView(Coverage.EMPTY, keys, allocator);
-    }
+    readers.remove(scan);
+    dropUnusedView();
   }
 
   /** Follows the readers' steps and lookbacks, before rows known after {@code time} are applied. */
@@ -86,6 +111,9 @@ final class LiveDataset {
       expiryTime = Math.min(expiryTime, subtractMargin(scan.findExpiryTime(name)));
       foldedTime = Math.max(foldedTime, scan.getFoldedTime());
     }
+    for (Coverage coverage : retainedCoverages) {
+      expiryTime = Math.min(expiryTime, subtractMargin(coverage.expiryTime()));
+    }
     if (time >= expiryStartTime) {
       view.expireThrough(expiryTime);
     }
@@ -94,16 +122,29 @@ final class LiveDataset {
   /** Applies the rows known in (afterTime, time], and keeps the later ones pending. */
   void addSegment(Segment segment, long afterTime, long time) {
     var pending = new PendingSegment(segment, afterTime, keys, strings);
-    pending.drainRows(time, view, this::applyVersions);
+    applyRows(pending, afterTime, time);
     if (!pending.isEmpty()) {
       pendingSegments.add(pending);
     }
   }
 
-  /** Applies the pending rows that are known by {@code time}. */
-  void applyPendingRows(long time) {
-    pendingSegments.forEach(segment -> segment.drainRows(time, view, this::applyVersions));
+  /** Applies the pending rows, which are known after {@code afterTime}, through {@code time}. */
+  void applyPendingRows(long afterTime, long time) {
+    pendingSegments.forEach(segment -> applyRows(segment, afterTime, time));
     pendingSegments.removeIf(PendingSegment::isEmpty);
+  }
+
+  private void applyRows(PendingSegment pending, long afterTime, long time) {
+    if (nextViewLoader != null && pending.hasRowsKnownBy(time)) {
+      nextViewLoader.addToBacklog(pending.getSegment(), afterTime, time);
+    }
+    pending.drainRows(time, view, this::applyVersions);
+  }
+
+  private void dropUnusedView() {
+    if (readers.isEmpty() && retainedCoverages.isEmpty()) {
+      view = new DatasetView(Coverage.EMPTY, keys, allocator);
+    }
   }
 
   /** Reports the changes to the readers before the view applies them. */

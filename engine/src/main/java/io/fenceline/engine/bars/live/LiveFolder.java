@@ -1,23 +1,20 @@
 package io.fenceline.engine.bars.live;
 
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
-import io.fenceline.engine.bars.fold.InputUsage;
-import io.fenceline.engine.bars.live.DatasetView.Coverage;
-import io.fenceline.flow.plan.Input;
-import io.fenceline.flow.plan.Node;
+import io.fenceline.engine.bars.live.ViewLoader.Recording;
 import io.fenceline.flow.plan.Plan;
 import java.lang.foreign.SegmentAllocator;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -26,7 +23,9 @@ import java.util.function.Supplier;
  *
  * <p>Subscribers share the views, and equal aggregates are computed once. A view holds only the
  * columns and event times that a lookback can read, so memory does not grow with time, however late
- * revisions are. A dataset name must mean one dataset to all subscribers. Not thread-safe.
+ * revisions are. A dataset name must mean one dataset to all subscribers.
+ *
+ * <p>One thread appends and advances. Other threads may subscribe and unsubscribe meanwhile.
  */
 public final class LiveFolder {
   private record QueuedSegment(String datasetName, long minKnownTime, Supplier<Segment> loader) {}
@@ -34,18 +33,20 @@ public final class LiveFolder {
   private final SegmentLoader loader;
   private final SegmentAllocator allocator;
   private final FolderKeys keys = new FolderKeys();
-  private final StringDictionary strings = new StringDictionary();
-  private final Map<String, LiveDataset> datasets = new HashMap<>();
+  private final FolderStrings strings = new FolderStrings();
+  private final FolderLock lock = new FolderLock();
+  private final Map<String, LiveDataset> datasets = new ConcurrentHashMap<>();
   private final ScanRoutes scans;
+  private final FolderJoiner joiner;
   private final PriorityQueue<QueuedSegment> queue =
       new PriorityQueue<>(Comparator.comparingLong(QueuedSegment::minKnownTime));
-  private long time;
+  private volatile long time;
 
   /**
    * Creates a folder as of {@code startTime}.
    *
-   * @param allocator provides the views' memory a few megabytes at a time, which must stay valid
-   *     while it is reachable
+   * @param allocator provides the views' memory to the advancing and the subscribing threads, a few
+   *     megabytes at a time, which must stay valid while it is reachable
    * @param taskRunner runs independent tasks, possibly in parallel, and returns when all have ended
    */
   public LiveFolder(
@@ -58,6 +59,7 @@ public final class LiveFolder {
     this.allocator = allocator;
     var views = new FolderViews(input -> getDataset(input.name()), keys, strings);
     scans = new ScanRoutes(views, taskRunner);
+    joiner = new FolderJoiner(views, scans, lock, this::getTime);
   }
 
   /** Creates a folder that uses only the calling thread. */
@@ -89,30 +91,35 @@ public final class LiveFolder {
 
   /** Tells whether {@link #subscribe} would need no segment. */
   public boolean hasLookback(Plan plan, long firstWindow) {
-    return findMissingCoverages(plan, firstWindow).isEmpty();
+    return joiner.hasLookback(plan, firstWindow);
   }
 
   /**
-   * Subscribes to the steps that the windows from {@code firstWindow} on read. Those up to {@link
-   * #getTime} are computed at once. A failure does not affect the other subscribers.
+   * Subscribes to the steps that the windows from {@code firstWindow} on read. The calling thread
+   * computes those before {@link LiveBarSource#getFirstStep}. A failure does not affect the other
+   * subscribers, unless it shows that a view is damaged.
    *
-   * @param manifests by dataset name, at least every segment with a row known by {@link #getTime}.
-   *     They are read only if a view lacks something. Their later rows must still be appended
+   * @param manifests returns, by dataset name, at least every segment with a row known by the given
+   *     time. It is called only if a view lacks something. Later rows must still be appended
    */
   public LiveBarSource subscribe(
+      Plan plan, long firstWindow, LongFunction<Map<String, List<SegmentRef>>> manifests) {
+    return joiner.joinFolder(
+        plan,
+        firstWindow,
+        name ->
+            new Recording(
+                knownTime -> manifests.apply(knownTime).getOrDefault(name, List.of()), loader));
+  }
+
+  /** Subscribes with {@code manifests} that are complete for as long as the call lasts. */
+  public LiveBarSource subscribe(
       Plan plan, long firstWindow, Map<String, List<SegmentRef>> manifests) {
-    var source = new LiveBarSource(plan, findNextStep(plan.getSchedule(), time));
-    findMissingCoverages(plan, firstWindow)
-        .forEach((name, coverage) ->
-            getDataset(name)
-                .extendView(coverage, time, manifests.getOrDefault(name, List.of()), loader));
-    scans.publishPastSteps(source, plan, firstWindow);
-    scans.addRoutes(source, plan, time);
-    return source;
+    return subscribe(plan, firstWindow, _ -> manifests);
   }
 
   public void unsubscribe(LiveBarSource source) {
-    scans.removeRoutes(source, time);
+    lock.runUpdate(() -> scans.removeRoutes(source, time));
   }
 
   /** Queues a segment, in any order. Its rows known by {@link #getTime} are ignored. */
@@ -132,39 +139,23 @@ public final class LiveFolder {
    */
   public void advanceTo(long frontier) {
     while (time < frontier) {
-      long nextTime = Math.min(frontier, scans.findNextAsOfTime());
-      for (LiveDataset dataset : datasets.values()) {
-        dataset.getView().getPool().checkUndamaged();
-        dataset.updateBounds(time);
-        dataset.applyPendingRows(nextTime);
-      }
-      while (!queue.isEmpty() && queue.element().minKnownTime <= nextTime) {
-        QueuedSegment next = queue.remove();
-        getDataset(next.datasetName).addSegment(next.loader.get(), time, nextTime);
-      }
-      scans.runDueScans(time, nextTime);
-      time = nextTime;
+      lock.runUpdate(() -> applyRowsThrough(Math.min(frontier, scans.findNextAsOfTime())));
     }
   }
 
-  /** Returns, for each dataset whose view lacks some of it, what a subscriber reads. */
-  private Map<String, Coverage> findMissingCoverages(Plan plan, long firstWindow) {
-    Schedule schedule = plan.getSchedule();
-    long firstStep =
-        Math.min(schedule.getLastBarOfWindow(firstWindow), findNextStep(schedule, time));
-    Map<String, Coverage> coverages = new HashMap<>();
-    for (Node.Aggregate aggregate : plan.getAggregates()) {
-      var usage = new InputUsage(List.of(aggregate));
-      long firstBar = firstStep - InputUsage.findLookbackBars(plan, List.of(aggregate));
-      for (Map.Entry<Input, Long> reach : usage.getReaches().entrySet()) {
-        Input input = reach.getKey();
-        long expiryTime = LiveScan.findExpiryTime(schedule, firstBar, reach.getValue());
-        var coverage = Coverage.of(input, expiryTime, usage.getColumnNames(input));
-        coverages.merge(input.name(), coverage, Coverage::extend);
-      }
+  /** Moves the time to {@code nextTime}, which is at most the next as-of time of any scan. */
+  private void applyRowsThrough(long nextTime) {
+    for (LiveDataset dataset : datasets.values()) {
+      dataset.getView().getPool().checkUndamaged();
+      dataset.updateBounds(time);
+      dataset.applyPendingRows(time, nextTime);
     }
-    coverages.entrySet().removeIf(entry -> getDataset(entry.getKey()).covers(entry.getValue()));
-    return coverages;
+    while (!queue.isEmpty() && queue.element().minKnownTime <= nextTime) {
+      QueuedSegment next = queue.remove();
+      getDataset(next.datasetName).addSegment(next.loader.get(), time, nextTime);
+    }
+    scans.runDueScans(time, nextTime);
+    time = nextTime;
   }
 
   private void enqueueSegment(

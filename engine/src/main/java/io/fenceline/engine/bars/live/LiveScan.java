@@ -38,6 +38,10 @@ final class LiveScan {
   private final BitSet foldedSlots = new BitSet();
 
   private final BitSet staleSlots = new BitSet();
+
+  /** The slots whose changes since the last step were not marked, because of a lower demand. */
+  private final BitSet unmarkedSlots = new BitSet();
+
   private KeySelection selection = KeySelection.NONE;
   private int lookbackBars;
   private long nextStep;
@@ -91,7 +95,29 @@ final class LiveScan {
     selection = newSelection;
     lookbackBars = newLookbackBars;
     if (!addedSlots.isEmpty()) {
-      markChangesSinceLastStep(addedSlots, time);
+      reviser.discardSummaries();
+      staleSlots.or(addedSlots);
+      if (time > getLastAsOfTime()) {
+        unmarkedSlots.or(addedSlots);
+      }
+    }
+  }
+
+  /** Tells whether the next step would lack revisions that {@link #setDemand} has asked for. */
+  boolean hasMissedChanges() {
+    return !unmarkedSlots.isEmpty();
+  }
+
+  /** Marks a few keys' changes that arrived while they, or their older bars, were not in demand. */
+  void markMissedChanges() {
+    reviser.discardSummaries();
+    for (int slot : unmarkedSlots.stream().limit(FolderLock.SLICE_KEY_COUNT).toArray()) {
+      for (LiveDataset dataset : inputs) {
+        dataset
+            .getView()
+            .listChangedTimes(slot, getLastAsOfTime(), time -> markChanged(slot, time));
+      }
+      unmarkedSlots.clear(slot);
     }
   }
 
@@ -140,6 +166,7 @@ final class LiveScan {
     List<BarUpdate> updates = newCells.stream().map(this::takeNewCells).toList();
     reviser.moveRevisionsTo(updates);
     foldedSlots.clear();
+    unmarkedSlots.clear();
     moveToStep(nextStep + 1);
     return updates;
   }
@@ -169,19 +196,8 @@ final class LiveScan {
     return update;
   }
 
-  /** Finds the changes that arrived while the keys, or their older bars, were not in demand. */
-  private void markChangesSinceLastStep(BitSet slots, long time) {
-    reviser.discardSummaries();
-    staleSlots.or(slots);
-    long lastAsOfTime = BarRange.addSaturating(releasedTime, schedule.getDelay());
-    if (time <= lastAsOfTime) {
-      return;
-    }
-    for (LiveDataset dataset : inputs) {
-      for (int slot : slots.stream().toArray()) {
-        dataset.getView().listChangedTimes(slot, lastAsOfTime, each -> markChanged(slot, each));
-      }
-    }
+  private long getLastAsOfTime() {
+    return BarRange.addSaturating(releasedTime, schedule.getDelay());
   }
 
   private void moveToStep(long step) {

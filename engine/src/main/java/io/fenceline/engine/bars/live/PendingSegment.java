@@ -1,6 +1,5 @@
 package io.fenceline.engine.bars.live;
 
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.Segment;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,13 +11,13 @@ final class PendingSegment {
 
   private final Segment segment;
   private final int[] slotsByKeyIndex;
-  private final StringDictionary strings;
+  private final FolderStrings strings;
 
   /** The rows of each part become known before those of the next. No part is empty. */
   private final Deque<PendingRows> parts = new ArrayDeque<>();
 
   /** Selects the rows of {@code segment} that become known after {@code afterTime}. */
-  PendingSegment(Segment segment, long afterTime, FolderKeys keys, StringDictionary strings) {
+  PendingSegment(Segment segment, long afterTime, FolderKeys keys, FolderStrings strings) {
     this.segment = segment;
     this.strings = strings;
     PendingRows rows;
@@ -34,13 +33,21 @@ final class PendingSegment {
     pushPart(rows);
   }
 
+  Segment getSegment() {
+    return segment;
+  }
+
+  boolean hasRowsKnownBy(long time) {
+    return !parts.isEmpty() && parts.getFirst().hasRowsKnownBy(time);
+  }
+
   boolean isEmpty() {
     return parts.isEmpty();
   }
 
   /** Removes the rows known by {@code time}, and passes on those that {@code view} covers. */
   void drainRows(long time, DatasetView view, RowDecoder.VersionSink sink) {
-    while (!parts.isEmpty() && parts.getFirst().hasRowsKnownBy(time)) {
+    while (hasRowsKnownBy(time)) {
       PendingRows part = parts.pop();
       int oldRowCount = part.getRowCount();
       try {

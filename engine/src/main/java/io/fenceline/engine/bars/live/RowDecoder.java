@@ -9,7 +9,6 @@ import static io.fenceline.engine.bars.live.PagePool.ORDINAL_SHIFT;
 import static io.fenceline.engine.bars.live.PagePool.RECORD_ID;
 import static io.fenceline.engine.bars.live.PendingRows.MAX_CHUNK_ROW_COUNT;
 
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.Bitmap;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentColumn;
@@ -49,7 +48,7 @@ final class RowDecoder implements PendingRows.RowSink {
       Segment segment,
       int[] slotsByKeyIndex,
       DatasetView view,
-      StringDictionary strings,
+      FolderStrings strings,
       VersionSink sink) {
     this.segment = segment;
     this.slotsByKeyIndex = slotsByKeyIndex;
@@ -64,7 +63,8 @@ final class RowDecoder implements PendingRows.RowSink {
       if (values != null) {
         StringTable table = values.getDictionary();
         columns[index] =
-            new BoundColumn(values, table.size() == 0 ? null : new StringCodes(table, strings));
+            new BoundColumn(
+                values, table.size() == 0 ? null : new StringCodes(table, strings::internString));
       }
     }
   }

@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.InputUsage;
+import io.fenceline.engine.bars.live.LiveBarSource.Publication;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /** The scans of a {@link LiveFolder}, and the subscribers of their aggregates. Not thread-safe. */
 final class ScanRoutes {
@@ -25,30 +27,10 @@ final class ScanRoutes {
   private final FolderViews views;
   private final Consumer<List<Runnable>> taskRunner;
   private final Map<LiveScan, List<Route>> routesByScan = new LinkedHashMap<>();
-  private String[] publishedKeys = {};
-  private String[] publishedStrings = {};
 
   ScanRoutes(FolderViews views, Consumer<List<Runnable>> taskRunner) {
     this.taskRunner = taskRunner;
     this.views = views;
-  }
-
-  /** Publishes the steps before the source's first that the windows from firstWindow on read. */
-  void publishPastSteps(LiveBarSource source, Plan plan, long firstWindow) {
-    Schedule schedule = plan.getSchedule();
-    var pastSteps = new PastSteps(views);
-    for (List<Node.Aggregate> group : InputUsage.groupByScan(plan.getAggregates())) {
-      long firstBar =
-          schedule.getLastBarOfWindow(firstWindow) - InputUsage.findLookbackBars(plan, group);
-      List<List<BarUpdate>> updates =
-          pastSteps.computeSteps(
-              group, schedule, Math.max(schedule.getFirstBar(), firstBar), source.getFirstStep());
-      updatePublishedCodes();
-      for (int index = 0; index < group.size(); index++) {
-        int aggregateIndex = plan.getAggregates().indexOf(group.get(index));
-        updates.get(index).forEach(update -> publishUpdate(source, aggregateIndex, update));
-      }
-    }
   }
 
   /** Routes the plan's aggregates to {@code source}. The views are as of {@code time}. */
@@ -60,12 +42,13 @@ final class ScanRoutes {
     List<Node.Aggregate> missing =
         shared.stream().filter(each -> findScan(each, schedule).isEmpty()).toList();
     InputUsage.groupByScan(missing)
-        .forEach(group -> startScan(group, schedule, source.getFirstStep()));
+        .forEach(group -> startScan(group, schedule, LiveFolder.findNextStep(schedule, time)));
+    ToIntFunction<Node.Aggregate> lookbacks = InputUsage.indexLookbacks(plan);
     for (int index = 0; index < aggregates.size(); index++) {
       Node.Aggregate aggregate = shared.get(index);
       var entry = findScan(aggregate, schedule).orElseThrow();
       int scanIndex = entry.getKey().findAggregate(aggregate, schedule);
-      int lookbackBars = InputUsage.findLookbackBars(plan, List.of(aggregates.get(index)));
+      int lookbackBars = lookbacks.applyAsInt(aggregates.get(index));
       KeySelection selection = views.keys().selectKeys(aggregates.get(index).input().keys());
       entry.getValue().add(new Route(scanIndex, source, index, lookbackBars, selection));
     }
@@ -75,6 +58,18 @@ final class ScanRoutes {
   void removeRoutes(LiveBarSource source, long time) {
     routesByScan.values().forEach(routes -> routes.removeIf(route -> route.source.equals(source)));
     updateScans(time);
+  }
+
+  /** Calls {@link LiveScan#markMissedChanges} once, unless no scan of {@code source} needs it. */
+  boolean markMissedChanges(LiveBarSource source) {
+    for (Map.Entry<LiveScan, List<Route>> entry : routesByScan.entrySet()) {
+      if (entry.getKey().hasMissedChanges()
+          && entry.getValue().stream().anyMatch(route -> route.source.equals(source))) {
+        entry.getKey().markMissedChanges();
+        return true;
+      }
+    }
+    return false;
   }
 
   long findNextAsOfTime() {
@@ -87,7 +82,6 @@ final class ScanRoutes {
 
   /** Does the work that became due while the views moved from {@code oldTime} to {@code time}. */
   void runDueScans(long oldTime, long time) {
-    updatePublishedCodes();
     List<Runnable> tasks = new ArrayList<>();
     routesByScan.forEach((scan, routes) -> {
       if (scan.getNextAsOfTime() <= time) {
@@ -100,30 +94,14 @@ final class ScanRoutes {
   }
 
   private void publishStep(LiveScan scan, List<Route> routes) {
+    String[] keys = views.keys().listKeys();
+    String[] strings = views.strings().listStrings();
     List<Function<KeySelection, BarUpdate>> selectors =
-        scan.computeStep().stream()
-            .map(update -> update.createSelector(publishedKeys.length))
-            .toList();
+        scan.computeStep().stream().map(update -> update.createSelector(keys.length)).toList();
     for (Route route : routes) {
-      publishUpdate(
-          route.source,
-          route.aggregateIndex,
-          selectors.get(route.scanIndex).apply(route.selection));
+      BarUpdate update = selectors.get(route.scanIndex).apply(route.selection);
+      route.source.addPublication(new Publication(route.aggregateIndex, update, keys, strings));
     }
-  }
-
-  private void updatePublishedCodes() {
-    if (publishedKeys.length != views.keys().getSlotCount()) {
-      publishedKeys = views.keys().listKeys();
-    }
-    if (publishedStrings.length != views.strings().size()) {
-      publishedStrings = views.strings().toArray();
-    }
-  }
-
-  private void publishUpdate(LiveBarSource source, int aggregateIndex, BarUpdate update) {
-    source.publish(
-        new LiveBarSource.Publication(aggregateIndex, update, publishedKeys, publishedStrings));
   }
 
   private void startScan(List<Node.Aggregate> aggregates, Schedule schedule, long firstStep) {
