@@ -115,6 +115,22 @@ class LiveFolderTest {
 
   @Test
   void revisesBarsAfterMoreChangesThanItTracks() {
+    Plan plan = compileOutput("lag(latest(trades.size, 10d), 1)");
+    LiveBarSource source = folder.subscribe(plan, 2, Map.of());
+    folder.advanceTo(SECOND);
+    var rows = new RecordBatchBuilder(SCHEMA);
+    for (int age = 1; age <= 600_000; age++) {
+      rows.addRow("A", -age * SECOND, 0, 2 * SECOND, false).setLong(0, age);
+    }
+    fixture.appendRows(rows.addRow("B", 1, 0, 2 * SECOND, false).setLong(0, 7), 2);
+
+    assertThat(FolderFixture.readCells(plan, source, 2))
+        .containsEntry(new Cell("A", 1), 1.0)
+        .containsEntry(new Cell("B", 1), 7.0);
+  }
+
+  @Test
+  void revisesABarWhoseRecordsAllChange() {
     for (long step = 1; step <= 2; step++) {
       var rows = new RecordBatchBuilder(SCHEMA);
       for (int row = (int) step; row < 600_000 - step; row++) {

@@ -186,8 +186,8 @@ final class DatasetView {
     long[] fields = new long[ROWS_PER_PAGE * fieldCount];
     int page = findPage(slot, Long.MAX_VALUE);
     for (; page != NO_PAGE; page = pool.getPreviousPage(page)) {
-      pool.readRows(page, 0, pool.getRowCount(page), fields, 0);
-      for (int row = 0; row < pool.getRowCount(page); row++) {
+      int rowCount = pool.readRows(page, coverage.expiryTime, Long.MAX_VALUE, fields, 0);
+      for (int row = 0; row < rowCount; row++) {
         if (fields[row * fieldCount + KNOWN_TIME] > time) {
           consumer.accept(fields[row * fieldCount + EVENT_TIME]);
         }

@@ -4,6 +4,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.SplittableRandom;
 
 /**
  * The checksums of a {@link PagePool}'s pages in mapped files. They are on the heap, so they also
@@ -11,11 +12,15 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
  * need not read the page. Verifications may run concurrently, but not with a change.
  */
 final class PageChecksums {
-  /** 2^64 divided by the golden ratio, which spreads consecutive indexes over all bits. */
-  private static final long INDEX_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  /** A pseudorandom number for each index in a page. */
+  private final long[] salts;
 
   private int[] checksums = {};
   private volatile boolean isDamaged;
+
+  PageChecksums(int wordsPerPage) {
+    salts = new SplittableRandom(0).longs(wordsPerPage).toArray();
+  }
 
   void clearPage(int page) {
     checksums = IntArrays.grow(checksums, page + 1);
@@ -49,12 +54,10 @@ final class PageChecksums {
     }
   }
 
-  private static int hashWords(int firstIndex, long[] words, int offset, int count) {
+  private int hashWords(int firstIndex, long[] words, int offset, int count) {
     long sum = 0;
-    long salt = firstIndex * INDEX_MULTIPLIER;
-    for (int index = offset; index < offset + count; index++) {
-      salt += INDEX_MULTIPLIER;
-      sum += HashCommon.murmurHash3(words[index] + salt);
+    for (int index = 0; index < count; index++) {
+      sum += HashCommon.murmurHash3(words[offset + index] + salts[firstIndex + index]);
     }
     return (int) sum;
   }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pages of record versions outside the heap. A row's 64-bit fields are adjacent, because a feed
@@ -41,7 +42,7 @@ final class PagePool {
   private final SegmentAllocator allocator;
   private final int fieldCount;
   private final IntArrayList freePages = new IntArrayList();
-  private final PageChecksums checksums = new PageChecksums();
+  private final PageChecksums checksums;
 
   /** The fields of the rows that {@link #removeRowsFrom} removed last. */
   private final long[] removedFields;
@@ -56,6 +57,7 @@ final class PagePool {
   PagePool(SegmentAllocator allocator, int fieldCount) {
     this.allocator = allocator;
     this.fieldCount = fieldCount;
+    checksums = new PageChecksums(ROWS_PER_PAGE * fieldCount);
     removedFields = new long[ROWS_PER_PAGE * fieldCount];
   }
 
@@ -121,7 +123,10 @@ final class PagePool {
 
   /** Returns the number of a page's rows with an event time of at most {@code time}. */
   int countRowsThrough(int page, long time) {
-    long[] verifiedFields = isMapped(page) ? readVerifiedPage(page) : null;
+    return countRowsThrough(page, isMapped(page) ? readVerifiedPage(page) : null, time);
+  }
+
+  private int countRowsThrough(int page, long @Nullable [] verifiedFields, long time) {
     for (int row = rowCounts[page] - 1; row >= 0; row--) {
       long eventTime =
           verifiedFields == null
@@ -168,22 +173,32 @@ final class PagePool {
     return newPage;
   }
 
-  /** Copies all fields of {@code rowCount} rows to {@code target}, from {@code offset} on. */
-  void readRows(int page, int fromRow, int rowCount, long[] target, int offset) {
-    if (isMapped(page)) {
-      System.arraycopy(
-          readVerifiedPage(page), fromRow * fieldCount, target, offset, rowCount * fieldCount);
-    } else {
+  /**
+   * Copies all fields of the rows with an event time in (afterTime, throughTime] to {@code target},
+   * from {@code offset} on, and returns the number of those rows.
+   */
+  int readRows(int page, long afterTime, long throughTime, long[] target, int offset) {
+    long[] verifiedFields = isMapped(page) ? readVerifiedPage(page) : null;
+    int fromRow =
+        firstEventTimes[page] > afterTime ? 0 : countRowsThrough(page, verifiedFields, afterTime);
+    int rowCount = countRowsThrough(page, verifiedFields, throughTime) - fromRow;
+    if (verifiedFields == null) {
       copyRows(page, fromRow, rowCount, target, offset);
+    } else {
+      System.arraycopy(verifiedFields, fromRow * fieldCount, target, offset, rowCount * fieldCount);
     }
+    return rowCount;
   }
 
   /** Moves the rows from {@code row} on to {@link #removedFields}, and returns their count. */
   private int removeRowsFrom(int page, int row) {
     int removedCount = rowCounts[page] - row;
-    readRows(page, row, removedCount, removedFields, 0);
     if (isMapped(page)) {
-      checksums.removeWords(page, row * fieldCount, removedFields, removedCount * fieldCount);
+      int wordCount = removedCount * fieldCount;
+      System.arraycopy(readVerifiedPage(page), row * fieldCount, removedFields, 0, wordCount);
+      checksums.removeWords(page, row * fieldCount, removedFields, wordCount);
+    } else {
+      copyRows(page, row, removedCount, removedFields, 0);
     }
     rowCounts[page] = (byte) row;
     return removedCount;

@@ -132,15 +132,12 @@ final class ViewReader extends RecordReader {
     }
     int firstRow = rowCount;
     while (!pageStack.isEmpty()) {
-      page = pageStack.popInt();
-      int fromRow =
-          pool.getFirstEventTime(page) <= afterTime ? pool.countRowsThrough(page, afterTime) : 0;
-      int toRow =
-          pageStack.isEmpty() ? pool.countRowsThrough(page, throughTime) : pool.getRowCount(page);
-      int offset = rowCount * fieldCount;
-      rowCount = firstRow + RecordTable.checkRowCount((long) rowCount - firstRow + toRow - fromRow);
-      fields = LongArrays.grow(fields, Math.multiplyExact(rowCount, fieldCount));
-      pool.readRows(page, fromRow, toRow - fromRow, fields, offset);
+      fields =
+          LongArrays.grow(
+              fields, Math.multiplyExact(rowCount + PagePool.ROWS_PER_PAGE, fieldCount));
+      rowCount +=
+          pool.readRows(pageStack.popInt(), afterTime, throughTime, fields, rowCount * fieldCount);
+      RecordTable.checkRowCount(rowCount - firstRow);
     }
   }
 
