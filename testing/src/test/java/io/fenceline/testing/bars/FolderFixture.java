@@ -39,8 +39,12 @@ final class FolderFixture {
   }
 
   static Plan compileOutput(String expression) {
+    return compileStatements("output x = " + expression);
+  }
+
+  static Plan compileStatements(String statements) {
     return TestCatalog.of(new TestDataset("trades", SCHEMA, List.of()))
-        .compileFlow("input trades\nbar 1s\noutput x = " + expression);
+        .compileFlow("input trades\nbar 1s\n" + statements);
   }
 
   /** Returns a trade of the key "A" that becomes known at {@code step}. */

@@ -5,23 +5,36 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.InputUsage;
+import io.fenceline.flow.kernel.aggregate.AggregateKernel;
+import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 
 /**
  * Maps a range of windows to the block groups that it reads.
  *
  * <p>Ranges are aligned to the absolute bar index, and halved until they hold few enough rows. So
  * every task and flow over the same segments arrives at the same ranges, and they share blocks.
+ * Only a flow whose blocks would exceed {@link #TARGET_BYTE_COUNT} gets shorter ranges, and omits
+ * the aggregates that it does not read in a range.
  */
 public final class BarBlockPlanner {
   private static final long TARGET_ROW_COUNT = 2_500_000;
+
+  /** Bounds the blocks of all of a plan's aggregates in one range. */
+  private static final long TARGET_BYTE_COUNT = 64 << 20;
+
+  /** A scan holds 16 bytes for a revision, so this allows for one in every 16 rows. */
+  private static final int REVISION_BYTES_PER_ROW = 1;
 
   /** Horizons are 512, 8192 and so on, so that most lookbacks share blocks. */
   private static final int MIN_HORIZON = 512;
@@ -29,24 +42,41 @@ public final class BarBlockPlanner {
   private static final int HORIZON_GROWTH_FACTOR = 16;
 
   private final Schedule schedule;
+  private final List<Node.Aggregate> planAggregates;
   private final List<Node.Aggregate> aggregates;
+  private final ToLongFunction<Node.Aggregate> firstNeededBars;
   private final Map<Input, Long> reaches;
   private final long firstNeededBar;
   private final long lastNeededBar;
   private final int horizon;
+  private final int keyCount;
+
+  /** Whether all aggregates share the longest lookback, so that each range is scanned only once. */
+  private final boolean sharesLookback;
+
+  /** Whether a bar can have cells without having records. */
+  private final boolean hasAges;
+
   private final List<BarBlockGroup> groups = new ArrayList<>();
 
   private BarBlockPlanner(
-      Plan plan, List<Node.Aggregate> aggregates, long firstWindow, long lastWindow) {
-    this.schedule = plan.getSchedule();
+      Plan plan, List<Node.Aggregate> aggregates, int keyCount, long firstWindow, long lastWindow) {
     this.aggregates = aggregates;
+    this.keyCount = keyCount;
+    schedule = plan.getSchedule();
+    planAggregates = plan.getAggregates();
     reaches = new InputUsage(aggregates).getReaches();
-    int lookback =
-        aggregates.stream().mapToInt(InputUsage.indexLookbacks(plan)).max().orElseThrow();
-    firstNeededBar = schedule.getLastBarOfWindow(firstWindow) - lookback;
+    hasAges = aggregates.stream().anyMatch(BarBlockPlanner::isAge);
+    ToIntFunction<Node.Aggregate> lookbacks = InputUsage.indexLookbacks(plan);
+    IntSummaryStatistics statistics = aggregates.stream().mapToInt(lookbacks).summaryStatistics();
+    long unreadBarCount = statistics.getMax() * statistics.getCount() - statistics.getSum();
+    sharesLookback = unreadBarCount * keyCount <= TARGET_BYTE_COUNT / Double.BYTES;
+    long firstStep = schedule.getLastBarOfWindow(firstWindow);
+    firstNeededBars = aggregate -> firstStep - lookbacks.applyAsInt(aggregate);
+    firstNeededBar = firstStep - statistics.getMax();
     lastNeededBar = schedule.getLastBarOfWindow(lastWindow);
     int roundedLookback = MIN_HORIZON;
-    while (roundedLookback < lookback) {
+    while (roundedLookback < statistics.getMax()) {
       roundedLookback = Math.multiplyExact(roundedLookback, HORIZON_GROWTH_FACTOR);
     }
     horizon = roundedLookback;
@@ -62,11 +92,15 @@ public final class BarBlockPlanner {
       Plan plan, Map<String, List<SegmentRef>> manifests, long firstWindow, long lastWindow) {
     List<BarBlockGroup> groups = new ArrayList<>();
     int size = BarBlock.MAX_BAR_COUNT;
-    // Without a calendar, bar 1 starts at the epoch. Ranges then end at round times, as segments
-    // do.
+    // Without a calendar, bar 1 starts at the epoch, so ranges end at round times like segments.
     int origin = plan.getSchedule().getCalendar() == null ? 1 : 0;
     for (List<Node.Aggregate> aggregates : InputUsage.groupByScan(plan.getAggregates())) {
-      var planner = new BarBlockPlanner(plan, aggregates, firstWindow, lastWindow);
+      int keyCount =
+          manifests.getOrDefault(aggregates.getFirst().input().name(), List.of()).stream()
+              .mapToInt(segment -> segment.statistics().keyCount())
+              .max()
+              .orElse(0);
+      var planner = new BarBlockPlanner(plan, aggregates, keyCount, firstWindow, lastWindow);
       long start = Math.floorDiv(planner.firstNeededBar - origin, size) * size + origin;
       for (; start <= planner.lastNeededBar; start += size) {
         planner.planRange(start, size, manifests);
@@ -88,13 +122,40 @@ public final class BarBlockPlanner {
     if (segments.getOrDefault(aggregates.getFirst().input().name(), List.of()).isEmpty()) {
       return;
     }
-    if (size > 1 && estimateRowCount(range, segments) > TARGET_ROW_COUNT) {
+    if (size > 1 && exceedsTargets(range, segments)) {
       planRange(start, size / 2, segments);
       planRange(start + size / 2, size / 2, segments);
     } else {
       var extent = new BarBlockGroup.Extent(firstBar, range.getBarCount(), horizon, segments);
-      groups.add(new BarBlockGroup(aggregates, schedule, extent));
+      groups.add(
+          new BarBlockGroup(
+              sharesLookback ? aggregates : selectNeededAggregates(aggregates, range),
+              schedule,
+              extent));
     }
+  }
+
+  private boolean exceedsTargets(BarRange range, Map<String, List<SegmentRef>> segments) {
+    double rowCount = estimateRowCount(range, segments);
+    double cellCount = (double) keyCount * range.getBarCount();
+    if (!hasAges) {
+      cellCount = Math.min(cellCount, keyCount + rowCount);
+    }
+    int blockCount =
+        (sharesLookback ? planAggregates : selectNeededAggregates(planAggregates, range)).size();
+    double byteCount = blockCount * (Double.BYTES * cellCount + REVISION_BYTES_PER_ROW * rowCount);
+    return rowCount > TARGET_ROW_COUNT || byteCount > TARGET_BYTE_COUNT;
+  }
+
+  private List<Node.Aggregate> selectNeededAggregates(
+      List<Node.Aggregate> candidates, BarRange range) {
+    long endBar = range.getFirstBar() + range.getBarCount();
+    return candidates.stream().filter(each -> firstNeededBars.applyAsLong(each) < endBar).toList();
+  }
+
+  private static boolean isAge(Node.Aggregate aggregate) {
+    return aggregate.operator().createKernel(Options.NONE, AggregateKernel.class)
+        == AggregateKernel.Latest.AGE;
   }
 
   private Map<String, List<SegmentRef>> selectSegments(

@@ -20,13 +20,17 @@ import java.util.stream.Collectors;
 public final class InputUsage {
   private final Map<Input, Long> reaches = new LinkedHashMap<>();
   private final Map<Input, Set<String>> columnNames = new HashMap<>();
+  private int termCount;
+  private int joinCount;
 
   public InputUsage(List<Node.Aggregate> aggregates) {
     for (Node.Aggregate aggregate : aggregates) {
-      visit(aggregate.value(), aggregate.input(), aggregate.maxAge());
+      Set<RecordExpression> joins = new HashSet<>();
+      visitTerm(aggregate.value(), aggregate.input(), aggregate.maxAge(), joins);
       if (aggregate.where() != null) {
-        visit(aggregate.where(), aggregate.input(), aggregate.maxAge());
+        visitTerm(aggregate.where(), aggregate.input(), aggregate.maxAge(), joins);
       }
+      joinCount += joins.size();
     }
   }
 
@@ -65,17 +69,39 @@ public final class InputUsage {
     return columnNames.getOrDefault(input, Set.of());
   }
 
-  private void visit(RecordExpression expression, Input input, long reach) {
+  int getColumnCount() {
+    return columnNames.values().stream().mapToInt(Set::size).sum();
+  }
+
+  /** Returns the number of nodes in the aggregates' expression trees. */
+  int getTermCount() {
+    return termCount;
+  }
+
+  /**
+   * Returns the number of {@code previous} and {@code asof}. An aggregate's equal ones count once.
+   */
+  int getJoinCount() {
+    return joinCount;
+  }
+
+  private void visitTerm(
+      RecordExpression expression, Input input, long reach, Set<RecordExpression> joins) {
     reaches.merge(input, reach, Math::max);
+    termCount++;
     switch (expression) {
       case RecordExpression.Column column ->
           columnNames.computeIfAbsent(input, _ -> new HashSet<>()).add(column.name());
       case RecordExpression.Elementwise call ->
-          call.arguments().forEach(argument -> visit(argument, input, reach));
-      case RecordExpression.Previous join ->
-          visit(join.value(), input, BarRange.addSaturating(reach, join.maxAge()));
-      case RecordExpression.AsOf join ->
-          visit(join.value(), join.input(), BarRange.addSaturating(reach, join.maxAge()));
+          call.arguments().forEach(argument -> visitTerm(argument, input, reach, joins));
+      case RecordExpression.Previous join -> {
+        joins.add(join);
+        visitTerm(join.value(), input, BarRange.addSaturating(reach, join.maxAge()), joins);
+      }
+      case RecordExpression.AsOf join -> {
+        joins.add(join);
+        visitTerm(join.value(), join.input(), BarRange.addSaturating(reach, join.maxAge()), joins);
+      }
       case RecordExpression.Constant _, RecordExpression.Text _, RecordExpression.InSession _ -> {}
     }
   }

@@ -29,7 +29,11 @@ public final class KeyFolder {
   private static final int INITIAL_EARLIER_ROW_COUNT = 4;
   private static final int EARLIER_ROW_GROWTH_FACTOR = 8;
 
+  private final List<Node.Aggregate> aggregates;
+  private final List<? extends CellSink> sinks;
   private final Schedule schedule;
+  private final RecordValues.Context context;
+  private final BufferBudget budget;
   private final RecordReader[] readers;
   private final long[] reaches;
   private final AggregateFolder[] folders;
@@ -39,6 +43,9 @@ public final class KeyFolder {
 
   /** Whether the key was reloaded after an aggregate had evaluated its timelines on fewer rows. */
   private boolean hasStaleTimelines;
+
+  /** Whether the loaded tables are too large for the buffers of {@link #folders}. */
+  private boolean isOversized;
 
   /**
    * Compiles aggregates that have the same input.
@@ -52,13 +59,17 @@ public final class KeyFolder {
       Schedule schedule,
       ToIntFunction<String> interner,
       Function<Input, RecordReader> readerFactory) {
+    this.aggregates = aggregates;
+    this.sinks = sinks;
     this.schedule = schedule;
-    Map<Input, Long> reachByInput = new InputUsage(aggregates).getReaches();
+    var usage = new InputUsage(aggregates);
+    budget = new BufferBudget(aggregates.size(), usage);
+    Map<Input, Long> reachByInput = usage.getReaches();
     List<Input> inputs = List.copyOf(reachByInput.keySet());
     readers = inputs.stream().map(readerFactory).toArray(RecordReader[]::new);
     reaches = reachByInput.values().stream().mapToLong(Long::longValue).toArray();
     maxReach = Collections.max(reachByInput.values());
-    var context =
+    context =
         new RecordValues.Context(
             input -> readers[inputs.indexOf(input)],
             () -> requireNonNull(currentRange),
@@ -94,8 +105,9 @@ public final class KeyFolder {
     currentRange = range;
     for (int slot = slots.nextSetBit(0); slot >= 0; ) {
       int lastSlot = readers[0].loadBatch(slot, range);
-      for (AggregateFolder folder : folders) {
-        folder.tryFoldKey(slot, range);
+      checkTableSize();
+      for (int index = 0; index < folders.length; index++) {
+        tryFoldAggregate(index, slot, range);
       }
       slot = slots.nextSetBit(lastSlot + 1);
     }
@@ -110,7 +122,7 @@ public final class KeyFolder {
       return;
     }
     for (int index = 0; index < folders.length; index++) {
-      while (!folders[index].tryFoldKey(slot, range)) {
+      while (!tryFoldAggregate(index, slot, range)) {
         hasStaleTimelines |= index > 0;
         earlierRowCount = Math.multiplyExact(earlierRowCount, EARLIER_ROW_GROWTH_FACTOR);
         loadKey(slot, range, earlierRowCount);
@@ -123,7 +135,7 @@ public final class KeyFolder {
    * {@code minRowCount} rows, or if an aggregate cannot be summarized.
    */
   public @Nullable CellSummary summarizeCell(int minRowCount) {
-    if (!timelines.isEmpty() || readers[0].getTable().rowCount < minRowCount) {
+    if (isOversized || !timelines.isEmpty() || readers[0].getTable().rowCount < minRowCount) {
       return null;
     }
     List<FoldSummary> summaries = new ArrayList<>();
@@ -162,7 +174,7 @@ public final class KeyFolder {
    */
   public long findDependencyBound() {
     long endTime = requireNonNull(currentRange).getEndTime();
-    boolean isResolved = readers[0].getTable().rowCount > 0;
+    boolean isResolved = !isOversized && readers[0].getTable().rowCount > 0;
     for (int index = 0; isResolved && index < timelines.size(); index++) {
       LatestTimeline timeline = timelines.get(index);
       if (hasStaleTimelines) {
@@ -188,6 +200,38 @@ public final class KeyFolder {
         return false;
       }
     }
+    checkTableSize();
     return true;
+  }
+
+  private void checkTableSize() {
+    isOversized = !budget.allowsReuse(readers[0].getTable(), findMaxRowCount());
+  }
+
+  private int findMaxRowCount() {
+    int maxRowCount = 0;
+    for (RecordReader reader : readers) {
+      maxRowCount = Math.max(maxRowCount, reader.getTable().rowCount);
+    }
+    return maxRowCount;
+  }
+
+  private boolean tryFoldAggregate(int index, int slot, BarRange range) {
+    if (!isOversized) {
+      return folders[index].tryFoldKey(slot, range);
+    }
+    Node.Aggregate aggregate = aggregates.get(index);
+    return BufferBudget.callWithinBudget(
+        aggregate,
+        findMaxRowCount(),
+        () -> {
+          boolean isFolded =
+              createFolder(context.withOwnTimelines(), aggregate, sinks.get(index))
+                  .tryFoldKey(slot, range);
+          for (RecordReader reader : readers) {
+            reader.trimColumns(BufferBudget.MAX_REUSED_BYTE_COUNT / readers.length);
+          }
+          return isFolded;
+        });
   }
 }

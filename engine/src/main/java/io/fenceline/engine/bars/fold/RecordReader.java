@@ -82,6 +82,14 @@ public abstract class RecordReader {
     return loadBatchRows(firstSlot, range);
   }
 
+  /** Frees the decoded columns if they exceed {@code maxByteCount}. They can be decoded again. */
+  final void trimColumns(long maxByteCount) {
+    long valueCount = columns.values().stream().mapToLong(column -> column.values.length).sum();
+    if (valueCount * Double.BYTES > maxByteCount) {
+      columns.values().forEach(ColumnBuffer::releaseValues);
+    }
+  }
+
   /** Returns an accessor that decodes a column at its first use after each load. */
   final Supplier<double[]> bindColumn(String name) {
     return columns.computeIfAbsent(name, ColumnBuffer::new);
@@ -94,6 +102,11 @@ public abstract class RecordReader {
 
     ColumnBuffer(String name) {
       this.name = name;
+    }
+
+    void releaseValues() {
+      values = DoubleArrays.EMPTY_ARRAY;
+      decodedLoadCount = 0;
     }
 
     @Override

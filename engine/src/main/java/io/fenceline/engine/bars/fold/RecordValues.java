@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,28 @@ final class RecordValues {
       timelines.add(new LatestTimeline(source, maxAge));
       return timelines.getLast();
     }
+
+    Context withOwnTimelines() {
+      return new Context(readers, currentRange, calendar, interner, new ArrayList<>());
+    }
   }
+
+  /** A node of the expression. */
+  @FunctionalInterface
+  private interface Term {
+    /** Returns an array that starts with the values of {@code count} rows of the final table. */
+    double[] evaluateRows(int fromRow, int count);
+  }
+
+  @FunctionalInterface
+  private interface TermWriter {
+    void writeRows(double[] result, int fromRow, int count);
+  }
+
+  /** If the terms' buffers would hold more values, the rows are evaluated in chunks. */
+  private static final int MAX_BUFFERED_VALUE_COUNT = 1 << 21;
+
+  private static final int CHUNK_ROW_COUNT = 1024;
 
   private final Context context;
   private final Input input;
@@ -40,8 +60,10 @@ final class RecordValues {
   private final List<RecordJoin> joins = new ArrayList<>();
 
   private final Map<RecordExpression, Integer> joinIndexes = new HashMap<>();
-  private final Supplier<double[]> root;
+  private final Term root;
   private RecordTable table;
+  private int bufferCount;
+  private double[] concatenatedChunks = {};
 
   RecordValues(
       Context context, Input input, RecordExpression value, @Nullable RecordExpression where) {
@@ -67,10 +89,19 @@ final class RecordValues {
     for (int index = 0; index < joins.size(); index++) {
       joins.get(index).evaluate(context.currentRange().get());
     }
-    return root.get();
+    int rowCount = table.rowCount;
+    if (bufferCount == 1 || (long) rowCount * bufferCount <= MAX_BUFFERED_VALUE_COUNT) {
+      return root.evaluateRows(0, rowCount);
+    }
+    concatenatedChunks = DoubleArrays.grow(concatenatedChunks, rowCount, 0);
+    for (int fromRow = 0; fromRow < rowCount; fromRow += CHUNK_ROW_COUNT) {
+      int count = Math.min(CHUNK_ROW_COUNT, rowCount - fromRow);
+      System.arraycopy(root.evaluateRows(fromRow, count), 0, concatenatedChunks, fromRow, count);
+    }
+    return concatenatedChunks;
   }
 
-  private Supplier<double[]> compile(RecordExpression expression) {
+  private Term compile(RecordExpression expression) {
     return switch (expression) {
       case RecordExpression.Constant(double value) -> compileConstant(value);
       case RecordExpression.Text(String text) ->
@@ -84,26 +115,26 @@ final class RecordValues {
     };
   }
 
-  private Supplier<double[]> compileConstant(double value) {
-    return new Buffer((result, count) -> Arrays.fill(result, 0, count, value));
+  private Term compileConstant(double value) {
+    return new Buffer((result, _, count) -> Arrays.fill(result, 0, count, value));
   }
 
-  private Supplier<double[]> compileCall(RecordExpression.Elementwise call) {
+  private Term compileCall(RecordExpression.Elementwise call) {
     var kernel = call.operator().createKernel(Options.NONE, ElementwiseKernel.class);
-    List<Supplier<double[]>> arguments = call.arguments().stream().map(this::compile).toList();
+    List<Term> arguments = call.arguments().stream().map(this::compile).toList();
     double[][] columns = new double[arguments.size()][];
-    return new Buffer((result, count) -> {
+    return new Buffer((result, fromRow, count) -> {
       for (int index = 0; index < columns.length; index++) {
-        columns[index] = arguments.get(index).get();
+        columns[index] = arguments.get(index).evaluateRows(fromRow, count);
       }
       kernel.apply(columns, result, count);
     });
   }
 
-  private Supplier<double[]> compileFilter(Supplier<double[]> value, Supplier<double[]> where) {
-    return new Buffer((result, count) -> {
-      double[] values = value.get();
-      double[] conditions = where.get();
+  private Term compileFilter(Term value, Term where) {
+    return new Buffer((result, fromRow, count) -> {
+      double[] values = value.evaluateRows(fromRow, count);
+      double[] conditions = where.evaluateRows(fromRow, count);
       for (int row = 0; row < count; row++) {
         // The quotient is NaN for a condition of 0 or null, and otherwise 0. It needs no branch.
         result[row] = values[row] + 0.0 / conditions[row];
@@ -111,17 +142,17 @@ final class RecordValues {
     });
   }
 
-  private Supplier<double[]> compileInSession() {
+  private Term compileInSession() {
     Calendar calendar = context.calendar();
     if (calendar == null) {
       return compileConstant(1);
     }
     reader.requireEventTimes();
     int sessionCount = calendar.getSessionCount();
-    return new Buffer((result, count) -> {
+    return new Buffer((result, fromRow, count) -> {
       int session = 0;
       for (int row = 0; row < count; row++) {
-        long time = table.eventTimes[row];
+        long time = table.eventTimes[fromRow + row];
         // Times ascend only within a key.
         if ((session < sessionCount && time > calendar.closes()[session])
             || (session > 0 && time <= calendar.closes()[session - 1])) {
@@ -132,7 +163,7 @@ final class RecordValues {
     });
   }
 
-  private Supplier<double[]> compileJoin(
+  private Term compileJoin(
       RecordExpression expression, Input joinedInput, RecordExpression value, long maxAge) {
     int index = joinIndexes.computeIfAbsent(expression, _ -> joins.size());
     if (index == joins.size()) {
@@ -147,34 +178,42 @@ final class RecordValues {
   }
 
   /** Maps a column of the input table of join {@code firstJoin} to the rows of the final table. */
-  private Supplier<double[]> expandRows(Supplier<double[]> column, int firstJoin) {
+  private Term expandRows(Supplier<double[]> column, int firstJoin) {
     var expanded =
-        new Buffer((result, count) -> {
+        new Buffer((result, fromRow, count) -> {
           double[] values = column.get();
+          if (joins.size() == firstJoin) {
+            System.arraycopy(values, fromRow, result, 0, count);
+            return;
+          }
           for (int row = 0; row < count; row++) {
-            int sourceRow = row;
+            int sourceRow = fromRow + row;
             for (int index = joins.size() - 1; index >= firstJoin; index--) {
               sourceRow = joins.get(index).inputRows[sourceRow];
             }
             result[row] = values[sourceRow];
           }
         });
-    return () -> joins.size() == firstJoin ? column.get() : expanded.get();
+    return (fromRow, count) ->
+        fromRow == 0 && joins.size() == firstJoin
+            ? column.get()
+            : expanded.evaluateRows(fromRow, count);
   }
 
-  /** A reused array, which {@code writer} fills with one value for each row of the final table. */
-  private final class Buffer implements Supplier<double[]> {
-    private final ObjIntConsumer<double[]> writer;
+  /** A term that writes to a reused array. */
+  private final class Buffer implements Term {
+    private final TermWriter writer;
     private double[] values = {};
 
-    Buffer(ObjIntConsumer<double[]> writer) {
+    Buffer(TermWriter writer) {
       this.writer = writer;
+      bufferCount++;
     }
 
     @Override
-    public double[] get() {
-      values = DoubleArrays.grow(values, table.rowCount, 0);
-      writer.accept(values, table.rowCount);
+    public double[] evaluateRows(int fromRow, int count) {
+      values = DoubleArrays.grow(values, count, 0);
+      writer.writeRows(values, fromRow, count);
       return values;
     }
   }
