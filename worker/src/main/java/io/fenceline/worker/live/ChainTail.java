@@ -34,13 +34,14 @@ record ChainTail(CatalogClient catalog, BlobClient blobs, DatasetInfo start, Sha
   private static final int MAX_DOWNLOAD_BYTE_COUNT = 16 << 20;
 
   /**
-   * Refuses a generation that a backfill has superseded, because its frontier never moves again.
+   * Refuses a generation that a backfill or restore has superseded, because its frontier never
+   * moves again.
    */
   static void checkLive(DatasetInfo dataset) {
     if (!dataset.isLive()) {
       throw new FencelineException(
           ErrorCode.DATASET_NOT_LIVE,
-          "A backfill has replaced generation %d of dataset '%s': start the stream again"
+          "A backfill or restore has replaced generation %d of dataset '%s': start the stream again"
               .formatted(dataset.generation(), dataset.name()));
     }
   }
