@@ -143,9 +143,11 @@ final class ImportSources {
   }
 
   private long visitChunks(Source source, ChunkVisitor visitor) {
-    List<Integer> columnIndexes = source.sample().mapping().listSelectedIndexes();
+    ColumnMapping mapping = source.sample().mapping();
+    List<Integer> columnIndexes = mapping.listSelectedIndexes();
     long rowCount = 0;
-    try (TableReader table = TableReader.open(source.sample().file(), rules.options())) {
+    try (TableReader table =
+        TableReader.open(source.sample().file(), rules.options(), mapping.names())) {
       SourceChunk chunk = table.readChunk(columnIndexes);
       while (chunk != null && visitor.visitChunk(chunk, rowCount)) {
         rowCount += chunk.rowCount();

@@ -12,18 +12,21 @@ import org.jspecify.annotations.Nullable;
  * TimeFormats#parseIso} gives the same times and accepts more spellings, but takes microseconds.
  */
 final class IsoTimeParser {
-  private final String text;
+  private final char[] text;
+  private final int end;
   private int index;
   private boolean isValid = true;
 
-  private IsoTimeParser(String text) {
+  private IsoTimeParser(char[] text, int start, int end) {
     this.text = text;
+    this.end = end;
+    index = start;
   }
 
   /** Returns a date, a local time or a time with an offset, or null for any other text. */
-  static @Nullable TemporalAccessor parseText(String text) {
+  static @Nullable TemporalAccessor parseText(char[] text, int start, int end) {
     try {
-      var parser = new IsoTimeParser(text);
+      var parser = new IsoTimeParser(text, start, end);
       TemporalAccessor time = parser.readTime();
       return parser.isValid && parser.isAtEnd() ? time : null;
     } catch (DateTimeException e) {
@@ -58,7 +61,7 @@ final class IsoTimeParser {
     isValid &= isAtDigit();
     int nanos = 0;
     for (int count = 0; count < 9; count++) {
-      nanos = 10 * nanos + (isAtDigit() ? text.charAt(index++) - '0' : 0);
+      nanos = 10 * nanos + (isAtDigit() ? text[index++] - '0' : 0);
     }
     return nanos;
   }
@@ -80,25 +83,33 @@ final class IsoTimeParser {
   }
 
   private int readDigits(int digitCount) {
+    int start = index;
+    index = Math.min(end, start + digitCount);
+    boolean hasAllDigits = index - start == digitCount;
     int value = 0;
-    for (int count = 0; count < digitCount && isValid; count++) {
-      isValid = isAtDigit();
-      value = isValid ? 10 * value + text.charAt(index++) - '0' : 0;
+    for (int offset = start; offset < index; offset++) {
+      hasAllDigits &= isDigit(text[offset]);
+      value = 10 * value + text[offset] - '0';
     }
+    isValid &= hasAllDigits;
     return value;
   }
 
   private boolean skipCharacter(char expected) {
-    boolean isFound = !isAtEnd() && text.charAt(index) == expected;
+    boolean isFound = !isAtEnd() && text[index] == expected;
     index += isFound ? 1 : 0;
     return isFound;
   }
 
   private boolean isAtDigit() {
-    return !isAtEnd() && text.charAt(index) >= '0' && text.charAt(index) <= '9';
+    return !isAtEnd() && isDigit(text[index]);
+  }
+
+  private static boolean isDigit(char character) {
+    return character >= '0' && character <= '9';
   }
 
   private boolean isAtEnd() {
-    return index == text.length();
+    return index == end;
   }
 }

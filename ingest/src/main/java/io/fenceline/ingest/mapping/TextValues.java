@@ -38,6 +38,10 @@ final class TextValues {
                     .formatted(Pattern.quote(thousandsSeparator), hasDecimalComma ? "," : "."));
   }
 
+  char getDecimalPoint() {
+    return hasDecimalComma ? ',' : '.';
+  }
+
   /** {@code NA} is null among numbers and booleans, but text in a string column. */
   boolean isNull(String text, boolean isLiteral, ColumnType type) {
     if (extraNullValues.contains(text)) {

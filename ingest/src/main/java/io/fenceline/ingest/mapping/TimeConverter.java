@@ -1,5 +1,6 @@
 package io.fenceline.ingest.mapping;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.ingest.ReadOptions;
@@ -58,6 +59,8 @@ final class TimeConverter {
           scaleCounts(cells, column.values(), column.nulls(), unitNanos.getAsLong());
       case SourceColumn.Typed(ValueColumn column) when column.type() == ColumnType.FLOAT64 ->
           cells.convertCells(row -> parseTime(removeExponent(cells.getRequiredText(row))));
+      case SourceColumn.Text text when formatter == null ->
+          cells.convertCells(row -> parseCell(cells, text, row));
       default -> cells.convertCells(row -> parseTime(cells.getRequiredText(row)));
     };
   }
@@ -121,21 +124,33 @@ final class TimeConverter {
     return text.contains("E") ? new BigDecimal(text).toPlainString() : text;
   }
 
+  /** Parses the common spellings without creating a string. */
+  private long parseCell(ColumnCells cells, SourceColumn.Text column, int row) {
+    long count =
+        unitNanos.isPresent() ? PlainNumbers.parseInteger(column, row) : PlainNumbers.NOT_PLAIN;
+    if (count >= 0 && count <= MAX_TIME / unitNanos.getAsLong()) {
+      return count * unitNanos.getAsLong();
+    }
+    TemporalAccessor fields =
+        IsoTimeParser.parseText(column.characters(), column.starts()[row], column.ends()[row]);
+    return fields == null ? parseTime(cells.getRequiredText(row)) : resolveFields(fields, zone);
+  }
+
   private long parseTime(String text) {
     TemporalAccessor fields = formatter == null ? null : TimeFormats.tryParse(formatter, text);
     if (fields != null) {
-      return resolveFields(fields, text);
+      return resolvePatternFields(fields, text);
     }
     if (text.indexOf('-') <= 0 && EPOCH_NUMBER.matcher(text).matches()) {
       return parseEpochNumber(text);
     }
-    fields = IsoTimeParser.parseText(text);
+    fields = IsoTimeParser.parseText(text.toCharArray(), 0, text.length());
     if (fields == null) {
       fields = TimeFormats.parseIso(text);
     }
     // Beside --time-format, only a complete ISO time cannot be a misspelling of that format.
     if (fields != null && (pattern == null || fields.query(TemporalQueries.zone()) != null)) {
-      return resolveFields(fields, text);
+      return resolveFields(fields, zone);
     }
     throw new CellException(
         pattern != null
@@ -161,7 +176,21 @@ final class TimeConverter {
     return nanos.longValue();
   }
 
-  private long resolveFields(TemporalAccessor fields, String text) {
+  private long resolvePatternFields(TemporalAccessor fields, String text) {
+    ZoneId ownZone = fields.query(TemporalQueries.zoneId());
+    if (ownZone == null || fields.isSupported(ChronoField.OFFSET_SECONDS)) {
+      return resolveFields(fields, zone);
+    }
+    if (text.contains(ownZone.getId())) {
+      return resolveFields(fields, ownZone);
+    }
+    long time = resolveFields(fields, zone);
+    checkZoneName(text, Times.toInstant(time).atZone(requireNonNull(zone)));
+    return time;
+  }
+
+  /** {@code localZone} applies if the fields have no offset. */
+  private long resolveFields(TemporalAccessor fields, @Nullable ZoneId localZone) {
     LocalDate date = fields.query(TemporalQueries.localDate());
     LocalTime time = fields.query(TemporalQueries.localTime());
     if (date == null) {
@@ -177,20 +206,12 @@ final class TimeConverter {
     if (offset != null) {
       return toNanos(date.atTime(requireNonNullElse(time, LocalTime.MIDNIGHT)).toInstant(offset));
     }
-    ZoneId ownZone = fields.query(TemporalQueries.zoneId());
-    if (ownZone != null && text.contains(ownZone.getId())) {
-      return resolveTime(date, time, ownZone);
-    }
-    if (zone == null) {
+    if (localZone == null) {
       throw new CellException(
           "has no UTC offset. Name its time zone, as in --timezone UTC or --timezone"
               + " America/New_York");
     }
-    long nanos = resolveTime(date, time, zone);
-    if (ownZone != null) {
-      checkZoneName(text, Times.toInstant(nanos).atZone(zone));
-    }
-    return nanos;
+    return resolveTime(date, time, localZone);
   }
 
   /** A name such as IST or CST stands for several zones, so it can only confirm --timezone. */

@@ -122,6 +122,13 @@ final class ValueConverter {
     var dictionary = new StringDictionary();
     long[] values =
         cells.convertCells(row -> {
+          long plain =
+              column instanceof SourceColumn.Text untyped
+                  ? parsePlainNumber(untyped, row, type)
+                  : PlainNumbers.NOT_PLAIN;
+          if (plain != PlainNumbers.NOT_PLAIN) {
+            return plain;
+          }
           String text = column.getText(row);
           boolean isLiteral =
               !(column instanceof SourceColumn.Text untyped) || untyped.isLiteral()[row];
@@ -137,5 +144,16 @@ final class ValueConverter {
           };
         });
     return new ValueColumn(type, values, nulls, dictionary.toArray());
+  }
+
+  private long parsePlainNumber(SourceColumn.Text column, int row, ColumnType type) {
+    return switch (type) {
+      case INT64 -> PlainNumbers.parseInteger(column, row);
+      case FLOAT64 -> {
+        double value = PlainNumbers.parseDecimal(column, row, spelling.getDecimalPoint());
+        yield Double.isNaN(value) ? PlainNumbers.NOT_PLAIN : Double.doubleToRawLongBits(value);
+      }
+      case BOOLEAN, STRING -> PlainNumbers.NOT_PLAIN;
+    };
   }
 }

@@ -1,6 +1,9 @@
 package io.fenceline.ingest.table;
 
-import io.fenceline.ingest.table.DelimitedRows.Row;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Data rows of delimited text, which the first thread that needs them parses. Thread-safe. */
@@ -8,57 +11,77 @@ final class DelimitedChunk {
   private final SourceFile file;
   private final DelimitedReader.Header header;
   private final DelimitedSplitter.Block block;
-  private @Nullable DelimitedRows parsedRows;
+  private final List<Integer> columnIndexes;
+  private @Nullable Rows parsedRows;
 
-  DelimitedChunk(SourceFile file, DelimitedReader.Header header, DelimitedSplitter.Block block) {
+  DelimitedChunk(
+      SourceFile file,
+      DelimitedReader.Header header,
+      DelimitedSplitter.Block block,
+      List<Integer> columnIndexes) {
     this.file = file;
     this.header = header;
     this.block = block;
+    this.columnIndexes = columnIndexes;
   }
 
   SourceColumn decodeColumn(int columnIndex) {
-    DelimitedRows rows = parseRows();
-    String[] cells = new String[block.rowCount()];
-    boolean[] isLiteral = new boolean[cells.length];
-    for (int index = 0; index < cells.length; index++) {
-      Row row = rows.getRows().get(index);
-      String text = rows.getField(row, columnIndex);
-      file.checkEncoding(row.lineNumber(), text);
-      isLiteral[index] =
-          !header.isQuoted()
-              && rows.isQuoted(row, columnIndex)
-              && text.indexOf(header.delimiter()) < 0;
-      if (isLiteral[index] || !text.isEmpty()) {
-        cells[index] = text;
-      }
+    Rows rows = parseRows();
+    SourceColumn column = requireNonNull(rows.columns[columnIndex]).build(block.rowCount());
+    for (int row = 0; rows.hasEncodingError && row < block.rowCount(); row++) {
+      file.checkEncoding(rows.lineNumbers[row], requireNonNullElse(column.getText(row), ""));
     }
-    return new SourceColumn.Text(cells, isLiteral);
+    return column;
   }
 
-  String describeRow(int rowIndex) {
-    return file.describeLine(parseRows().getRows().get(rowIndex).lineNumber());
+  String describeRow(int row) {
+    return file.describeLine(parseRows().lineNumbers[row]);
   }
 
-  private synchronized DelimitedRows parseRows() {
+  private synchronized Rows parseRows() {
     if (parsedRows == null) {
-      var rows = new DelimitedRows(file, block, header.delimiter());
-      rows.getRows().forEach(this::checkWidth);
+      var rows = new Rows();
+      DelimitedParser.parseBlock(file, block, header.delimiter(), rows);
       parsedRows = rows;
     }
     return parsedRows;
   }
 
-  private void checkWidth(Row row) {
-    int columnCount = header.names().size();
-    if (row.fieldCount() < columnCount || row.nonEmptyWidth() > columnCount) {
+  private final class Rows implements DelimitedParser.RowHandler {
+    private final @Nullable TextColumnBuilder[] columns =
+        TextColumnBuilder.createBuilders(header.names().size(), columnIndexes, block.rowCount());
+    private final long[] lineNumbers = new long[block.rowCount()];
+    private final boolean hasEncodingError = SourceFile.hasEncodingError(block.text());
+    private int rowCount;
+
+    @Override
+    public void addField(int index, char[] buffer, int start, int end, boolean isQuoted) {
+      TextColumnBuilder column = index < columns.length ? columns[index] : null;
+      if (column == null) {
+        return;
+      }
+      boolean isLiteral =
+          isQuoted
+              && !header.isQuoted()
+              && new String(buffer, start, end - start).indexOf(header.delimiter()) < 0;
+      column.setCell(rowCount, buffer, start, end, isLiteral);
+    }
+
+    @Override
+    public void endRow(long lineNumber, int fieldCount, int nonEmptyWidth) {
+      if (fieldCount < columns.length || nonEmptyWidth > columns.length) {
+        throw file.createLineError(lineNumber, describeWidth(fieldCount));
+      }
+      lineNumbers[rowCount++] = lineNumber;
+    }
+
+    private String describeWidth(int fieldCount) {
       String detail =
-          row.fieldCount() < columnCount
-              ? "column '%s' is missing".formatted(header.names().get(row.fieldCount()))
+          fieldCount < columns.length
+              ? "column '%s' is missing".formatted(header.names().get(fieldCount))
               : "quote values that contain '%s'".formatted(header.delimiter());
-      throw file.createLineError(
-          row.lineNumber(),
-          "the row has %d fields, but the header has %d; %s"
-              .formatted(row.fieldCount(), columnCount, detail));
+      return "the row has %d fields, but the header has %d; %s"
+          .formatted(fieldCount, columns.length, detail);
     }
   }
 }

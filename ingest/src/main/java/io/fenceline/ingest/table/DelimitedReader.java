@@ -4,8 +4,8 @@ import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.FencelineException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,7 @@ final class DelimitedReader implements FormatReader {
     if (block == null) {
       return null;
     }
-    var chunk = new DelimitedChunk(file, header, block);
+    var chunk = new DelimitedChunk(file, header, block, columnIndexes);
     return new SourceChunk(block.rowCount(), chunk::decodeColumn, chunk::describeRow);
   }
 
@@ -73,8 +73,9 @@ final class DelimitedReader implements FormatReader {
           if (block == null) {
             break;
           }
-          Header candidate =
-              createHeader(new DelimitedRows(file, block, delimiter), delimiter, count);
+          var builder = new HeaderBuilder();
+          DelimitedParser.parseBlock(file, block, delimiter, builder);
+          Header candidate = builder.build(delimiter, count);
           if (!ColumnNames.findMatches(candidate.names(), options.getEventTimeName()).isEmpty()) {
             return candidate;
           }
@@ -94,14 +95,30 @@ final class DelimitedReader implements FormatReader {
     return candidates.getLast();
   }
 
-  private static Header createHeader(DelimitedRows rows, char delimiter, int titleRowCount) {
-    DelimitedRows.Row row = rows.getRows().getFirst();
-    List<String> names =
-        IntStream.range(0, row.nonEmptyWidth())
-            .mapToObj(index -> rows.getField(row, index).strip())
-            .toList();
-    boolean isQuoted =
-        IntStream.range(0, names.size()).allMatch(index -> rows.isQuoted(row, index));
-    return new Header(delimiter, titleRowCount, row.lineNumber(), names, isQuoted);
+  /** Keeps the last row of a block. */
+  private static final class HeaderBuilder implements DelimitedParser.RowHandler {
+    private final List<String> names = new ArrayList<>();
+    private final BitSet quotedIndexes = new BitSet();
+    private long lineNumber;
+
+    @Override
+    public void addField(int index, char[] buffer, int start, int end, boolean isQuoted) {
+      if (index == 0) {
+        names.clear();
+      }
+      names.add(new String(buffer, start, end - start).strip());
+      quotedIndexes.set(index, isQuoted);
+    }
+
+    @Override
+    public void endRow(long lineNumber, int fieldCount, int nonEmptyWidth) {
+      this.lineNumber = lineNumber;
+      names.subList(nonEmptyWidth, fieldCount).clear();
+    }
+
+    Header build(char delimiter, int titleRowCount) {
+      boolean isQuoted = quotedIndexes.nextClearBit(0) >= names.size();
+      return new Header(delimiter, titleRowCount, lineNumber, List.copyOf(names), isQuoted);
+    }
   }
 }

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Splits delimited text into blocks of whole rows, which other threads parse. It examines only line
  * ends and quotes. Not thread-safe.
  *
- * <p>Invariant: a row ends where the parser of {@link DelimitedRows} would end it in the whole
- * text.
+ * <p>Invariant: a row ends where {@link DelimitedParser} would end it in the whole text.
  */
 final class DelimitedSplitter implements Closeable {
   private static final int READ_CHARACTER_COUNT = 1 << 14;

@@ -8,6 +8,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.ValueColumn;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /** Gives a range of a Parquet column's physical values their logical type. */
@@ -110,16 +112,16 @@ final class ParquetColumn {
 
   /** INT96 has a wider range than any 64-bit unit with its precision, so it becomes ISO text. */
   private SourceColumn decodeLegacyTimestamps() {
-    String[] cells = new String[words.length];
-    for (int row = 0; row < cells.length; row++) {
-      if (encoder.hasValue(row)) {
-        ByteBuffer value = ByteBuffer.wrap(getBinary(row)).order(ByteOrder.LITTLE_ENDIAN);
-        Instant timeOfDay = Times.toInstant(value.getLong());
-        cells[row] =
-            timeOfDay.plus(value.getInt() - JULIAN_DAY_OF_EPOCH, ChronoUnit.DAYS).toString();
-      }
-    }
-    return new SourceColumn.Text(cells, new boolean[cells.length]);
+    String[] texts =
+        Arrays.stream(binaries).map(ParquetColumn::formatLegacyTimestamp).toArray(String[]::new);
+    return new SourceColumn.Typed(
+        new ValueColumn(ColumnType.STRING, words, encoder.nulls(), texts));
+  }
+
+  private static String formatLegacyTimestamp(byte[] bytes) {
+    ByteBuffer value = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    Instant timeOfDay = Times.toInstant(value.getLong());
+    return timeOfDay.plus(value.getInt() - JULIAN_DAY_OF_EPOCH, ChronoUnit.DAYS).toString();
   }
 
   private byte[] getBinary(int row) {

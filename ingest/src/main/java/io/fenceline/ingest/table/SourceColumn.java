@@ -15,18 +15,21 @@ public sealed interface SourceColumn {
   @Nullable String getText(int row);
 
   /**
-   * Cells of a text format, whose type is not declared.
+   * Cells of a text format, whose type is not declared. A cell is the range [start, end) of {@code
+   * characters}, and is null if it is empty and not literal.
    *
    * @param isLiteral marks the cells that the file quotes in order to say that they are strings
    */
-  record Text(@Nullable String[] cells, boolean[] isLiteral) implements SourceColumn {
+  record Text(char[] characters, int[] starts, int[] ends, boolean[] isLiteral)
+      implements SourceColumn {
     static Text ofNulls(int rowCount) {
-      return new Text(new String[rowCount], new boolean[rowCount]);
+      return new Text(new char[0], new int[rowCount], new int[rowCount], new boolean[rowCount]);
     }
 
     @Override
     public @Nullable String getText(int row) {
-      return cells[row];
+      int length = ends[row] - starts[row];
+      return length == 0 && !isLiteral[row] ? null : new String(characters, starts[row], length);
     }
   }
 

@@ -99,8 +99,12 @@ public record SourceFile(String name, long lineOffset, Content content) {
     }
   }
 
+  static boolean hasEncodingError(String text) {
+    return text.indexOf('\uFFFD') >= 0 || text.indexOf('\0') >= 0;
+  }
+
   void checkEncoding(long lineNumber, String text) {
-    if (text.indexOf('\uFFFD') >= 0 || text.indexOf('\0') >= 0) {
+    if (hasEncodingError(text)) {
       throw createLineError(
           lineNumber,
           "the bytes are not text in the expected encoding. Name the file's encoding, as in --encoding windows-1252 or --encoding UTF-16");

@@ -47,12 +47,18 @@ public final class TableReader implements AutoCloseable {
   }
 
   public static TableReader open(SourceFile file, ReadOptions options) {
+    return open(file, options, null);
+  }
+
+  /** {@code knownNames} are the file's column names, which save a pass over JSON Lines. */
+  public static TableReader open(
+      SourceFile file, ReadOptions options, @Nullable List<String> knownNames) {
     InputFormat format = options.format() == null ? readFormat(file) : options.format();
     try {
       FormatReader reader =
           switch (format) {
             case CSV -> new DelimitedReader(file, options);
-            case JSONL -> new JsonLinesReader(file, options.getCharset());
+            case JSONL -> new JsonLinesReader(file, options.getCharset(), knownNames);
             case PARQUET -> new ParquetReader(file);
             case ARROW -> ArrowIpcReader.open(file);
             case NATIVE -> new NativeBatchReader(file);

@@ -25,12 +25,12 @@ class IsoTimeParserTest {
         "2024-01-02T14:30-18"
       })
   void agreesWithTheFormatterOnATimeAndItsMutations(String original) {
-    assertThat(IsoTimeParser.parseText(original)).isNotNull();
+    assertThat(parseText(original)).isNotNull();
     var random = new SplittableRandom(1);
     for (int index = 0; index < 5_000; index++) {
       String text = mutateText(original, index % 3, random);
 
-      TemporalAccessor actual = IsoTimeParser.parseText(text);
+      TemporalAccessor actual = parseText(text);
 
       if (actual != null) {
         TemporalAccessor expected = TimeFormats.parseIso(text);
@@ -59,5 +59,9 @@ class IsoTimeParserTest {
         time.query(TemporalQueries.localDate()),
         time.query(TemporalQueries.localTime()),
         time.query(TemporalQueries.zone()));
+  }
+
+  private static TemporalAccessor parseText(String text) {
+    return IsoTimeParser.parseText(("1" + text + "1").toCharArray(), 1, 1 + text.length());
   }
 }

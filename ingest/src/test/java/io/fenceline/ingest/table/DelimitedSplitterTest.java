@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +26,24 @@ class DelimitedSplitterTest {
   private static final String LAST_ROW = "end";
 
   private record Row(long lineNumber, List<String> fields) {}
+
+  private static final class RowCollector implements DelimitedParser.RowHandler {
+    private final List<Row> rows = new ArrayList<>();
+    private final List<String> fields = new ArrayList<>();
+
+    @Override
+    public void addField(int index, char[] buffer, int start, int end, boolean isQuoted) {
+      if (index == 0) {
+        fields.clear();
+      }
+      fields.add(new String(buffer, start, end - start));
+    }
+
+    @Override
+    public void endRow(long lineNumber, int fieldCount, int nonEmptyWidth) {
+      rows.add(new Row(lineNumber, List.copyOf(fields)));
+    }
+  }
 
   private static final class UnquotedFieldTrimmer implements FieldModifier {
     @Override
@@ -74,21 +91,13 @@ class DelimitedSplitterTest {
   private static List<Row> parseBlocks(String text, char delimiter, int maxRowCount)
       throws IOException {
     var file = SourceFile.of("t", text.getBytes(UTF_8));
-    List<Row> rows = new ArrayList<>();
+    var collector = new RowCollector();
     try (var splitter = new DelimitedSplitter(file, UTF_8, delimiter)) {
       for (DelimitedSplitter.Block block; (block = splitter.readBlock(maxRowCount)) != null; ) {
-        var parsed = new DelimitedRows(file, block, delimiter);
-        for (DelimitedRows.Row row : parsed.getRows()) {
-          rows.add(
-              new Row(
-                  row.lineNumber(),
-                  IntStream.range(0, row.fieldCount())
-                      .mapToObj(index -> parsed.getField(row, index))
-                      .toList()));
-        }
+        DelimitedParser.parseBlock(file, block, delimiter, collector);
       }
     }
-    return rows;
+    return collector.rows;
   }
 
   /** Returns nothing for malformed text. An unclosed quote shows by absorbing an appended row. */

@@ -1,0 +1,56 @@
+package io.fenceline.ingest.table;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects one column of a text format's chunk. Its characters are consecutive, because converting
+ * a column in place would miss the CPU's cache in every row. Cells that are not set are null.
+ */
+final class TextColumnBuilder {
+  private char[] characters = {};
+  private int characterCount;
+  private int[] starts = {};
+  private int[] ends = {};
+  private boolean[] literalFlags = {};
+
+  /** Returns a builder at each of {@code columnIndexes}, and null for the other columns. */
+  static @Nullable TextColumnBuilder[] createBuilders(
+      int columnCount, List<Integer> columnIndexes, int expectedRowCount) {
+    @Nullable TextColumnBuilder[] builders = new TextColumnBuilder[columnCount];
+    for (int index : columnIndexes) {
+      var builder = new TextColumnBuilder();
+      builder.reserveRows(expectedRowCount);
+      builders[index] = builder;
+    }
+    return builders;
+  }
+
+  /** Sets a cell to the characters [start, end) of {@code text}. */
+  void setCell(int row, char[] text, int start, int end, boolean isLiteral) {
+    reserveRows(row + 1);
+    starts[row] = characterCount;
+    characterCount = Math.addExact(characterCount, end - start);
+    ends[row] = characterCount;
+    literalFlags[row] = isLiteral;
+    if (characterCount > characters.length) {
+      characters = Arrays.copyOf(characters, Math.max(characterCount, 2 * characters.length));
+    }
+    System.arraycopy(text, start, characters, starts[row], end - start);
+  }
+
+  SourceColumn.Text build(int rowCount) {
+    reserveRows(rowCount);
+    return new SourceColumn.Text(characters, starts, ends, literalFlags);
+  }
+
+  private void reserveRows(int rowCount) {
+    if (rowCount > starts.length) {
+      starts = IntArrays.grow(starts, rowCount);
+      ends = Arrays.copyOf(ends, starts.length);
+      literalFlags = Arrays.copyOf(literalFlags, starts.length);
+    }
+  }
+}
