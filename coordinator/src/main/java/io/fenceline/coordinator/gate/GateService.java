@@ -26,7 +26,7 @@ public final class GateService implements AutoCloseable {
   private GateService(List<GateShard> shards) {
     this.shards = shards;
     timeoutChecks =
-        PeriodicTask.start(
+        PeriodicTask.startOnPlatformThread(
             "gate-timeouts",
             TIMEOUT_CHECK_INTERVAL,
             () -> shards.forEach(GateShard::checkTimeouts));
