@@ -102,6 +102,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   @Override
   public void flushState() {
     leases.flushState();
+    blobs.flushState();
   }
 
   public Object executeQuery(CatalogQuery query) {
