@@ -50,7 +50,8 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
     router.registerAsync(ReadManifest.class, (request, _) -> polls.readManifest(request));
     router.registerFamily(Heartbeat.class, liveness::receiveHeartbeat);
     router.register(ListNodes.class, liveness::listNodes);
-    clockChecks = PeriodicTask.start("catalog-clock", CLOCK_CHECK_INTERVAL, this::checkClock);
+    clockChecks =
+        PeriodicTask.startOnPlatformThread("catalog-clock", CLOCK_CHECK_INTERVAL, this::checkClock);
   }
 
   @Override
