@@ -82,7 +82,7 @@ public final class DeskFlowBenchmark {
               table,
               (batch, session) -> {
                 if (session >= firstSession) {
-                  builder.addRows(batch, 0, batch.rowCount());
+                  builder.addBatch(batch);
                 }
               });
       addDataset(table, List.of(builder.build()));

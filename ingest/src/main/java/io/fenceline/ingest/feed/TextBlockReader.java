@@ -63,6 +63,12 @@ public final class TextBlockReader {
     long quoteCount = 0;
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
       lineCount++;
+      // Encoding the block again would turn the mark of malformed bytes into a question mark.
+      if (line.indexOf('\uFFFD') >= 0 && !charset.newEncoder().canEncode('\uFFFD')) {
+        throw new FencelineException(
+            ErrorCode.INVALID_INPUT,
+            "%s, line %d: the bytes are not %s text".formatted(name, lineCount, charset));
+      }
       block.append(line).append('\n');
       quoteCount += hasHeader ? line.chars().filter(character -> character == '"').count() : 0;
       if (quoteCount % 2 == 0) {

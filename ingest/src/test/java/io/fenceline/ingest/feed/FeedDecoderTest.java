@@ -1,5 +1,6 @@
 package io.fenceline.ingest.feed;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -78,6 +79,16 @@ class FeedDecoderTest {
             })
         .hasMessageStartingWith("stdin, line 200003, column 'event_time'");
     assertThat(batches.getFirst().columns().getFirst().getValue(0)).isEqualTo("two\nlines");
+  }
+
+  @Test
+  void refusesStreamBytesThatItsEncodingLacks() {
+    byte[] bytes = "symbol,event_time\nNestlé,1\n".getBytes(UTF_8);
+    var blocks =
+        new TextBlockReader("stdin", new ByteArrayInputStream(bytes), InputFormat.CSV, US_ASCII);
+
+    assertThatThrownBy(blocks::readBlock)
+        .hasMessage("stdin, line 2: the bytes are not US-ASCII text");
   }
 
   private static RecordBatch decodeNative(byte[] bytes) {
