@@ -102,7 +102,6 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   @Override
   public void flushState() {
     leases.flushState();
-    blobs.flushState();
   }
 
   public Object executeQuery(CatalogQuery query) {

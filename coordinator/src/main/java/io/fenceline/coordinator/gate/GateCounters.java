@@ -11,7 +11,7 @@ import java.util.Map;
 
 /** A shard's lifetime counters, stored with the format version of its whole state. */
 final class GateCounters {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 1;
 
   private record Stored(int formatVersion, GateStatistics statistics) {}
 
@@ -54,10 +54,10 @@ final class GateCounters {
   }
 
   private void loadCounters(Stored stored) {
-    if (stored.formatVersion() > FORMAT_VERSION) {
+    if (stored.formatVersion() != FORMAT_VERSION) {
       throw new FencelineException(
           ErrorCode.UNSUPPORTED_FORMAT,
-          "The gate state has format_version=%d; this release reads 1 to %d"
+          "The gate state has format_version=%d; this release reads %d"
               .formatted(stored.formatVersion(), FORMAT_VERSION));
     }
     GateStatistics statistics = stored.statistics();

@@ -25,7 +25,7 @@ final class GateState {
     counters = new GateCounters(records);
     leases = new LeaseTable(groupId, store);
     blobs = new BlobLedger(store, leases, receiptPolicy);
-    publications = new PublicationIndex(store);
+    publications = new PublicationIndex(records);
     runs = new RunTable(records, publications);
     tasks = new TaskTable(records);
     history = new AttemptHistory(records, counters);
@@ -35,8 +35,6 @@ final class GateState {
   void flushTables() {
     counters.saveCounters();
     leases.flushState();
-    blobs.flushState();
-    publications.flushState();
     runs.flushState();
     tasks.flushState();
   }

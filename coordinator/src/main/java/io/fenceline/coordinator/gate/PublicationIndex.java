@@ -1,8 +1,6 @@
 package io.fenceline.coordinator.gate;
 
 import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.KeyValueStore;
-import io.fenceline.coordinator.state.PagedTable;
 import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ContentHash;
 import io.fenceline.rpc.gate.Publication;
@@ -15,19 +13,15 @@ import java.util.List;
  * The interval map from (flow, window) to publication, keyed by each interval's end.
  *
  * <p>Invariant: a window is published at most once. Its entry is replaced only by a roll-up with
- * the same content, and is never removed. The heap holds only a bounded number of changed pages.
+ * the same content, and is never removed. The heap holds none of it.
  */
 final class PublicationIndex {
   private record PublishedWindows(List<WindowRange> ranges) {}
 
   private final RecordStore records;
-  private final PagedTable table;
-  private final RecordStore intervals;
 
-  PublicationIndex(KeyValueStore store) {
-    records = new RecordStore(store);
-    table = new PagedTable(store, GateKeys.PUBLICATIONS, ContentHash.BYTE_COUNT + Long.BYTES);
-    intervals = new RecordStore(table);
+  PublicationIndex(RecordStore records) {
+    this.records = records;
   }
 
   WindowSet loadPublishedWindows(ContentHash flowId) {
@@ -54,12 +48,12 @@ final class PublicationIndex {
               .formatted(publication.windows(), flow.flowId()));
     }
     publishedWindows.add(publication.windows());
-    intervals.put(createKey(flow.flowId(), publication.windows().end()), publication);
+    records.put(createKey(flow.flowId(), publication.windows().end()), publication);
   }
 
   void replacePublications(ContentHash flowId, List<Publication> originals, Publication rollUp) {
-    originals.forEach(original -> intervals.delete(createKey(flowId, original.windows().end())));
-    intervals.put(createKey(flowId, rollUp.windows().end()), rollUp);
+    originals.forEach(original -> records.delete(createKey(flowId, original.windows().end())));
+    records.put(createKey(flowId, rollUp.windows().end()), rollUp);
   }
 
   /** Returns the first publications that intersect {@code windows}, unclipped. */
@@ -70,22 +64,18 @@ final class PublicationIndex {
     Key endKey = createKey(flowId, windows.end()).getPrefixEnd();
     List<Publication> publications =
         new ArrayList<>(
-            intervals.listRange(
+            records.listRange(
                 createKey(flowId, windows.start() + 1), endKey, maxCount, Publication.class));
     if (publications.isEmpty()
         || (publications.size() < maxCount
             && publications.getLast().windows().end() < windows.end())) {
-      intervals
+      records
           .listRange(endKey, GateKeys.PUBLICATIONS.add(flowId).getPrefixEnd(), 1, Publication.class)
           .stream()
           .filter(straddling -> straddling.windows().start() < windows.end())
           .forEach(publications::add);
     }
     return Collections.unmodifiableList(publications);
-  }
-
-  void flushState() {
-    table.flushPages();
   }
 
   private static Key createKey(ContentHash flowId, long windowEnd) {

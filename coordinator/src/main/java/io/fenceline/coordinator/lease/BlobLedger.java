@@ -3,7 +3,6 @@ package io.fenceline.coordinator.lease;
 import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.KeyValueStore;
 import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.PagedTable;
 import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
@@ -29,15 +28,15 @@ import org.jspecify.annotations.Nullable;
 public final class BlobLedger {
   private static final Key BLOBS = Key.of(4);
 
-  private final PagedTable table;
+  private final KeyValueStore store;
   private final RecordStore records;
   private final LeaseTable leases;
   private final StoreEpochs storeEpochs;
 
   public BlobLedger(KeyValueStore store, LeaseTable leases, ReceiptPolicy policy) {
+    this.store = store;
     this.leases = leases;
-    table = new PagedTable(store, BLOBS, 2 * Long.BYTES);
-    records = new RecordStore(table);
+    records = new RecordStore(store);
     storeEpochs = new StoreEpochs(store, policy);
   }
 
@@ -103,17 +102,12 @@ public final class BlobLedger {
     return records.listRange(fromKey, BLOBS.getPrefixEnd(), maxCount, BlobRef.class);
   }
 
-  /** Must be called from the state machine's {@code flushState}. */
-  public void flushState() {
-    table.flushPages();
-  }
-
   private Verdict getVerdict(BlobId blobId) {
     long fenceToken = blobId.fenceToken();
     if (leases.isHeld(fenceToken) && blobId.part() >= leases.getNextPart(fenceToken)) {
       return Verdict.PENDING;
     }
-    if (table.get(createKey(blobId).getBytes()) != null) {
+    if (store.get(createKey(blobId).getBytes()) != null) {
       return Verdict.COMMITTED;
     }
     return leases.wasIssued(fenceToken) ? Verdict.DEAD : Verdict.UNKNOWN;

@@ -4,6 +4,7 @@ import io.fenceline.coordinator.state.Key;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -39,7 +40,7 @@ public final class LogDatabase implements AutoCloseable {
   // Entries are deleted soon after they reach a table file, so they are not worth compressing, and
   // a late compaction copies few of them.
   private final Options options =
-      RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT)
+      RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT, Map.of())
           .setCompressionType(CompressionType.NO_COMPRESSION)
           .setLevel0FileNumCompactionTrigger(10);
   private final WriteOptions writeOptions = new WriteOptions().setSync(true);

@@ -2,9 +2,13 @@ package io.fenceline.coordinator.raft.storage;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -33,10 +37,21 @@ final class RocksDatabases {
     RocksDB.loadLibrary();
   }
 
-  static Options createOptions(long writeBufferByteCount) {
-    return new Options()
+  /** {@code properties} are column family options for which the Java API has no setter. */
+  static Options createOptions(long writeBufferByteCount, Map<String, String> properties) {
+    var familyProperties = new Properties();
+    familyProperties.putAll(properties);
+    familyProperties.put("write_buffer_size", Long.toString(writeBufferByteCount));
+    try (var databaseOptions = new DBOptions();
+        ColumnFamilyOptions familyOptions =
+            ColumnFamilyOptions.getColumnFamilyOptionsFromProps(familyProperties)) {
+      return applySharedSettings(new Options(databaseOptions, familyOptions));
+    }
+  }
+
+  private static Options applySharedSettings(Options options) {
+    return options
         .setCreateIfMissing(true)
-        .setWriteBufferSize(writeBufferByteCount)
         .setMaxWriteBufferNumber(4)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setAllowFAllocate(false)

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +31,19 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private static final long WRITE_BUFFER_BYTE_COUNT = 24L << 20;
   private static final long MAX_SMALL_STORE_BYTE_COUNT = 8L << 20;
 
+  /**
+   * A commit's keys follow the last ones with their table tag and fence token or flow id. The
+   * memtable keeps that position for each prefix of 9 bytes, so an insert needs no search.
+   */
+  private static final Map<String, String> INSERT_HINTS =
+      Map.of("memtable_insert_with_hint_prefix_extractor", "rocksdb.CappedPrefix.9");
+
   private final Path directory;
 
   // Commits append to thousands of key ranges at once, so every leveled compaction would rewrite a
   // whole level.
   private final Options options =
-      RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT)
+      RocksDatabases.createOptions(WRITE_BUFFER_BYTE_COUNT, INSERT_HINTS)
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
           .setLevel0FileNumCompactionTrigger(10)
           .setMemtableWholeKeyFiltering(true)
