@@ -16,7 +16,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The unfinished tasks of a shard, all on the heap. {@link #flushState} stores them. */
+/**
+ * The unfinished tasks of a shard, all of which are on the heap. A leased task changes with each
+ * commit, so only {@link #flushState} stores it.
+ */
 final class TaskTable {
   private final RecordStore records;
   private final Map<RunId, NavigableMap<Long, Task>> tasksByRun = new HashMap<>();
@@ -30,7 +33,7 @@ final class TaskTable {
   TaskTable(RecordStore records) {
     this.records = records;
     nextTaskId = records.find(GateKeys.NEXT_TASK_ID, Long.class).orElse(1L);
-    records.listPrefix(GateKeys.TASKS, Task.class).forEach(this::putTask);
+    records.listPrefix(GateKeys.TASKS, Task.class).forEach(this::indexTask);
   }
 
   /** Returns a task with a new id, which {@link #putTask} must add. */
@@ -58,16 +61,9 @@ final class TaskTable {
   }
 
   void putTask(Task task) {
-    Task previous =
-        tasksByRun.computeIfAbsent(task.runId(), _ -> new TreeMap<>()).put(task.taskId(), task);
-    if (previous != null) {
-      unindexTask(previous);
-    }
-    if (task.attempt() != null) {
-      tasksByToken.put(task.attempt().lease().fenceToken(), task);
-    }
-    if (task.recovery() != null) {
-      recoveringTasks.add(task);
+    indexTask(task);
+    if (task.attempt() == null) {
+      saveTask(task);
     }
   }
 
@@ -82,8 +78,24 @@ final class TaskTable {
 
   void flushState() {
     records.put(GateKeys.NEXT_TASK_ID, nextTaskId);
-    for (Map<Long, Task> tasks : tasksByRun.values()) {
-      tasks.forEach((taskId, task) -> records.put(GateKeys.TASKS.add(taskId), task));
+    tasksByToken.values().forEach(this::saveTask);
+  }
+
+  private void saveTask(Task task) {
+    records.put(GateKeys.TASKS.add(task.taskId()), task);
+  }
+
+  private void indexTask(Task task) {
+    Task previous =
+        tasksByRun.computeIfAbsent(task.runId(), _ -> new TreeMap<>()).put(task.taskId(), task);
+    if (previous != null) {
+      unindexTask(previous);
+    }
+    if (task.attempt() != null) {
+      tasksByToken.put(task.attempt().lease().fenceToken(), task);
+    }
+    if (task.recovery() != null) {
+      recoveringTasks.add(task);
     }
   }
 

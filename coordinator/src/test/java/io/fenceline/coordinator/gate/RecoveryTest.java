@@ -65,6 +65,18 @@ class RecoveryTest {
   }
 
   @Test
+  void checkpointKeepsTaskThatLostItsLeaseAfterEarlierCheckpoint() {
+    gate.group.restartReplica();
+    gate.commitWindows(lease, 0, 4);
+    gate.revokeLease(lease);
+    List<Task> expectedTasks = gate.listTasks();
+
+    gate.group.restartReplica();
+
+    assertThat(gate.listTasks()).hasSize(1).isEqualTo(expectedTasks);
+  }
+
+  @Test
   void failsRunWithinSixtySecondsOfExpiryWithoutWorkers() {
     for (int second = 0; second < 70; second++) {
       gate.advanceTime(Duration.ofSeconds(1));
