@@ -94,7 +94,7 @@ public final class JvmOptions {
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     options.addAll(
         switch (node.role()) {
-          case COORDINATOR -> listServerOptions("1g", "128m");
+          case COORDINATOR -> listServerOptions("1g", "256m");
           case STORE -> listServerOptions("1g", "64m");
           case GATEWAY -> listServerOptions("3g", "1g");
           case WORKER -> listWorkerOptions(processorCount, topology.workerHeapMegabytes());
