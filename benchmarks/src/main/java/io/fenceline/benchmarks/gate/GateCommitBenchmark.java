@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -34,6 +35,8 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class GateCommitBenchmark implements Runnable {
+  private static final int GATE_SHARD_COUNT = 8;
+  private static final int MIN_FAILOVER_COORDINATOR_COUNT = 3;
 
   @Option(names = "--coordinators", description = "The number of replicas of each shard.")
   private int coordinatorCount = 3;
@@ -66,7 +69,7 @@ public final class GateCommitBenchmark implements Runnable {
         TestCluster.builder()
             .forBenchmark()
             .coordinators(coordinatorCount)
-            .gateShards(8)
+            .gateShards(GATE_SHARD_COUNT)
             .stores(1)
             .gateways(1)
             .workers(0);
@@ -89,7 +92,13 @@ public final class GateCommitBenchmark implements Runnable {
       for (int index = 0; index < intervalCount; index++) {
         measureInterval(cluster, streams);
       }
-      measureRestart(cluster, measureFailover(cluster, streams));
+      NodeProcess leader = cluster.awaitLeader(GroupId.ofGateShard(0));
+      if (coordinatorCount >= MIN_FAILOVER_COORDINATOR_COUNT) {
+        measureFailover(leader, streams);
+      } else {
+        leader.kill();
+      }
+      measureRestart(cluster, leader);
       forEachStream(streams, CommitStream::verifyPublications);
       System.out.println("Every cursor and sampled hash is correct");
     }
@@ -150,9 +159,8 @@ public final class GateCommitBenchmark implements Runnable {
         .map(NodeStatus::node);
   }
 
-  /** Kills the first shard's leader while every stream commits, and returns it. */
-  private static NodeProcess measureFailover(TestCluster cluster, List<CommitStream> streams) {
-    NodeProcess leader = cluster.awaitLeader(GroupId.ofGateShard(0));
+  /** Kills {@code leader} while every stream commits. */
+  private static void measureFailover(NodeProcess leader, List<CommitStream> streams) {
     CompletableFuture<?> kill =
         CompletableFuture.runAsync(
             leader::kill, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
@@ -172,7 +180,6 @@ public final class GateCommitBenchmark implements Runnable {
     System.out.printf(
         "The slowest commit around its leader's SIGKILL took %.0f ms%n",
         maxLatencyNanos.get() / 1e6);
-    return leader;
   }
 
   private static void measureRestart(TestCluster cluster, NodeProcess leader) {
@@ -181,6 +188,9 @@ public final class GateCommitBenchmark implements Runnable {
     while (cluster.readMetric(leader, "recovering_group_count") > 0) {
       Futures.sleep(Duration.ofMillis(50));
     }
+    IntStream.range(0, GATE_SHARD_COUNT)
+        .mapToObj(GroupId::ofGateShard)
+        .forEach(cluster::awaitLeader);
     System.out.printf(
         "A killed coordinator restarted and caught up in %.1f s%n",
         (System.nanoTime() - startNanos) / 1e9);
