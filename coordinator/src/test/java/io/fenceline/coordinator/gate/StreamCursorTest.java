@@ -17,7 +17,6 @@ import io.fenceline.rpc.gate.GateCommand.RollUp;
 import io.fenceline.rpc.gate.GateCommand.StopStream;
 import io.fenceline.rpc.gate.GateQuery.ReadRun;
 import io.fenceline.rpc.gate.GateQuery.RunPage;
-import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
@@ -127,7 +126,7 @@ class StreamCursorTest {
     gate.call(commit);
 
     assertThat(gate.listPublications())
-        .extracting(Publication::isRollUp)
+        .extracting(publication -> publication.provenanceBlob() != null)
         .containsExactly(true, false);
     assertThat(gate.getVerdict(lease.getBlobId(0))).isEqualTo(Verdict.DEAD);
     assertThat(gate.getVerdict(lease.getBlobId(2 * BACKLOG_END))).isEqualTo(Verdict.COMMITTED);

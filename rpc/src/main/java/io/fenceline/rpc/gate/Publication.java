@@ -16,9 +16,6 @@ public record Publication(
     BlobRef blob,
     @Nullable Provenance provenance,
     @Nullable BlobRef provenanceBlob) {
-  public boolean isRollUp() {
-    return provenanceBlob != null;
-  }
 
   /** Returns whether this is all of one committed blob, so that a roll-up can retire that blob. */
   public boolean isMergeable() {

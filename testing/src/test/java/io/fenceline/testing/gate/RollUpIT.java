@@ -46,7 +46,8 @@ class RollUpIT {
       Publication rollUp =
           await()
               .atMost(TIMEOUT)
-              .until(() -> listPublications.get().getFirst(), Publication::isRollUp);
+              .until(
+                  () -> listPublications.get().getFirst(), first -> first.provenanceBlob() != null);
       gate.stopStream(run.runId());
 
       assertThat(cluster.getClient().readHashes(run.runId().text()))
