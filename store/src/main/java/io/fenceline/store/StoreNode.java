@@ -7,7 +7,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
-import io.fenceline.rpc.blob.StoreProtocol.GetStallNanos;
+import io.fenceline.rpc.blob.StoreProtocol.GetDiskStall;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
@@ -102,7 +102,7 @@ public final class StoreNode implements AutoCloseable {
         ReadBlobs.class,
         (request, _) -> CompletableFuture.completedFuture(listContents(request.blobIds())));
     router.registerAsync(
-        GetStallNanos.class, (_, _) -> CompletableFuture.completedFuture(disk.getStallNanos()));
+        GetDiskStall.class, (_, _) -> CompletableFuture.completedFuture(disk.measureStall()));
     router.register(FindBlobs.class, request -> findBlobs(request.blobIds()));
     router.register(
         ScrubBlob.class,
@@ -127,7 +127,7 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private long getStallMillis() {
-    return disk.getStallNanos() / Times.MILLISECOND;
+    return disk.measureStall().currentNanos() / Times.MILLISECOND;
   }
 
   private Payload getContent(BlobId blobId) {

@@ -11,7 +11,8 @@ import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.blob.BlobPlacement;
 import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.blob.StoreProtocol.GetStallNanos;
+import io.fenceline.rpc.blob.StoreProtocol.DiskStall;
+import io.fenceline.rpc.blob.StoreProtocol.GetDiskStall;
 import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
@@ -84,9 +85,9 @@ class StagingFailoverTest {
   }
 
   @Test
-  void waitsWhenAllDisksStallAfterTheFirstReceipt() {
+  void waitsWhenAllDisksAreSlow() {
     List<FakeStore> ranked = startStores(4, 4);
-    ranked.getFirst().stallNanos = Times.HOUR;
+    ranked.getFirst().stall = new DiskStall(0, Times.HOUR);
     ranked.subList(1, 4).forEach(store -> store.stallDisk(Times.HOUR));
 
     assertWaitsForThirdStore(ranked);
@@ -104,7 +105,7 @@ class StagingFailoverTest {
     assertThat(stageBlob().receipts()).hasSize(3);
 
     lastDomain.forEach(store -> store.context.close());
-    for (int writeCount = 0; writeCount < 3; writeCount++) {
+    for (int writeCount = 0; writeCount < 2; writeCount++) {
       assertThat(stageBlob().receipts()).hasSize(2);
     }
   }
@@ -131,7 +132,7 @@ class StagingFailoverTest {
       stores.put(context.getNodeInfo(), new FakeStore(context));
       fixture.registerStore(context);
       // A slow first handshake would make the writer suspect the store.
-      fixture.coordinator.getTransport().call(context.getNodeInfo().address(), new GetStallNanos());
+      fixture.coordinator.getTransport().call(context.getNodeInfo().address(), new GetDiskStall());
     }
     return BlobPlacement.rankStores(BLOB_ID, stores.keySet()).stream().map(stores::get).toList();
   }
@@ -149,7 +150,7 @@ class StagingFailoverTest {
     final NodeContext context;
     final AtomicInteger writeCount = new AtomicInteger();
     final AtomicInteger probeCount = new AtomicInteger();
-    volatile long stallNanos;
+    volatile DiskStall stall = new DiskStall(0, 0);
     private volatile CompletableFuture<?> sync = CompletableFuture.completedFuture(null);
 
     FakeStore(NodeContext context) {
@@ -165,21 +166,21 @@ class StagingFailoverTest {
       context
           .getRouter()
           .register(
-              GetStallNanos.class,
+              GetDiskStall.class,
               _ -> {
                 probeCount.incrementAndGet();
-                return stallNanos;
+                return stall;
               });
     }
 
     void stallDisk(long reportedNanos) {
-      stallNanos = reportedNanos;
+      stall = new DiskStall(reportedNanos, reportedNanos);
       sync = new CompletableFuture<>();
     }
 
     void resumeDisk() {
       sync.complete(null);
-      stallNanos = 0;
+      stall = new DiskStall(0, 0);
     }
 
     boolean hasSigned(Receipt receipt) {

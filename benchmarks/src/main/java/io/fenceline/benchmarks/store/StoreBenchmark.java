@@ -35,6 +35,9 @@ public final class StoreBenchmark implements Runnable {
   private static final int LARGE_BLOB_COUNT = 64;
   private static final Duration FAULT_DURATION = Duration.ofSeconds(5);
 
+  /** A store finishes the writes that their writers have abandoned. */
+  private static final Duration LATE_COPY_DELAY = Duration.ofSeconds(2);
+
   private enum Phase {
     /** All streams stage a blob at the same instant, once a second. */
     SIMULTANEOUS,
@@ -120,6 +123,7 @@ public final class StoreBenchmark implements Runnable {
       store.resume();
     }
     cluster.startNode(store);
+    Futures.sleep(LATE_COPY_DELAY);
     System.out.printf(
         "  %.3f copies a blob%n",
         (double) (usage.sumMetric("blob_count") - startCopyCount)

@@ -145,10 +145,13 @@ final class BlobStager {
             .anyMatch(store ->
                 !receiptsByDomain.containsKey(store.failureDomain()) && isHealthy(call, store))
         || call.listDeferredStores().stream()
-            .anyMatch(store ->
-                upStores.contains(store)
-                    && !context.getTransport().isSuspected(store.address())
-                    && !stallDetector.isStalled(store));
+            .anyMatch(store -> upStores.contains(store) && isWorthAwaiting(call, store));
+  }
+
+  /** An overloaded writer briefly suspects every store, which must not cost it a copy. */
+  private boolean isWorthAwaiting(HedgedCall<Receipt> call, NodeInfo deferredStore) {
+    return call.getElapsedNanos() < HEDGE_DELAY.toNanos()
+        || !context.getTransport().isSuspected(deferredStore.address());
   }
 
   private boolean isHealthy(HedgedCall<Receipt> call, NodeInfo store) {

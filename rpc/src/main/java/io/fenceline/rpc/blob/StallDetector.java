@@ -2,7 +2,8 @@ package io.fenceline.rpc.blob;
 
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.blob.StoreProtocol.GetStallNanos;
+import io.fenceline.rpc.blob.StoreProtocol.DiskStall;
+import io.fenceline.rpc.blob.StoreProtocol.GetDiskStall;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.transport.Transport;
 import java.util.Map;
@@ -66,23 +67,27 @@ final class StallDetector {
   void compareDisks(NodeInfo lateStore, NodeInfo referenceStore, long receiptNanos) {
     probeDisk(
         lateStore,
-        () -> queryStallNanos(referenceStore).thenApply(nanos -> Math.max(nanos, receiptNanos)));
+        () ->
+            queryStall(referenceStore)
+                .thenApply(stall -> Math.max(stall.recentNanos(), receiptNanos)));
   }
 
   private void probeDisk(NodeInfo store, Supplier<CompletableFuture<Long>> referenceDelay) {
     DiskState disk = disks.computeIfAbsent(store.nodeId(), _ -> new DiskState());
     if (disk.tryStartProbe()) {
-      queryStallNanos(store)
+      queryStall(store)
           .thenCombine(
               referenceDelay.get(),
-              (stallNanos, referenceNanos) ->
-                  stallNanos >= MIN_STALL_NANOS + MAX_DELAY_RATIO * referenceNanos)
+              (stall, referenceNanos) ->
+                  stall.currentNanos() >= MIN_STALL_NANOS + MAX_DELAY_RATIO * referenceNanos)
           .thenAccept(disk::finishProbe);
     }
   }
 
   /** A store that does not answer is left to the transport's pings. */
-  private CompletableFuture<Long> queryStallNanos(NodeInfo store) {
-    return transport.send(store.address(), new GetStallNanos()).exceptionally(_ -> 0L);
+  private CompletableFuture<DiskStall> queryStall(NodeInfo store) {
+    return transport
+        .send(store.address(), new GetDiskStall())
+        .exceptionally(_ -> new DiskStall(0, 0));
   }
 }

@@ -56,7 +56,10 @@ public final class StoreProtocol {
   public record ReadBlobs(List<BlobId> blobIds, int byteCount) implements Transfer<List<Payload>> {}
 
   /** Asks how long the store's disk has had writes in progress without completing one. */
-  public record GetStallNanos() implements Request<Long> {}
+  public record GetDiskStall() implements Request<DiskStall> {}
+
+  /** The current stall, and a decaying maximum of it and the earlier ones. */
+  public record DiskStall(long currentNanos, long recentNanos) {}
 
   /** Asks, for each blob, whether the store holds a durable, readable copy. */
   public record FindBlobs(List<BlobId> blobIds) implements Request<List<Boolean>> {}

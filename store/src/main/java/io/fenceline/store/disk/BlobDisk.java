@@ -7,6 +7,7 @@ import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
+import io.fenceline.rpc.blob.StoreProtocol.DiskStall;
 import io.fenceline.rpc.transport.Ack;
 import java.io.Closeable;
 import java.io.IOException;
@@ -150,8 +151,8 @@ public final class BlobDisk implements Closeable {
   }
 
   /** Returns how long writes have been in progress without any of them completing. */
-  public long getStallNanos() {
-    return stallTimer.getStallNanos();
+  public DiskStall measureStall() {
+    return stallTimer.measureStall();
   }
 
   public int getFileCount() {
