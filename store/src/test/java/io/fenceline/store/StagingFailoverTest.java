@@ -77,6 +77,13 @@ class StagingFailoverTest {
   }
 
   @Test
+  void detectsSeveralStalledStores() {
+    startStores(4, 4).subList(0, 2).forEach(store -> store.stallDisk(Times.HOUR));
+
+    assertThat(stageBlob().receipts()).hasSize(2);
+  }
+
+  @Test
   void waitsForABusyDiskThatMakesProgress() {
     List<FakeStore> ranked = startStores(4, 4);
     ranked.get(2).stallDisk(0);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the stores that answer pings while their disks complete no write. A disk is stalled only
@@ -19,6 +20,9 @@ import java.util.function.Supplier;
 final class StallDetector {
   private static final long MIN_STALL_NANOS = 100 * Times.MILLISECOND;
   private static final long MIN_PROBE_INTERVAL_NANOS = 25 * Times.MILLISECOND;
+
+  /** Disks that stall within this interval of each other are more likely to be busy. */
+  private static final long MIN_DETECTION_INTERVAL_NANOS = 2 * Times.SECOND;
 
   /** A busy disk's delay may be this multiple of another's. */
   static final int MAX_DELAY_RATIO = 2;
@@ -45,6 +49,8 @@ final class StallDetector {
 
   private final Transport transport;
   private final Map<NodeId, DiskState> disks = new ConcurrentHashMap<>();
+  private @Nullable NodeId lastDetectedId;
+  private long lastDetectionNanos = System.nanoTime() - MIN_DETECTION_INTERVAL_NANOS;
 
   StallDetector(Transport transport) {
     this.transport = transport;
@@ -80,8 +86,18 @@ final class StallDetector {
               referenceDelay.get(),
               (stall, referenceNanos) ->
                   stall.currentNanos() >= MIN_STALL_NANOS + MAX_DELAY_RATIO * referenceNanos)
-          .thenAccept(disk::finishProbe);
+          .thenAccept(isLate ->
+              disk.finishProbe(isLate && (disk.isStalled || tryRecordDetection(store.nodeId()))));
     }
+  }
+
+  private synchronized boolean tryRecordDetection(NodeId storeId) {
+    if (System.nanoTime() - lastDetectionNanos < MIN_DETECTION_INTERVAL_NANOS) {
+      return storeId.equals(lastDetectedId);
+    }
+    lastDetectedId = storeId;
+    lastDetectionNanos = System.nanoTime();
+    return true;
   }
 
   /** A store that does not answer is left to the transport's pings. */
