@@ -68,11 +68,13 @@ class StagingFailoverTest {
   }
 
   @Test
-  void sendsToAStalledStoreWithoutASubstituteButDoesNotWait() {
+  void sendsOnlySmallBlobsToAStalledStoreWithoutASubstitute() {
     FakeStore stalledStore = startStores(3, 3).getFirst();
     stalledStore.stallDisk(Times.HOUR);
 
     assertThat(stageBlob().receipts()).hasSize(2);
+    assertThat(client.stage(BLOB_ID, new byte[1 << 20]).receipts()).hasSize(2);
+    assertThat(stalledStore.writeCount).hasValue(1);
     waitUntil(() -> stageBlob().receipts().size() == 2 && stalledStore.writeCount.get() > 1);
   }
 

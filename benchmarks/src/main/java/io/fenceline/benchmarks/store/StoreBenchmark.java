@@ -35,8 +35,8 @@ public final class StoreBenchmark implements Runnable {
   private static final int LARGE_BLOB_COUNT = 64;
   private static final Duration FAULT_DURATION = Duration.ofSeconds(5);
 
-  /** A store finishes the writes that their writers have abandoned. */
-  private static final Duration LATE_COPY_DELAY = Duration.ofSeconds(2);
+  /** Lets the stores finish abandoned writes, and drop the surplus copies of committed blobs. */
+  private static final Duration SETTLING_DELAY = Duration.ofSeconds(3);
 
   private enum Phase {
     /** All streams stage a blob at the same instant, once a second. */
@@ -97,6 +97,7 @@ public final class StoreBenchmark implements Runnable {
       for (int round = 0; round < warmUpBlobCount; round++) {
         runConcurrently(writers, writer -> writer.commitWindow(blobByteCount));
       }
+      Futures.sleep(SETTLING_DELAY);
       phases.forEach(phase -> runPhase(phase, cluster, writers));
     }
   }
@@ -123,7 +124,7 @@ public final class StoreBenchmark implements Runnable {
       store.resume();
     }
     cluster.startNode(store);
-    Futures.sleep(LATE_COPY_DELAY);
+    Futures.sleep(SETTLING_DELAY);
     System.out.printf(
         "  %.3f copies a blob%n",
         (double) (usage.sumMetric("blob_count") - startCopyCount)

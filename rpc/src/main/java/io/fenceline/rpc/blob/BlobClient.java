@@ -50,8 +50,8 @@ public final class BlobClient {
           "Blob %s has %d bytes; the limit is %d"
               .formatted(blobId, content.getByteCount(), BlobRef.MAX_BYTE_COUNT));
     }
-    return callStores(
-        stores -> new BlobStager(context, stallDetector, blobId, content).stageBlob(stores));
+    var request = new StoreProtocol.StageBlob(blobId, content);
+    return callStores(stores -> new BlobStager(context, stallDetector, request).stageBlob(stores));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.fenceline.rpc.blob;
 
-import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -8,7 +7,6 @@ import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.transport.Payload;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -34,16 +32,14 @@ final class BlobStager {
 
   private final NodeContext context;
   private final StallDetector stallDetector;
-  private final BlobId blobId;
-  private final Payload content;
+  private final StageBlob request;
   private final Map<String, Receipt> receiptsByDomain = new LinkedHashMap<>();
   private @Nullable FirstReceipt firstReceipt;
 
-  BlobStager(NodeContext context, StallDetector stallDetector, BlobId blobId, Payload content) {
+  BlobStager(NodeContext context, StallDetector stallDetector, StageBlob request) {
     this.context = context;
     this.stallDetector = stallDetector;
-    this.blobId = blobId;
-    this.content = content;
+    this.request = request;
   }
 
   StagedBlob stageBlob(List<NodeStatus> stores) {
@@ -51,11 +47,10 @@ final class BlobStager {
     List<NodeInfo> upStores =
         activeStores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
     List<NodeInfo> candidates = rankCandidates(activeStores, upStores);
-    try (var call =
-        new HedgedCall<>(
-            context.getTransport(), new StageBlob(blobId, content), candidates, HEDGE_DELAY)) {
+    try (var call = new HedgedCall<>(context.getTransport(), request, candidates, HEDGE_DELAY)) {
       startAttempts(call);
-      var expected = new StagedBlob(blobId, computeHash(), content.getByteCount(), List.of());
+      var expected =
+          new StagedBlob(request.blobId(), computeHash(), request.byteCount(), List.of());
       while (isReceiptExpected(call, upStores)) {
         call.pollReply().ifPresent(reply -> recordReceipt(call, reply, expected));
         probeLateStores(call);
@@ -68,14 +63,14 @@ final class BlobStager {
                 : ErrorCode.UNAVAILABLE,
             "Blob %s got %d of the required %d receipts from %d stores: %s"
                 .formatted(
-                    blobId,
+                    request.blobId(),
                     receiptsByDomain.size(),
                     context.getConfig().getMinCopyCount(),
                     candidates.size(),
                     call.describeFailures()));
       }
       return new StagedBlob(
-          blobId,
+          expected.blobId(),
           expected.contentHash(),
           expected.byteCount(),
           List.copyOf(receiptsByDomain.values()));
@@ -85,7 +80,8 @@ final class BlobStager {
   /** Puts the best store that is up in each failure domain first. */
   private List<NodeInfo> rankCandidates(List<NodeStatus> stores, List<NodeInfo> upStores) {
     Set<NodeInfo> ranked =
-        new LinkedHashSet<>(BlobPlacement.selectStores(blobId, upStores, upStores.size()));
+        new LinkedHashSet<>(
+            BlobPlacement.selectStores(request.blobId(), upStores, upStores.size()));
     stores.forEach(store -> ranked.add(store.node()));
     return List.copyOf(ranked);
   }
@@ -114,9 +110,11 @@ final class BlobStager {
             && call.startAttempt(isUncovered))) {
       return true;
     }
-    // A stalled store without a substitute still gets its copy, which spares a repair.
+    // A stalled store without a substitute still gets a small blob, which spares a repair. Large
+    // ones would accumulate in this process, because the store stops reading them.
     call.listPendingStores().forEach(store -> coveredDomains.add(store.failureDomain()));
-    return coveredDomains.size() < copyCount
+    return !request.isBulk()
+        && coveredDomains.size() < copyCount
         && call.startAttempt(isUncovered.and(call::isResponsive));
   }
 
@@ -170,6 +168,8 @@ final class BlobStager {
       call.excludeStores(store -> store.failureDomain().equals(receipt.failureDomain()));
       if (firstReceipt == null) {
         firstReceipt = new FirstReceipt(reply.store(), call.getElapsedNanos());
+        // A slow first receipt shows a busy cluster, which a hedge would only load further.
+        call.extendHedgeDelay(StallDetector.MAX_DELAY_RATIO * firstReceipt.elapsedNanos());
       }
     } else {
       call.recordFailure(
@@ -182,7 +182,7 @@ final class BlobStager {
   private ContentHash computeHash() {
     MessageDigest digest = ContentHash.createDigest();
     try {
-      content.writeTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+      request.content().writeTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -40,13 +40,12 @@ final class HedgedCall<R> implements AutoCloseable {
 
   private final Transport transport;
   private final Request<R> request;
-  private final long hedgeDelayNanos;
   private final long callStartNanos = System.nanoTime();
-
   private final List<NodeInfo> untriedStores;
   private final List<Attempt<R>> pendingAttempts = new ArrayList<>();
   private final BlockingQueue<Attempt<R>> finishedAttempts = new LinkedBlockingQueue<>();
   private final Map<NodeId, FencelineException> failures = new TreeMap<>();
+  private long hedgeDelayNanos;
   private int storeCount;
   private boolean isDelayed;
 
@@ -73,6 +72,10 @@ final class HedgedCall<R> implements AutoCloseable {
       attempt.reply().whenComplete((_, _) -> finishedAttempts.add(attempt));
     });
     return next.isPresent();
+  }
+
+  void extendHedgeDelay(long extraNanos) {
+    hedgeDelayNanos += extraNanos;
   }
 
   /** Drops the untried stores that match, so that later ones become candidates. */
