@@ -16,6 +16,9 @@ import java.util.Optional;
 final class Registry {
   private static final int RETAINED_REQUEST_COUNT = 16;
 
+  /** Values can be large, so a page grows in small steps. It divides the page size. */
+  private static final int ENTRIES_PER_READ = 4;
+
   /** {@code requestIds} are those of the last writes, oldest first. */
   private record StoredEntry(RegistryEntry entry, List<Long> requestIds) {}
 
@@ -39,11 +42,16 @@ final class Registry {
     String afterKey = request.afterKey();
     Key fromKey =
         afterKey == null ? prefix : createKey(request.namespace(), afterKey).getPrefixEnd();
-    return records
-        .listRange(fromKey, prefix.getPrefixEnd(), ListEntries.PAGE_SIZE, StoredEntry.class)
-        .stream()
-        .map(StoredEntry::entry)
-        .toList();
+    List<RegistryEntry> page = new ArrayList<>();
+    while (true) {
+      List<StoredEntry> entries =
+          records.listRange(fromKey, prefix.getPrefixEnd(), ENTRIES_PER_READ, StoredEntry.class);
+      entries.forEach(stored -> page.add(stored.entry()));
+      if (entries.size() < ENTRIES_PER_READ || ListEntries.isFullPage(page)) {
+        return page;
+      }
+      fromKey = createKey(request.namespace(), page.getLast().key()).getPrefixEnd();
+    }
   }
 
   RegistryEntry putEntry(PutEntry request) {

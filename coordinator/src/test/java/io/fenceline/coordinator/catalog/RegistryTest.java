@@ -43,6 +43,33 @@ class RegistryTest {
   }
 
   @Test
+  void listsManySmallValuesInOnePage() {
+    List<String> keys = List.of("a", "b", "c", "d", "da", "e", "f", "g", "h");
+    keys.forEach(key -> putEntry("users", key, RegistryEntry.ABSENT, 1));
+
+    assertThat(catalog.call(new ListEntries("users", "", null)))
+        .extracting(RegistryEntry::key)
+        .isEqualTo(keys);
+  }
+
+  @Test
+  void boundsAPageOfLargeValues() {
+    for (String key : List.of("a", "b", "c", "d", "e")) {
+      catalog.call(
+          new PutEntry(
+              "plugins",
+              key,
+              new byte[RegistryEntry.MAX_VALUE_BYTE_COUNT],
+              RegistryEntry.ABSENT,
+              1));
+    }
+
+    assertThat(catalog.call(new ListEntries("plugins", "", null)))
+        .extracting(RegistryEntry::key)
+        .containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
   void refusesControlCharacterInKey() {
     CatalogFixture.assertRejected(
         ErrorCode.INVALID_ARGUMENT, () -> putEntry("users", "a\0b", 0, 1));

@@ -105,7 +105,7 @@ public final class CatalogClient {
   public List<RegistryEntry> listEntries(String namespace, String keyPrefix) {
     List<RegistryEntry> page = call(new ListEntries(namespace, keyPrefix, null));
     List<RegistryEntry> entries = new ArrayList<>(page);
-    while (page.size() == ListEntries.PAGE_SIZE) {
+    while (ListEntries.isFullPage(page)) {
       page = call(new ListEntries(namespace, keyPrefix, page.getLast().key()));
       entries.addAll(page);
     }

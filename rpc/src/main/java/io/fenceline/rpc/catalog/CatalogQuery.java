@@ -40,5 +40,12 @@ public sealed interface CatalogQuery {
   record ListEntries(String namespace, String keyPrefix, @Nullable String afterKey)
       implements CatalogQuery, CatalogRequest<List<RegistryEntry>> {
     public static final int PAGE_SIZE = 1_000;
+    private static final int PAGE_BYTE_COUNT = 16 << 20;
+
+    /** Returns whether more entries may follow {@code page}. */
+    public static boolean isFullPage(List<RegistryEntry> page) {
+      return page.size() >= PAGE_SIZE
+          || page.stream().mapToInt(entry -> entry.value().length).sum() >= PAGE_BYTE_COUNT;
+    }
   }
 }
