@@ -181,7 +181,11 @@ final class PagePool {
     long[] verifiedFields = isMapped(page) ? readVerifiedPage(page) : null;
     int fromRow =
         firstEventTimes[page] > afterTime ? 0 : countRowsThrough(page, verifiedFields, afterTime);
-    int rowCount = countRowsThrough(page, verifiedFields, throughTime) - fromRow;
+    int toRow =
+        throughTime == Long.MAX_VALUE
+            ? rowCounts[page]
+            : countRowsThrough(page, verifiedFields, throughTime);
+    int rowCount = toRow - fromRow;
     if (verifiedFields == null) {
       copyRows(page, fromRow, rowCount, target, offset);
     } else {

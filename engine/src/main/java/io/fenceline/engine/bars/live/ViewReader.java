@@ -135,8 +135,9 @@ final class ViewReader extends RecordReader {
       fields =
           LongArrays.grow(
               fields, Math.multiplyExact(rowCount + PagePool.ROWS_PER_PAGE, fieldCount));
-      rowCount +=
-          pool.readRows(pageStack.popInt(), afterTime, throughTime, fields, rowCount * fieldCount);
+      page = pageStack.popInt();
+      long maxTime = pageStack.isEmpty() ? throughTime : Long.MAX_VALUE;
+      rowCount += pool.readRows(page, afterTime, maxTime, fields, rowCount * fieldCount);
       RecordTable.checkRowCount(rowCount - firstRow);
     }
   }
