@@ -1,7 +1,6 @@
 package io.fenceline.rpc.gate.session;
 
 import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.cluster.GroupClient;
 import io.fenceline.rpc.cluster.LatencyHistogram;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.gate.GateClient;
@@ -9,7 +8,6 @@ import io.fenceline.rpc.gate.PublicationReader;
 
 /** The clients that all attempts of one session share. */
 record SessionServices(
-    GroupClient groupClient,
     GateClient gateClient,
     BlobClient blobClient,
     PublicationReader publicationReader,
@@ -19,7 +17,6 @@ record SessionServices(
     var gateClient = new GateClient(context);
     var blobClient = new BlobClient(context);
     return new SessionServices(
-        context.getGroupClient(),
         gateClient,
         blobClient,
         new PublicationReader(gateClient, blobClient),

@@ -1,7 +1,7 @@
 package io.fenceline.rpc.gate.session;
 
+import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.GateQuery.GetRun;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
@@ -12,19 +12,51 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
- * A worker's standbys. One that has failed stays listed, so that it is not restarted in a loop.
+ * A worker's standbys. The scheduler starts a standby again once it is not listed. One that has
+ * failed stays listed until a minute after its start, so that it is not restarted in a loop.
  * Thread-safe.
  */
 final class StandbyStreams {
-  private final SessionServices services;
-  private final Consumer<TaskAttempt> executor;
-  private final Map<RunId, CompletableFuture<StandbyAttempt>> standbys = new ConcurrentHashMap<>();
+  static final long MIN_RESTART_INTERVAL_NANOS = Times.MINUTE;
 
-  StandbyStreams(SessionServices services, Consumer<TaskAttempt> executor) {
-    this.services = services;
+  private record Standby(CompletableFuture<StandbyAttempt> attempt, long startNanos) {
+    boolean hasStarted() {
+      return attempt.state() == Future.State.SUCCESS;
+    }
+
+    boolean hasFailed() {
+      return hasStarted() ? attempt.resultNow().isRevoked() : attempt.isCompletedExceptionally();
+    }
+
+    boolean isReady() {
+      return hasStarted() && attempt.resultNow().isReady();
+    }
+
+    void stop() {
+      attempt.thenAccept(StandbyAttempt::stop);
+    }
+  }
+
+  private final Function<RunId, CompletableFuture<Long>> cursorReader;
+  private final ResultFormat resultFormat;
+  private final Consumer<TaskAttempt> executor;
+  private final LongSupplier clock;
+  private final Map<RunId, Standby> standbys = new ConcurrentHashMap<>();
+
+  /** {@code clock} returns monotonic nanoseconds. */
+  StandbyStreams(
+      Function<RunId, CompletableFuture<Long>> cursorReader,
+      ResultFormat resultFormat,
+      Consumer<TaskAttempt> executor,
+      LongSupplier clock) {
+    this.cursorReader = cursorReader;
+    this.resultFormat = resultFormat;
     this.executor = executor;
+    this.clock = clock;
   }
 
   List<RunId> listRunIds() {
@@ -33,11 +65,17 @@ final class StandbyStreams {
 
   List<RunId> listReadyRunIds() {
     return standbys.entrySet().stream()
-        .filter(entry ->
-            entry.getValue().state() == Future.State.SUCCESS
-                && entry.getValue().resultNow().isReady())
+        .filter(entry -> entry.getValue().isReady())
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  void removeFailedStandbys() {
+    long nowNanos = clock.getAsLong();
+    standbys
+        .values()
+        .removeIf(standby ->
+            standby.hasFailed() && nowNanos - standby.startNanos() >= MIN_RESTART_INTERVAL_NANOS);
   }
 
   /** Starts following the stream of another worker's assignment, from the run's current cursor. */
@@ -45,36 +83,34 @@ final class StandbyStreams {
     standbys.computeIfAbsent(
         primary.run().runId(),
         runId ->
-            services
-                .groupClient()
-                .send(new GetRun(runId, 0))
-                .thenApply(status -> {
-                  var windows = new WindowRange(status.cursor(), primary.windows().end());
-                  var assignment =
-                      new Assignment(
-                          primary.lease(), TaskKind.STREAM, primary.run(), windows, false, 0, 1);
-                  var standby = new StandbyAttempt(assignment, services.resultFormat());
-                  executor.accept(standby);
-                  return standby;
-                }));
+            new Standby(
+                cursorReader.apply(runId).thenApply(cursor -> startAttempt(primary, cursor)),
+                clock.getAsLong()));
+  }
+
+  private StandbyAttempt startAttempt(Assignment primary, long cursor) {
+    var windows = new WindowRange(cursor, primary.windows().end());
+    var assignment =
+        new Assignment(primary.lease(), TaskKind.STREAM, primary.run(), windows, false, 0, 1);
+    var attempt = new StandbyAttempt(assignment, resultFormat);
+    executor.accept(attempt);
+    return attempt;
   }
 
   void stopStandby(RunId runId) {
-    Optional.ofNullable(standbys.remove(runId))
-        .ifPresent(standby -> standby.thenAccept(StandbyAttempt::stop));
+    Optional.ofNullable(standbys.remove(runId)).ifPresent(Standby::stop);
   }
 
   /** Returns whether a standby has taken over {@code attempt}, so that it needs no executor. */
   boolean promoteStandby(TaskAttempt attempt) {
-    CompletableFuture<StandbyAttempt> standby =
-        standbys.remove(attempt.getAssignment().run().runId());
+    Standby standby = standbys.remove(attempt.getAssignment().run().runId());
     if (standby == null) {
       return false;
     }
-    if (standby.state() == Future.State.SUCCESS) {
-      return standby.resultNow().promoteTo(attempt, Thread::startVirtualThread);
+    if (standby.hasStarted()) {
+      return standby.attempt().resultNow().promoteTo(attempt, Thread::startVirtualThread);
     }
-    standby.thenAccept(StandbyAttempt::stop);
+    standby.stop();
     return false;
   }
 }

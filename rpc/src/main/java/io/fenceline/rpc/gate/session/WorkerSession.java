@@ -5,6 +5,8 @@ import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.GateQuery.GetRun;
+import io.fenceline.rpc.gate.RunStatus;
 import io.fenceline.rpc.gate.SchedulerRequest;
 import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
@@ -61,7 +63,13 @@ public final class WorkerSession implements AutoCloseable {
     this.capacity = capacity;
     this.executor = executor;
     services = SessionServices.create(context, resultFormat);
-    standbys = new StandbyStreams(services, executor);
+    standbys =
+        new StandbyStreams(
+            runId ->
+                context.getGroupClient().send(new GetRun(runId, 0)).thenApply(RunStatus::cursor),
+            resultFormat,
+            executor,
+            System::nanoTime);
     warmUps = new WarmUpTasks(capacity, executor);
     leaseKeeper = new LeaseKeeper(context.getGroupClient());
   }
@@ -110,6 +118,7 @@ public final class WorkerSession implements AutoCloseable {
       directives.assignments().forEach(this::startAttempt);
       directives.stoppedStandbys().forEach(standbys::stopStandby);
       directives.startedStandbys().forEach(standbys::startStandby);
+      standbys.removeFailedStandbys();
       directives.warmUpTasks().forEach(warmUps::offerTask);
       workSignal.release();
       if (!directives.endedLeases().isEmpty()) {

@@ -1,0 +1,67 @@
+package io.fenceline.rpc.gate.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.GroupId;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StandbyStreamsTest {
+  private static final RunId RUN_ID =
+      RunId.derive(GroupId.ofGateShard(0), ContentHash.ZERO, "alice", "");
+
+  private final CompletableFuture<Long> cursor = new CompletableFuture<>();
+  private final List<TaskAttempt> attempts = new ArrayList<>();
+  private long nowNanos;
+  private final StandbyStreams standbys =
+      new StandbyStreams(_ -> cursor, null, attempts::add, () -> nowNanos);
+
+  @BeforeEach
+  void startStandby() {
+    WindowRange windows = WindowRange.startingAt(0);
+    var run =
+        new RunSpec(
+            RUN_ID, "alice", null, null, RunMode.LIVE, windows, false, 0, new byte[0], null);
+    standbys.startStandby(new Assignment(null, TaskKind.STREAM, run, windows, false, 0, 1));
+  }
+
+  @Test
+  void runningStandbyStartsAtCursorAndStaysListed() {
+    cursor.complete(7L);
+
+    assertThat(attempts.getFirst().getAssignment().windows()).isEqualTo(WindowRange.startingAt(7));
+    assertThat(listRunIdsAt(StandbyStreams.MIN_RESTART_INTERVAL_NANOS)).containsExactly(RUN_ID);
+  }
+
+  @Test
+  void failedStandbyIsListedOnlyUntilItMayRestart() {
+    cursor.complete(7L);
+    attempts.getFirst().reportFailure(new IllegalStateException("injected"));
+
+    assertThat(listRunIdsAt(StandbyStreams.MIN_RESTART_INTERVAL_NANOS - 1)).containsExactly(RUN_ID);
+    assertThat(listRunIdsAt(StandbyStreams.MIN_RESTART_INTERVAL_NANOS)).isEmpty();
+  }
+
+  @Test
+  void standbyThatCannotReadCursorMayRestart() {
+    cursor.completeExceptionally(new IllegalStateException("injected"));
+
+    assertThat(listRunIdsAt(StandbyStreams.MIN_RESTART_INTERVAL_NANOS)).isEmpty();
+  }
+
+  private List<RunId> listRunIdsAt(long timeNanos) {
+    nowNanos = timeNanos;
+    standbys.removeFailedStandbys();
+    return standbys.listRunIds();
+  }
+}
