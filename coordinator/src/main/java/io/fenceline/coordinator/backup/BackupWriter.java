@@ -36,6 +36,7 @@ public final class BackupWriter {
   private static final int MAX_ATTEMPT_COUNT = 20;
 
   private final NodeContext context;
+  private final BlobClient blobs;
   private final BackupDirectory backup;
   private final long startTime;
   private final Map<Path, Integer> blobByteCounts = new ConcurrentHashMap<>();
@@ -43,6 +44,7 @@ public final class BackupWriter {
   public BackupWriter(NodeContext context, BackupDirectory backup) {
     this.context = context;
     this.backup = backup;
+    blobs = new BlobClient(context);
     startTime = context.getTimeSource().getWallNanos();
   }
 
@@ -132,7 +134,7 @@ public final class BackupWriter {
   private void copyBlob(BlobRef blob) throws IOException {
     Path file = backup.getBlobFile(blob);
     if (!blobByteCounts.containsKey(file) && backup.readBlob(blob).isEmpty()) {
-      DurableFiles.writeAtomically(file, new BlobClient(context).read(blob));
+      DurableFiles.writeAtomically(file, blobs.read(blob));
     }
     blobByteCounts.put(file, blob.byteCount());
   }
