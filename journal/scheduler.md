@@ -59,6 +59,36 @@ Each has a unit test; their separate gains were not measured.
 | interactive p99 161 s beside p50 6.8 s, on saturated hosts | probably the sweep owner's own runs, queued behind the sweep | bursts: a third level of the fair queue |
 | all 8 workers fold the whole feed, 0.5 to 0.7 core each | sharing an input was valued at 20 ms a window | 60 ms |
 
+## Indexes instead of scans
+Each placement scanned all workers, and each cycle all workers twice and all running runs. A run causes
+about four cycles. Since 84d0dc8, workers are sorted by load with running sums of their slots, and runs by
+owner, burst and remaining work. The two indexes were not measured separately. One pass over the workers
+instead of two was the smaller option, but would have left the cost linear.
+
+`SchedulerBenchmark`, CPU microseconds a run in the last round of three alternating JVMs on shared cores:
+
+| workers | runs in progress | scans | indexes |
+|---|---|---|---|
+| 10 | 20 | 24, 29, 28 | 20, 16, 14 |
+| 1,000 | 300 | 517, 578, 438 | 25, 26, 27 |
+| 1,000 | 6,000, half of them waiting | 5,799, 4,874, 1,306 | 52, 34, 46 |
+
+The benchmark dispatches after every message. A busy scheduler batches them, so the scans cost latency
+before they cost throughput. At 4,000 runs a second, placement takes a tenth of its thread.
+
+## Faults found by reading
+Each of the first five has a test that fails on the old code.
+
+| fault | cause | change |
+|---|---|---|
+| a run that needs most of a worker's memory never starts under load | each freed slot went to a smaller task | hold one worker for it |
+| a sweep waits for all of its owner's long run | the limit of a third counted the owner's other slots | count only groups' slots |
+| a task that fits evicts standbys for a minute | the watch delivers a grant before the dispatch's reply, so its memory counted twice | the attempt replaces its reservation |
+| after a failover, a group occupies 16 slots | a snapshot replaced all state | keep what the snapshot confirms, and infer the rest |
+| tasks grow after a failover | adopted tasks looked short | they correct no estimate |
+| a stream stays without a standby | a failed standby stayed listed | restart it after a minute |
+
 ## Limits
-Each placement scans all workers, and each cycle all running runs, on one thread. For 10,000 workers
-the scan needs an index by load.
+Failure detection visits every attempt 40 times a second, and placing a stream or a standby visits every
+worker. A dispatch still tries each waiting run that slow start or a lack of memory refuses, and in the
+second case each worker with a free slot.
