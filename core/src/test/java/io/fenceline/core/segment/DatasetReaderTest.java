@@ -12,6 +12,7 @@ import io.fenceline.core.segment.query.RecordQuery;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +56,21 @@ class DatasetReaderTest {
   }
 
   @Test
+  void readsEveryColumnInAppendOrder() {
+    for (int seed = 0; seed < 10; seed++) {
+      RecordBatch batch = TestRows.generateBatch(new SplittableRandom(seed), 20_000);
+      List<Row> versions = new ArrayList<>();
+
+      createReader(batch).readInAppendOrder(rows -> versions.addAll(listRows(rows)));
+
+      assertThat(versions)
+          .as("seed %d", seed)
+          .isEqualTo(
+              listRows(batch).stream().sorted(Comparator.comparingLong(Row::ordinal)).toList());
+    }
+  }
+
+  @Test
   void restoresAppendOrderOfSegmentsLargerThanTheHeapBudget() {
     int rowCount = 1_100_000;
     var random = new SplittableRandom(1);
@@ -66,15 +82,12 @@ class DatasetReaderTest {
       builder
           .addRow("A", random.nextLong(), recordId, knownTime, false)
           .setLong(1, random.nextLong());
-      if (knownTime <= 0) {
-        expectedRecordIds.add(recordId);
-      }
+      expectedRecordIds.add(recordId);
     }
     var recordIds = new LongArrayList();
 
     createReader(builder.build())
         .readInAppendOrder(
-            0,
             rows -> recordIds.addElements(recordIds.size(), rows.recordIds(), 0, rows.rowCount()));
 
     assertThat(recordIds.toLongArray()).isEqualTo(expectedRecordIds.toLongArray());

@@ -68,7 +68,7 @@ public final class RecordScanner {
         dataset,
         segments ->
             createReader(dataset, segments.stream().filter(isUnread).toList())
-                .readInAppendOrder(Long.MAX_VALUE, resumingConsumer));
+                .readInAppendOrder(resumingConsumer));
   }
 
   private static int countRowsBelow(RecordBatch batch, long ordinal) {

@@ -9,14 +9,13 @@ import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.query.VersionCursor.Version;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Reads a dataset's record versions from its segments, with bounded heap. Each method passes
@@ -73,14 +72,12 @@ public final class DatasetReader {
     flushOutput(consumer);
   }
 
-  /** Reads every version known by {@code frontier}, in append order. */
-  public void readInAppendOrder(long frontier, Consumer<RecordBatch> consumer) {
+  /** Reads every version in append order. */
+  public void readInAppendOrder(Consumer<RecordBatch> consumer) {
     var unopened =
         new PriorityQueue<SegmentRef>(
             Comparator.comparingLong(each -> each.statistics().minOrdinal()));
-    segments.stream()
-        .filter(each -> each.statistics().minKnownTime() <= frontier)
-        .forEach(unopened::add);
+    unopened.addAll(segments);
     List<Segment> open = new ArrayList<>();
     long rangeSize = SORTED_FIELD_COUNT / (FIXED_FIELD_COUNT + schema.columns().size());
     for (long start = 0; !(unopened.isEmpty() && open.isEmpty()); start += rangeSize) {
@@ -95,9 +92,8 @@ public final class DatasetReader {
           open.add(retainSegment(segment));
         }
       }
-      emitByOrdinal(range.rows.build(), frontier, consumer);
+      range.emitRows(consumer);
     }
-    flushOutput(consumer);
   }
 
   /** Collects the rows with an ordinal in [start, end). */
@@ -119,15 +115,32 @@ public final class DatasetReader {
         }
       }
     }
-  }
 
-  private void emitByOrdinal(RecordBatch batch, long frontier, Consumer<RecordBatch> consumer) {
-    int[] order = IntStream.range(0, batch.rowCount()).toArray();
-    LongArrays.radixSortIndirect(order, batch.ordinals(), 0, order.length, false);
-    for (int row : order) {
-      if (batch.knownTimes()[row] <= frontier) {
-        emitRow(batch, row, consumer);
+    void emitRows(Consumer<RecordBatch> consumer) {
+      RecordBatch batch = rows.build();
+      int[] order = sortRows(batch);
+      for (int from = 0; from < order.length; from += OUTPUT_ROW_COUNT) {
+        int to = Math.min(order.length, from + OUTPUT_ROW_COUNT);
+        consumer.accept(new RowSelection(Arrays.copyOfRange(order, from, to)).gatherRows(batch));
       }
+    }
+
+    /** A counting sort by ordinal. */
+    private int[] sortRows(RecordBatch batch) {
+      long[] ordinals = batch.ordinals();
+      int[] order = new int[batch.rowCount()];
+      long maxOrdinal = Arrays.stream(ordinals, 0, order.length).max().orElse(start);
+      int[] positions = new int[(int) (maxOrdinal - start) + 2];
+      for (int row = 0; row < order.length; row++) {
+        positions[(int) (ordinals[row] - start) + 1]++;
+      }
+      for (int index = 1; index < positions.length; index++) {
+        positions[index] += positions[index - 1];
+      }
+      for (int row = 0; row < order.length; row++) {
+        order[positions[(int) (ordinals[row] - start)]++] = row;
+      }
+      return order;
     }
   }
 
