@@ -84,6 +84,7 @@ final class EventWriter implements AutoCloseable {
       var table = new ResultTable(tableWriter);
       table.addWindow(window);
       table.flushWindows();
+      tableWriter.flushRows();
     }
     var result =
         new ResultWindow(

@@ -16,6 +16,7 @@ import org.apache.arrow.vector.VarCharVector;
 /** Writes the Arrow IPC streaming format, uncompressed. */
 final class ArrowTableWriter implements TableWriter {
   private final ArrowStream stream;
+  private final DictionaryCache<byte[]> dictionaries = new DictionaryCache<>();
 
   ArrowTableWriter(List<TableColumn> columns, OutputStream output) throws IOException {
     stream = new ArrowStream(columns, Channels.newChannel(output));
@@ -70,14 +71,13 @@ final class ArrowTableWriter implements TableWriter {
   private void copyStrings(ValueColumn cells, int rowCount, int columnIndex) {
     int[] offsets = new int[rowCount + 1];
     var bytes = new FastByteArrayOutputStream(Long.BYTES * rowCount);
-    byte[][] encodedDictionary = new byte[cells.dictionary().length][];
+    List<byte[]> strings =
+        dictionaries.encodeDictionary(
+            columnIndex, cells.dictionary(), text -> text.getBytes(UTF_8));
     for (int row = 0; row < rowCount; row++) {
       if (!cells.isNull(row)) {
-        int code = (int) cells.values()[row];
-        if (encodedDictionary[code] == null) {
-          encodedDictionary[code] = cells.dictionary()[code].getBytes(UTF_8);
-        }
-        bytes.write(encodedDictionary[code], 0, encodedDictionary[code].length);
+        byte[] string = strings.get((int) cells.values()[row]);
+        bytes.write(string, 0, string.length);
       }
       offsets[row + 1] = bytes.length;
     }

@@ -38,17 +38,17 @@ final class CsvTableWriter extends TextTableWriter {
             .orElseThrow();
     String header =
         columns.stream()
-            .map(column -> formatString(column.name(), false))
+            .map(column -> formatCell(column.name(), false))
             .collect(Collectors.joining(",", isForSpreadsheet ? BYTE_ORDER_MARK : "", "\n"));
     output.write(header.getBytes(UTF_8));
   }
 
   @Override
-  void appendString(StringBuilder text, TableColumn column, String value) {
-    text.append(formatString(value, !column.equals(keyColumn)));
+  String formatString(TableColumn column, String value) {
+    return formatCell(value, !column.equals(keyColumn));
   }
 
-  private String formatString(String value, boolean isAlwaysQuoted) {
+  private String formatCell(String value, boolean isAlwaysQuoted) {
     boolean isFormula =
         isForSpreadsheet && !value.isEmpty() && FORMULA_PREFIXES.indexOf(value.charAt(0)) >= 0;
     String cell = isFormula ? "'" + value : value;

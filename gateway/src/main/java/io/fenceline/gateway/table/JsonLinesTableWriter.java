@@ -19,9 +19,9 @@ final class JsonLinesTableWriter extends TextTableWriter {
   }
 
   @Override
-  void appendString(StringBuilder text, TableColumn column, String value) {
-    text.append('"');
+  String formatString(TableColumn column, String value) {
+    var text = new StringBuilder().append('"');
     JsonStringEncoder.getInstance().quoteAsString(value, text);
-    text.append('"');
+    return text.append('"').toString();
   }
 }

@@ -1,11 +1,16 @@
 package io.fenceline.gateway.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.core.Futures;
 import io.fenceline.core.record.ValueColumn;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
@@ -23,18 +28,26 @@ import org.apache.parquet.schema.Types;
 import org.xerial.snappy.Snappy;
 
 /**
- * Writes Parquet with Snappy compression. It buffers one row group, and encodes its columns in
- * parallel.
+ * Writes Parquet with Snappy compression. It buffers one row group, and encodes each column on
+ * another thread while the caller reads the next batches.
  */
 final class ParquetTableWriter implements TableWriter {
-  private static final long ROW_GROUP_BYTES = 16 << 20;
+  private static final long ROW_GROUP_BYTES = 32 << 20;
 
   private final MessageType schema;
   private final ParquetProperties properties;
   private final ParquetFileWriter file;
+  private final DictionaryCache<Binary> dictionaries = new DictionaryCache<>();
+
+  /** The last task of each column. A column's tasks run in order. */
+  private final List<CompletableFuture<?>> columnTasks;
+
   private ColumnChunkPageWriteStore pages;
   private List<ColumnWriteStore> columnStores;
   private long groupRowCount;
+
+  /** The size of the row group's batches before encoding. */
+  private long groupByteCount;
 
   private static final class SnappyCompressor implements BytesInputCompressor {
     @Override
@@ -56,8 +69,9 @@ final class ParquetTableWriter implements TableWriter {
         new MessageType("table", columns.stream().map(ParquetTableWriter::toParquetType).toList());
     ParquetProperties.Builder builder = ParquetProperties.builder();
     columns.forEach(column ->
-        builder.withDictionaryEncoding(column.name(), column.kind() != TableColumn.Kind.FLOAT64));
+        builder.withDictionaryEncoding(column.name(), column.kind() == TableColumn.Kind.STRING));
     properties = builder.build();
+    columnTasks = new ArrayList<>(Collections.nCopies(columns.size(), CompletableFuture.allOf()));
     file =
         new ParquetFileWriter(
             new StreamOutputFile(output),
@@ -73,10 +87,11 @@ final class ParquetTableWriter implements TableWriter {
 
   @Override
   public void writeBatch(TableBatch batch) throws IOException {
-    IntStream.range(0, columnStores.size()).parallel().forEach(index -> writeColumn(batch, index));
+    for (int index = 0; index < columnStores.size(); index++) {
+      submitCells(index, batch.columns().get(index), batch.rowCount());
+    }
     groupRowCount += batch.rowCount();
-    if (columnStores.stream().mapToLong(ColumnWriteStore::getBufferedSize).sum()
-        >= ROW_GROUP_BYTES) {
+    if (groupByteCount >= ROW_GROUP_BYTES) {
       finishRowGroup();
       startRowGroup();
     }
@@ -90,15 +105,31 @@ final class ParquetTableWriter implements TableWriter {
     file.end(Map.of());
   }
 
-  private void writeColumn(TableBatch batch, int index) {
+  private void submitCells(int index, ValueColumn cells, int rowCount) {
     ColumnWriteStore store = columnStores.get(index);
     ColumnWriter writer =
         store.getColumnWriter(
             schema.getColumnDescription(new String[] {schema.getFieldName(index)}));
-    for (int row = 0; row < batch.rowCount(); row++) {
-      writeCell(writer, batch.columns().get(index), row);
-      store.endRecord();
+    List<Binary> strings =
+        dictionaries.encodeDictionary(
+            index, cells.dictionary(), text -> Binary.fromConstantByteArray(text.getBytes(UTF_8)));
+    groupByteCount += countBytes(cells, strings, rowCount);
+    Runnable task =
+        () -> {
+          for (int row = 0; row < rowCount; row++) {
+            writeCell(writer, cells, strings, row);
+            store.endRecord();
+          }
+        };
+    columnTasks.set(index, columnTasks.get(index).thenRunAsync(task));
+  }
+
+  private static long countBytes(ValueColumn cells, List<Binary> strings, int rowCount) {
+    long byteCount = (long) Long.BYTES * rowCount;
+    for (int row = 0; !strings.isEmpty() && row < rowCount; row++) {
+      byteCount += cells.isNull(row) ? 0 : strings.get((int) cells.values()[row]).length();
     }
+    return byteCount;
   }
 
   private void startRowGroup() {
@@ -114,16 +145,19 @@ final class ParquetTableWriter implements TableWriter {
                 properties.newColumnWriteStore(new MessageType(schema.getName(), field), pages))
             .toList();
     groupRowCount = 0;
+    groupByteCount = 0;
   }
 
   private void finishRowGroup() throws IOException {
+    columnTasks.forEach(Futures::await);
     file.startBlock(groupRowCount);
-    columnStores.forEach(ColumnWriteStore::flush);
+    columnStores.parallelStream().forEach(ColumnWriteStore::flush);
     pages.flushToFileWriter(file);
     file.endBlock();
   }
 
-  private static void writeCell(ColumnWriter writer, ValueColumn cells, int row) {
+  private static void writeCell(
+      ColumnWriter writer, ValueColumn cells, List<Binary> strings, int row) {
     if (cells.isNull(row)) {
       writer.writeNull(0, 0);
       return;
@@ -133,7 +167,7 @@ final class ParquetTableWriter implements TableWriter {
       case FLOAT64 -> writer.write(Double.longBitsToDouble(value), 0, 1);
       case INT64 -> writer.write(value, 0, 1);
       case BOOLEAN -> writer.write(value != 0, 0, 1);
-      case STRING -> writer.write(Binary.fromString(cells.dictionary()[(int) value]), 0, 1);
+      case STRING -> writer.write(strings.get((int) value), 0, 1);
     }
   }
 

@@ -8,9 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes a table. The header is written at creation and, except in Parquet, each batch at once.
- * {@link #close} only frees memory, so a table that was not finished has no trailer. Not
- * thread-safe.
+ * Encodes a table. The header is written at creation. {@link #close} only frees memory, so a table
+ * that was not finished has no trailer. Not thread-safe.
  */
 public interface TableWriter extends AutoCloseable {
   static TableWriter create(TableFormat format, List<TableColumn> columns, OutputStream output)
@@ -32,10 +31,16 @@ public interface TableWriter extends AutoCloseable {
     return create(format, columns, call.openResponseBody(format.getMediaType()));
   }
 
+  /** Accepts a batch, which may be encoded later and so must not change. */
   void writeBatch(TableBatch batch) throws IOException;
 
-  /** Writes the trailer. */
-  default void finishTable() throws IOException {}
+  /** Writes all accepted rows to the output, except in Parquet. */
+  default void flushRows() throws IOException {}
+
+  /** Writes the remaining rows and the trailer. */
+  default void finishTable() throws IOException {
+    flushRows();
+  }
 
   @Override
   default void close() {}

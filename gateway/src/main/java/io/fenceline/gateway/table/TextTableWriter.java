@@ -2,23 +2,29 @@ package io.fenceline.gateway.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.core.Times;
 import io.fenceline.core.record.ValueColumn;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.concurrent.ForkJoinTask;
 
 /**
- * Writes one line of text a row. Formatting numbers dominates, so slices of a batch run in
- * parallel.
+ * Writes one line of text a row. Formatting numbers dominates, so slices of rows are formatted on
+ * other threads while the caller reads and sends others.
  */
 abstract class TextTableWriter implements TableWriter {
-  private static final int SLICE_CELL_COUNT = 32_768;
+  private static final int SLICE_CELL_COUNT = 16_384;
+  private static final int MAX_PENDING_SLICE_COUNT = 24;
 
   private final List<TableColumn> columns;
   private final OutputStream output;
   private final Syntax syntax;
+  private final DictionaryCache<String> dictionaries = new DictionaryCache<>();
+  private final Deque<ForkJoinTask<byte[]>> pendingSlices = new ArrayDeque<>();
 
   /**
    * The punctuation of a row.
@@ -34,60 +40,82 @@ abstract class TextTableWriter implements TableWriter {
     this.syntax = syntax;
   }
 
-  abstract void appendString(StringBuilder text, TableColumn column, String value);
+  /** Returns {@code value} with its quotes and escapes. */
+  abstract String formatString(TableColumn column, String value);
 
   @Override
   public final void writeBatch(TableBatch batch) throws IOException {
+    List<List<String>> strings = formatDictionaries(batch);
     int sliceRowCount = Math.ceilDiv(SLICE_CELL_COUNT, columns.size());
-    List<byte[]> slices =
-        IntStream.range(0, Math.ceilDiv(batch.rowCount(), sliceRowCount))
-            .parallel()
-            .mapToObj(slice ->
-                formatRows(
-                    batch,
-                    slice * sliceRowCount,
-                    Math.min(batch.rowCount(), (slice + 1) * sliceRowCount)))
-            .toList();
-    for (byte[] slice : slices) {
-      output.write(slice);
+    for (int row = 0; row < batch.rowCount(); row += sliceRowCount) {
+      int fromRow = row;
+      int toRow = Math.min(batch.rowCount(), row + sliceRowCount);
+      writeSlicesUntil(MAX_PENDING_SLICE_COUNT - 1);
+      pendingSlices.add(
+          ForkJoinTask.adapt(() -> formatRows(batch, strings, fromRow, toRow)).fork());
     }
   }
 
-  private byte[] formatRows(TableBatch batch, int fromRow, int toRow) {
-    var text = new StringBuilder(24 * columns.size() * (toRow - fromRow));
-    String[] timestampTexts = new String[columns.size()];
+  @Override
+  public final void flushRows() throws IOException {
+    writeSlicesUntil(0);
+  }
+
+  private void writeSlicesUntil(int pendingCount) throws IOException {
+    while (pendingSlices.size() > pendingCount
+        || (!pendingSlices.isEmpty() && pendingSlices.getFirst().isDone())) {
+      output.write(pendingSlices.removeFirst().join());
+    }
+  }
+
+  private List<List<String>> formatDictionaries(TableBatch batch) {
+    var strings = new ArrayList<List<String>>();
+    for (int index = 0; index < columns.size(); index++) {
+      TableColumn column = columns.get(index);
+      strings.add(
+          dictionaries.encodeDictionary(
+              index,
+              batch.columns().get(index).dictionary(),
+              value -> formatString(column, value)));
+    }
+    return strings;
+  }
+
+  private byte[] formatRows(TableBatch batch, List<List<String>> strings, int fromRow, int toRow) {
+    var text = new StringBuilder(32 * columns.size() * (toRow - fromRow));
+    var timestamps = new TimestampFormatter[columns.size()];
+    Arrays.setAll(timestamps, _ -> new TimestampFormatter());
     for (int row = fromRow; row < toRow; row++) {
       for (int index = 0; index < columns.size(); index++) {
+        ValueColumn cells = batch.columns().get(index);
         text.append(syntax.cellPrefixes().get(index));
-        appendCell(text, batch.columns().get(index), index, row, timestampTexts);
+        if (cells.isNull(row)) {
+          text.append(syntax.nullText());
+        } else {
+          appendValue(
+              text, columns.get(index), cells.values()[row], strings.get(index), timestamps[index]);
+        }
       }
       text.append(syntax.rowSuffix());
     }
     return text.toString().getBytes(UTF_8);
   }
 
-  /**
-   * {@code timestampTexts} holds the previous row's timestamps, which all rows of a window share.
-   */
-  private void appendCell(
-      StringBuilder text, ValueColumn cells, int index, int row, String[] timestampTexts) {
-    if (cells.isNull(row)) {
-      text.append(syntax.nullText());
-      return;
-    }
-    long value = cells.values()[row];
-    switch (columns.get(index).kind()) {
-      case TIMESTAMP -> {
-        if (timestampTexts[index] == null || value != cells.values()[row - 1]) {
-          timestampTexts[index] =
-              syntax.timestampQuote() + Times.format(value) + syntax.timestampQuote();
-        }
-        text.append(timestampTexts[index]);
-      }
-      case FLOAT64 -> appendNumber(text, columns.get(index), Double.longBitsToDouble(value));
+  private void appendValue(
+      StringBuilder text,
+      TableColumn column,
+      long value,
+      List<String> strings,
+      TimestampFormatter timestamps) {
+    switch (column.kind()) {
+      case TIMESTAMP ->
+          text.append(syntax.timestampQuote())
+              .append(timestamps.formatTime(value))
+              .append(syntax.timestampQuote());
+      case FLOAT64 -> appendNumber(text, column, Double.longBitsToDouble(value));
       case INT64 -> text.append(value);
       case BOOLEAN -> text.append(value != 0);
-      case STRING -> appendString(text, columns.get(index), cells.dictionary()[(int) value]);
+      case STRING -> text.append(strings.get((int) value));
     }
   }
 

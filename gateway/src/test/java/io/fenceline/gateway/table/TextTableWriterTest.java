@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.TableFormat;
 import io.fenceline.core.Codec;
+import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -73,5 +76,34 @@ class TextTableWriterTest {
     assertThat(rows.get(1).get("price").isNull()).isTrue();
     assertThat(rows.get(1).get("key").asString()).isEqualTo("a,\"b\"");
     assertThat(rows.get(1).get("note").asString()).isEqualTo("é\n");
+  }
+
+  @Test
+  void keepsTheOrderAndTextOfTimestampsAcrossSlicesAndDictionaries() throws IOException {
+    var random = new SplittableRandom(1);
+    long[] units = {1, 1_000, Times.MILLISECOND, Times.SECOND, Times.DAY};
+    var expected = new StringBuilder("key,time\n");
+    var output = new ByteArrayOutputStream();
+    try (TableWriter writer = TableWriter.create(TableFormat.CSV, COLUMNS.subList(0, 2), output)) {
+      for (int rowCount : new int[] {1, 0, 300_000, 5}) {
+        String[] keys = {"K" + rowCount};
+        long[] times = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+          long unit = units[random.nextInt(units.length)];
+          times[row] = (random.nextLong() >> random.nextInt(Long.SIZE)) / unit * unit;
+          expected.append(keys[0]).append(',').append(Times.format(times[row])).append('\n');
+        }
+        writer.writeBatch(
+            new TableBatch(
+                rowCount,
+                List.of(
+                    new ValueColumn(ColumnType.STRING, new long[rowCount], null, keys),
+                    new ValueColumn(ColumnType.INT64, times, null))));
+      }
+      writer.flushRows();
+    }
+
+    assertThat(Arrays.mismatch(output.toByteArray(), expected.toString().getBytes(UTF_8)))
+        .isEqualTo(-1);
   }
 }
