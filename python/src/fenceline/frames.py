@@ -15,6 +15,9 @@ Frame: TypeAlias = Any
 """A pandas, Polars or Arrow table, or a dict of columns."""
 
 _BATCH_ROW_COUNT = 65_536
+# Polars holds strings as views, which Arrow builds faster than Polars does. pyarrow 18 crashes
+# when it exports the views of short strings; 25 is the oldest release known to work.
+_POLARS_STRING = pa.string_view() if pa.cpp_version_info.major >= 25 else pa.string()
 
 
 class Rows(ABC):
@@ -34,9 +37,8 @@ def convert_to_polars(reader: pa.RecordBatchReader) -> "pl.DataFrame":
     """Convert one batch at a time, so that the next arrives meanwhile."""
     import polars as pl
 
-    # Polars holds strings as views, which Arrow builds faster than Polars does.
     schema = pa.schema(
-        field.with_type(pa.string_view()) if field.type == pa.string() else field
+        field.with_type(_POLARS_STRING) if field.type == pa.string() else field
         for field in reader.schema
     )
     frames = [pl.DataFrame(pl.from_arrow(batch.cast(schema), rechunk=False)) for batch in reader]
