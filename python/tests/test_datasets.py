@@ -15,6 +15,10 @@ def test_reads_as_of_a_time(client, snapshot):
     assert history.to_polars()["price"].to_list() == [10, 11]
 
 
+def test_exports_every_version_in_append_order(client, snapshot):
+    assert client.export_dataset("prices").to_pandas()["price"].tolist() == [10, 100, 20, 11]
+
+
 @pytest.mark.parametrize(
     ("dataset", "convert_frame"),
     [

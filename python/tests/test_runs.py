@@ -4,6 +4,7 @@ import threading
 from datetime import UTC, date, datetime
 
 import numpy as np
+import polars as pl
 import pytest
 from local_cluster import wait_until
 
@@ -27,6 +28,44 @@ def test_selects_keys_and_windows(run):
     assert rows.to_polars()["total"].to_list() == [30]
     with pytest.raises(fenceline.InvalidRequestError, match="keys is empty"):
         run.select_rows(keys=[])
+
+
+def test_selects_among_thousands_of_keys(run):
+    keys = [f"S{index:05}" for index in range(8_000)]
+
+    assert run.select_rows(keys=[*keys, "A"]).to_arrow()["total"].to_pylist() == [10, 30, 31]
+    with pytest.raises(fenceline.InvalidRequestError, match="LIMIT_EXCEEDED"):
+        run.select_rows(keys=4 * keys).to_arrow()
+
+
+def test_windows_hold_the_downloaded_rows(client, snapshot):
+    flow = "flow bars\ninput prices\nbar 1d\noutput x = last(prices.price)\noutput y = lag(x, 1)"
+    run = client.run_flow(flow, snapshot=snapshot, start="2023-12-31", end="2024-01-03")
+
+    windows = list(run.subscribe_results())
+
+    assert [window.keys for window in windows] == [[], ["A", "NA"], ["A", "NA"]]
+    assert windows[2].values == {"x": [20, None], "y": [10, 100]}
+    assert pl.concat(window.to_polars() for window in windows).equals(run.to_polars())
+
+
+def test_warns_about_the_results_of_an_unfinished_run(client, flow, snapshot):
+    run = client.run_flow(
+        flow, params={"n": 8}, snapshot=snapshot, mode="replay", speed=1, wait=False
+    )
+    run.cancel()
+
+    with pytest.warns(UserWarning, match="incomplete"):
+        client.get_results(run.run_id).to_pandas()
+
+
+def test_local_mistakes_are_typed_errors(client, tmp_path):
+    with pytest.raises(fenceline.InvalidRequestError, match=r"absent\.flow"):
+        client.run_flow(tmp_path / "absent.flow")
+    with pytest.raises(fenceline.InvalidRequestError, match="files is empty"):
+        client.import_files("prices", tmp_path.glob("*.csv"))
+    with pytest.raises(fenceline.InvalidRequestError, match="not a valid name"):
+        client.get_run("")
 
 
 def test_sweep_runs_each_value(client, flow, snapshot):

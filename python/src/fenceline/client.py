@@ -1,6 +1,7 @@
 """The entry point: datasets, snapshots and the submission of runs."""
 
 import os
+import re
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import Literal, TypedDict, Unpack
 
 from fenceline.config import read_config
 from fenceline.encoding import Json, Time, build_path
+from fenceline.errors import InvalidRequestError
 from fenceline.flow_source import Flow, load_flow
 from fenceline.frames import Frame, Rows, convert_to_table, encode_table
 from fenceline.imports import ImportOptions, ReadOptions, encode_bundle, upload_history
@@ -25,6 +27,7 @@ from fenceline.transport import Request, Transport
 
 # A gateway sorts the selected records before it sends the first byte.
 _SORT_TIMEOUT_SECONDS = 1_800
+_RUN_ID_PATTERN = re.compile("r[0-9]+-[0-9a-f]+")
 _RUN_FIELD_NAMES = {"snapshot": "snapshot_id", "start": "from", "end": "to"}
 
 
@@ -74,7 +77,8 @@ class Client:
     ) -> Json:
         """Append all of `files` to `dataset`, or none. Files that it already has are skipped."""
         names = [files] if isinstance(files, str | os.PathLike) else files
-        paths = [Path(name) for name in names]
+        if not (paths := [Path(name) for name in names]):
+            raise InvalidRequestError("INVALID_ARGUMENT", "files is empty")
         return upload_history(
             self._transport, dataset, lambda: encode_bundle(paths), {"bundle": True}, options
         )
@@ -118,6 +122,11 @@ class Client:
         query = {"key": key, "event_time": event_time, "record_id": record_id}
         path = build_path("datasets", dataset, "history")
         return Download(self._transport, path, query, _SORT_TIMEOUT_SECONDS)
+
+    def export_dataset(self, dataset: str, *, snapshot: str | None = None) -> Rows:
+        """Select every version in append order, by default from the dataset's newest snapshot."""
+        path = build_path("datasets", dataset, "export")
+        return Download(self._transport, path, {"snapshot_id": snapshot}, _SORT_TIMEOUT_SECONDS)
 
     def check_flow(self, flow: Flow, *, params: Mapping[str, float] | None = None) -> Json:
         """Compile `flow`, and return its columns, lookback and estimated memory."""
@@ -168,6 +177,8 @@ class Client:
 
     def get_results(self, source: str) -> Results:
         """Select the results of a run id, or of a flow as `[OWNER:]NAME@VERSION`."""
+        if _RUN_ID_PATTERN.fullmatch(source):
+            return self.get_run(source)
         return Results(self._transport, source)
 
     def subscribe_results(
@@ -179,7 +190,7 @@ class Client:
         end: Time | None = None,
     ) -> Iterator[Window]:
         """See `Results.subscribe_results`."""
-        results = self.get_results(source) if isinstance(source, str) else source
+        results = Results(self._transport, source) if isinstance(source, str) else source
         return results.subscribe_results(keys=keys, after=after, end=end)
 
     def get_cluster_status(self) -> Json:

@@ -6,6 +6,8 @@ from datetime import date
 from typing import Any, TypeAlias
 from urllib.parse import quote, urlencode
 
+from fenceline.errors import InvalidRequestError
+
 Json: TypeAlias = dict[str, Any]
 
 Time: TypeAlias = str | date
@@ -14,6 +16,9 @@ Time: TypeAlias = str | date
 
 def build_path(*segments: str) -> str:
     """Return the API path with these segments, each escaped."""
+    for segment in segments:
+        if segment in ("", ".", ".."):  # Each would name another endpoint.
+            raise InvalidRequestError("INVALID_ARGUMENT", f"{segment!r} is not a valid name or id")
     return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
 
 

@@ -48,6 +48,9 @@ _TYPES_BY_CODE: dict[str, type[FencelineError]] = {
     "COMPILE_ERROR": CompileError,
     "RUN_FAILED": RunFailedError,
     "CANCELLED": RunFailedError,
+    "INVALID_ARGUMENT": InvalidRequestError,
+    "LIMIT_EXCEEDED": InvalidRequestError,
+    "INVALID_STATE": ConflictError,
     "UNAUTHENTICATED": AccessError,
     "PERMISSION_DENIED": AccessError,
 }

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TypeAlias
 
 from fenceline.encoding import Json
+from fenceline.errors import InvalidRequestError
 
 Flow: TypeAlias = str | os.PathLike[str]
 """A flow's text, which has several lines, or the path of its file."""
@@ -45,4 +46,7 @@ def _read_includes(directory: Path, flow_text: str) -> dict[str, str]:
 
 def _read_source(file: Path) -> str:
     """Keep carriage returns, which the compiler reads as spaces and text mode as line breaks."""
-    return file.read_bytes().decode("utf-8-sig")
+    try:
+        return file.read_bytes().decode("utf-8-sig")
+    except (OSError, UnicodeDecodeError) as error:
+        raise InvalidRequestError("INVALID_ARGUMENT", f"Cannot read flow {file}: {error}") from None

@@ -1,6 +1,7 @@
 """Runs: their state, waiting and control."""
 
 import uuid
+import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, fields
@@ -10,10 +11,13 @@ from tqdm.auto import tqdm
 
 from fenceline.encoding import Json, Time, build_path
 from fenceline.errors import ConflictError, RunFailedError
+from fenceline.frames import Rows
 from fenceline.results import Results
 from fenceline.transport import Request, Transport
 
 PROGRESS_INTERVAL_MILLIS = 250
+# Short, so that a poll soon leaves a paused gateway.
+_POLL_TIMEOUT_SECONDS = 3
 
 
 @dataclass(frozen=True)
@@ -52,9 +56,26 @@ class Run(Results):
 
     def refresh_status(self, wait_millis: int = 0) -> RunStatus:
         """Fetch the state, waiting up to `wait_millis` for the run to end."""
-        request = Request(build_path("runs", self.run_id), {"wait_millis": wait_millis})
+        request = Request(
+            build_path("runs", self.run_id),
+            {"wait_millis": wait_millis},
+            timeout_seconds=_POLL_TIMEOUT_SECONDS + wait_millis / 1_000,
+        )
         self.status = _parse_status(self._transport.fetch_json(request))
         return self.status
+
+    def select_rows(
+        self,
+        *,
+        keys: Sequence[str] | None = None,
+        start: Time | None = None,
+        end: Time | None = None,
+    ) -> Rows:
+        """See `Results.select_rows`. Warn if the run has not published all its windows."""
+        status = self.status if self.status.state == "succeeded" else self.refresh_status()
+        if status.published_window_count < status.window_count or status.state == "failed":
+            warnings.warn(f"The results are incomplete: {self!r}", stacklevel=2)
+        return super().select_rows(keys=keys, start=start, end=end)
 
     def wait(self, *, show_progress: bool = True) -> Self:
         """Wait for the end, and raise `RunFailedError` unless the run succeeded."""

@@ -1,11 +1,15 @@
 """A stream of published windows that survives the loss of gateways."""
 
+import base64
 import io
 import json
+import math
+import struct
 import time
 from collections.abc import Generator, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
+from functools import cached_property
 
 import pyarrow as pa
 from urllib3.exceptions import HTTPError
@@ -19,36 +23,37 @@ from fenceline.transport import Request, Transport
 _SILENCE_TIMEOUT_SECONDS = 3
 _RESUME_TIMEOUT_SECONDS = 300
 _RESUME_BACKOFF_SECONDS = 0.1
-_TIMESTAMP = pa.timestamp("ns", "UTC")
+_FIRST_OUTPUT_INDEX = 3
 
 
 @dataclass(frozen=True)
 class Window(Rows):
-    """One published window, possibly without rows. `values` has one list for each output."""
+    """One published window, possibly without rows."""
 
     window_end: datetime
     as_of: datetime
     content_hash: str
-    keys: list[str] = field(repr=False)
-    values: dict[str, list[float | None]] = field(repr=False)
+    _table: pa.Table = field(repr=False)
+
+    @cached_property
+    def keys(self) -> list[str]:
+        return list(self._table["key"].to_pylist())
+
+    @cached_property
+    def values(self) -> dict[str, list[float | None]]:
+        """Each output's value for each key."""
+        names = self._table.column_names[_FIRST_OUTPUT_INDEX:]
+        return {name: _list_values(self._table[name]) for name in names}
 
     def to_arrow(self) -> pa.Table:
-        row_count = len(self.keys)
-        return pa.table(
-            {
-                "window_end": pa.repeat(pa.scalar(self.window_end, _TIMESTAMP), row_count),
-                "as_of": pa.repeat(pa.scalar(self.as_of, _TIMESTAMP), row_count),
-                "key": pa.array(self.keys, pa.string()),
-            }
-            | {name: pa.array(column, pa.float64()) for name, column in self.values.items()}
-        )
+        return self._table
 
 
 def open_subscription(transport: Transport, source: str, query: Json) -> Iterator[Window]:
     """Connect now, so that errors and the starting point do not wait for the first iteration."""
-    events = _receive_with_resume(transport, source, query)
-    next(events)
-    return (_parse_window(event["window"]) for event in events)
+    events = _receive_with_resume(transport, source, query | {"row_format": "arrow"})
+    schema = pa.ipc.open_stream(base64.b64decode(next(events)["data"])).schema
+    return (_parse_window(event, schema) for event in events)
 
 
 def _receive_with_resume(
@@ -98,11 +103,24 @@ def _receive_events(transport: Transport, source: str, query: Json) -> Iterator[
     raise UnavailableError("UNAVAILABLE", f"The subscription's connection broke: {reason}")
 
 
-def _parse_window(fields: Json) -> Window:
+def _parse_window(event: Json, schema: pa.Schema) -> Window:
+    fields = event["window"]
+    message = pa.py_buffer(base64.b64decode(event["data"]))
+    batches = [pa.ipc.read_record_batch(message, schema)] if fields["row_count"] else []
     return Window(
         datetime.fromisoformat(fields["window_end"]),
         datetime.fromisoformat(fields["as_of"]),
         fields["content_hash"],
-        fields["keys"],
-        fields["values"],
+        pa.Table.from_batches(batches, schema),
+    )
+
+
+def _list_values(column: pa.ChunkedArray) -> list[float | None]:
+    """Equal to `to_pylist`, which is slower because it creates an Arrow scalar for each row."""
+    array = column.fill_null(math.nan).combine_chunks()
+    numbers = struct.unpack_from(f"{len(array)}d", array.buffers()[1])
+    return (
+        [None if math.isnan(number) else number for number in numbers]
+        if column.null_count
+        else list(numbers)
     )

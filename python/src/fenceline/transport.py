@@ -21,6 +21,8 @@ T = TypeVar("T")
 
 _MAX_BACKOFF_SECONDS = 0.5
 _MAX_IDLE_CONNECTION_COUNT = 16
+_CONNECT_TIMEOUT_SECONDS = 5
+_WRITE_TIMEOUT_SECONDS = 120
 
 
 @dataclass(frozen=True)
@@ -31,6 +33,11 @@ class Request:
     query: Mapping[str, object] = field(default_factory=dict)
     create_body: Callable[[], bytes | Iterable[bytes]] | None = None
     timeout_seconds: float = 60
+
+    def create_timeout(self) -> urllib3.Timeout:
+        # urllib3 also applies the connect timeout to each write of a body.
+        limit = _WRITE_TIMEOUT_SECONDS if self.create_body else _CONNECT_TIMEOUT_SECONDS
+        return urllib3.Timeout(connect=min(limit, self.timeout_seconds), read=self.timeout_seconds)
 
 
 class Transport:
@@ -107,7 +114,7 @@ class Transport:
                 "POST" if request.create_body else "GET",
                 f"{gateway}{request.path}?{encode_query(request.query)}".removesuffix("?"),
                 body=request.create_body() if request.create_body else None,
-                timeout=request.timeout_seconds,
+                timeout=request.create_timeout(),
                 preload_content=False,
                 redirect=False,
             )
