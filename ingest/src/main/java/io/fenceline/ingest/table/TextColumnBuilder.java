@@ -36,7 +36,7 @@ final class TextColumnBuilder {
     ends[row] = characterCount;
     literalFlags[row] = isLiteral;
     if (characterCount > characters.length) {
-      characters = Arrays.copyOf(characters, Math.max(characterCount, 2 * characters.length));
+      characters = Arrays.copyOf(characters, estimateCapacity(row + 1));
     }
     System.arraycopy(text, start, characters, starts[row], end - start);
   }
@@ -44,6 +44,14 @@ final class TextColumnBuilder {
   SourceColumn.Text build(int rowCount) {
     reserveRows(rowCount);
     return new SourceColumn.Text(characters, starts, ends, literalFlags);
+  }
+
+  /**
+   * Extrapolates to the reserved rows, because doubling gives arrays that G1 treats as humongous.
+   */
+  private int estimateCapacity(int rowCount) {
+    long estimate = 9L * characterCount * starts.length / rowCount / 8;
+    return Math.toIntExact(Math.min(estimate, 16L * characterCount));
   }
 
   private void reserveRows(int rowCount) {
