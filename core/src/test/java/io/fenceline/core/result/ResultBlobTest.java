@@ -83,6 +83,13 @@ class ResultBlobTest {
     assertThat(expected.findDifference(otherValue).orElseThrow()).contains("key=BC, column=x");
   }
 
+  /** The expected hash is computed with Python's hashlib from docs/formats/result.md. */
+  @Test
+  void contentHashFollowsTheSpecification() {
+    assertThat(createResult(7, List.of("A", "ÅLB"), 1.5, Double.NaN).computeHash())
+        .hasToString("01e33c0e4604d098ab93d069562a4c9121283f91d32a4e5af8be99ee0c7279bc");
+  }
+
   @Test
   void refusesUnknownFormatVersion() {
     var writer = new ResultBlobWriter();

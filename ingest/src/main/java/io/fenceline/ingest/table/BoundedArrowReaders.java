@@ -2,11 +2,9 @@ package io.fenceline.ingest.table;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
@@ -14,8 +12,6 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.util.List;
 import org.apache.arrow.compression.CommonsCompressionFactory;
-import org.apache.arrow.compression.Lz4CompressionCodec;
-import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.compression.CompressionCodec;
@@ -27,7 +23,6 @@ import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.ArrowDictionaryBatch;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.ipc.message.MessageChannelReader;
-import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
 
 /**
  * Opens Arrow readers that check the lengths which the library would allocate on the heap
@@ -45,7 +40,7 @@ final class BoundedArrowReaders {
         @Override
         public CompressionCodec createCodec(CompressionUtil.CodecType type) {
           return type == CompressionUtil.CodecType.LZ4_FRAME
-              ? new Lz4Codec()
+              ? new Lz4FrameCodec()
               : super.createCodec(type);
         }
       };
@@ -136,26 +131,6 @@ final class BoundedArrowReaders {
         throw new IOException("a message's metadata exceeds " + MAX_METADATA_BYTE_COUNT + " bytes");
       }
       return byteCount;
-    }
-  }
-
-  /** Decompresses straight into native memory, which the allocator bounds. */
-  private static final class Lz4Codec extends Lz4CompressionCodec {
-    @Override
-    protected ArrowBuf doDecompress(BufferAllocator allocator, ArrowBuf compressed) {
-      byte[] frame = new byte[Math.toIntExact(compressed.writerIndex() - Long.BYTES)];
-      compressed.getBytes(Long.BYTES, frame);
-      try (ArrowBuf target = allocator.buffer(readUncompressedLength(compressed));
-          var input = new FramedLZ4CompressorInputStream(new ByteArrayInputStream(frame))) {
-        byte[] block = new byte[1 << 16];
-        for (int length = input.read(block); length >= 0; length = input.read(block)) {
-          target.writeBytes(block, 0, length);
-        }
-        target.getReferenceManager().retain();
-        return target;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
     }
   }
 }

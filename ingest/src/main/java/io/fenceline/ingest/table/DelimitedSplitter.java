@@ -89,7 +89,7 @@ final class DelimitedSplitter implements Closeable {
     } while (character != '"' || skipCharacter('"'));
   }
 
-  /** A quote after other text than spaces, as in {@code 5" disk}, is an ordinary character. */
+  /** A quote after text other than spaces, as in {@code 5" disk}, is an ordinary character. */
   private boolean isAtFieldStart(int quoteIndex) {
     int index = quoteIndex - 1;
     while (index >= rowStart && buffer[index] <= ' ' && buffer[index] != delimiter) {

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.history;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,6 +84,15 @@ class BinaryImportTest {
     assertThat(new ImportFixture("").importFile(FIXTURES.resolve("linked-blocks.arrow")))
         .hasSize(2)
         .allMatch(row -> row.endsWith("|'" + "x".repeat(40_000) + "'"));
+  }
+
+  @Test
+  void refusesAnLz4BufferWithAWrongChecksum() throws IOException {
+    byte[] bytes = Files.readAllBytes(FIXTURES.resolve("linked-blocks.arrow"));
+    bytes[new String(bytes, ISO_8859_1).indexOf("Hong")] = 'K';
+
+    assertThatThrownBy(() -> new ImportFixture("").importBytes("t", bytes))
+        .hasMessageContaining("wrong checksum");
   }
 
   @Test
