@@ -1,16 +1,15 @@
 package io.fenceline.ingest.table;
 
-import it.unimi.dsi.fastutil.io.FastByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.xxhash.XXHashFactory;
 import org.apache.arrow.compression.Lz4CompressionCodec;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
-import org.apache.commons.codec.digest.XXHash32;
-import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorInputStream;
 
 /**
  * Decompresses an Arrow buffer's LZ4 frame straight into native memory, which the allocator bounds.
@@ -45,11 +44,12 @@ final class Lz4FrameCodec extends Lz4CompressionCodec {
       throw new IOException("a compressed buffer is not an LZ4 frame");
     }
     int flags = frame.get();
-    // Skips the maximum block size, the content size and the header's checksum.
-    frame.position(frame.position() + 2 + ((flags & CONTENT_SIZE_FLAG) == 0 ? 0 : Long.BYTES));
+    int maxBlockByteCount = 256 << (2 * ((frame.get() >>> 4) & 7));
+    // Skips the content size and the header's checksum.
+    frame.position(frame.position() + 1 + ((flags & CONTENT_SIZE_FLAG) == 0 ? 0 : Long.BYTES));
     // The sign bit of a block's size marks it as uncompressed.
     for (int size = frame.getInt(); size != 0; size = frame.getInt()) {
-      byte[] block = new byte[Objects.checkIndex(size & Integer.MAX_VALUE, frame.remaining())];
+      byte[] block = new byte[Objects.checkIndex(size & Integer.MAX_VALUE, maxBlockByteCount + 1)];
       frame.get(block);
       if ((flags & BLOCK_CHECKSUM_FLAG) != 0) {
         verifyChecksum(ByteBuffer.wrap(block), frame.getInt());
@@ -57,7 +57,7 @@ final class Lz4FrameCodec extends Lz4CompressionCodec {
       if (size < 0) {
         target.writeBytes(block);
       } else {
-        decompressBlock(block, target);
+        decompressBlock(block, maxBlockByteCount, target);
       }
     }
     if ((flags & CONTENT_CHECKSUM_FLAG) != 0) {
@@ -65,22 +65,42 @@ final class Lz4FrameCodec extends Lz4CompressionCodec {
     }
   }
 
-  private static void decompressBlock(byte[] block, ArrowBuf target) throws IOException {
-    byte[] window = new byte[(int) Math.min(target.writerIndex(), WINDOW_BYTE_COUNT)];
-    target.getBytes(target.writerIndex() - window.length, window);
-    try (var input = new BlockLZ4CompressorInputStream(new FastByteArrayInputStream(block))) {
-      input.prefill(window);
-      byte[] bytes = new byte[WINDOW_BYTE_COUNT];
-      for (int length; (length = input.readNBytes(bytes, 0, bytes.length)) > 0; ) {
-        target.writeBytes(bytes, 0, length);
-      }
+  private static void decompressBlock(byte[] block, int maxByteCount, ArrowBuf target) {
+    int windowByteCount = (int) Math.min(target.writerIndex(), WINDOW_BYTE_COUNT);
+    ByteBuffer window = target.nioBuffer(target.writerIndex() - windowByteCount, windowByteCount);
+    ByteBuffer input = prependLiterals(window, ByteBuffer.wrap(block));
+    byte[] output =
+        new byte[windowByteCount + (int) Math.min(maxByteCount, target.writableBytes())];
+    int byteCount =
+        LZ4Factory.safeInstance()
+            .safeDecompressor()
+            .decompress(input.array(), 0, input.position(), output, 0);
+    target.writeBytes(output, windowByteCount, byteCount - windowByteCount);
+  }
+
+  /**
+   * Makes a block independent by adding the bytes that it can refer to, {@code literals}, to its
+   * first sequence. Their count is the token's high 4 bits, continued in bytes after a maximum
+   * value.
+   */
+  private static ByteBuffer prependLiterals(ByteBuffer literals, ByteBuffer block) {
+    int token = Byte.toUnsignedInt(block.get());
+    int count = literals.remaining() + (token >>> 4);
+    for (boolean isContinued = token >>> 4 == 0xF; isContinued; ) {
+      int addend = Byte.toUnsignedInt(block.get());
+      count += addend;
+      isContinued = addend == 0xFF;
     }
+    ByteBuffer result = ByteBuffer.allocate(2 * (literals.remaining() + block.capacity()));
+    result.put((byte) (Math.min(count, 0xF) << 4 | (token & 0xF)));
+    for (int remainder = count - 0xF; remainder >= 0; remainder -= 0xFF) {
+      result.put((byte) Math.min(remainder, 0xFF));
+    }
+    return result.put(literals).put(block);
   }
 
   private static void verifyChecksum(ByteBuffer bytes, int expected) throws IOException {
-    var checksum = new XXHash32();
-    checksum.update(bytes);
-    if ((int) checksum.getValue() != expected) {
+    if (XXHashFactory.safeInstance().hash32().hash(bytes, 0) != expected) {
       throw new IOException("an LZ4 frame has a wrong checksum");
     }
   }
