@@ -53,8 +53,11 @@ final class ClientConnection {
         Frame.encode(callId, request.getClass().getSimpleName(), request, codecs.request());
     var reply = new CompletableFuture<R>();
     calls.put(callId, new Call<>(codecs.reply(), reply));
-    reply.whenComplete((_, _) -> calls.remove(callId));
-    connection.sendFrame(frame, reply::isDone);
+    Runnable withdrawal = connection.sendFrame(frame);
+    reply.whenComplete((_, _) -> {
+      calls.remove(callId);
+      withdrawal.run();
+    });
     if (isClosed()) {
       failCalls();
     }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 
@@ -42,11 +41,9 @@ final class Connection {
     return open(false);
   }
 
-  /** Never blocks. {@code frame} is dropped if it has to wait, and is then obsolete. */
-  void sendFrame(Frame frame, BooleanSupplier isObsolete) {
-    if (!closeReason.isDone()) {
-      writer.sendFrame(frame, isObsolete);
-    }
+  /** Never blocks. Returns an action that withdraws {@code frame} if it is still queued. */
+  Runnable sendFrame(Frame frame) {
+    return closeReason.isDone() ? FrameWriter.NOT_QUEUED : writer.sendFrame(frame);
   }
 
   Frame readFrame(DataInputStream input, Frame.Admission admission) throws IOException {

@@ -6,8 +6,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,16 +20,17 @@ import org.jspecify.annotations.Nullable;
  * buffer. Thread-safe.
  */
 final class FrameWriter {
+  static final Runnable NOT_QUEUED = () -> {};
   private static final int MAX_QUEUED_FRAME_COUNT = 200_000;
   private static final int MAX_DIRECT_BYTE_COUNT = 64 << 10;
 
   /** A frame that follows a write by less than this is part of a burst. */
   private static final long BURST_GAP_NANOS = 30_000;
 
-  private record QueuedFrame(Frame frame, BooleanSupplier isObsolete) {}
-
   private final Consumer<String> closer;
-  private final BlockingQueue<QueuedFrame> queue = new LinkedTransferQueue<>();
+
+  /** An element is cleared when its frame is taken or withdrawn. */
+  private final BlockingQueue<AtomicReference<@Nullable Frame>> queue = new LinkedTransferQueue<>();
 
   /** The queued frames, and the one that the writer thread has taken. */
   private final AtomicInteger unwrittenFrameCount = new AtomicInteger();
@@ -51,19 +52,16 @@ final class FrameWriter {
     this.closer = closer;
   }
 
-  /** Writes or queues {@code frame}. A queued frame is dropped if it is obsolete at its turn. */
-  void sendFrame(Frame frame, BooleanSupplier isObsolete) {
+  /**
+   * Writes or queues {@code frame}. Returns an action that withdraws it if it is still queued, so
+   * that a peer that does not read holds no payload of an abandoned call.
+   */
+  Runnable sendFrame(Frame frame) {
     try {
-      if (tryWriteDirectly(frame)) {
-        return;
-      }
-      if (unwrittenFrameCount.incrementAndGet() <= MAX_QUEUED_FRAME_COUNT) {
-        queue.add(new QueuedFrame(frame, isObsolete));
-      } else {
-        closer.accept("more than %d frames are queued".formatted(MAX_QUEUED_FRAME_COUNT));
-      }
+      return tryWriteDirectly(frame) ? NOT_QUEUED : enqueueFrame(frame);
     } catch (IOException e) {
       closer.accept(e.toString());
+      return NOT_QUEUED;
     }
   }
 
@@ -79,7 +77,7 @@ final class FrameWriter {
     output = stream;
     try {
       while (true) {
-        writeQueuedFrame(queue.take(), stream);
+        writeQueuedFrame(queue.take().getAndSet(null), stream);
       }
     } catch (IOException | InterruptedException e) {
       closer.accept(e.toString());
@@ -111,11 +109,21 @@ final class FrameWriter {
     }
   }
 
-  private void writeQueuedFrame(QueuedFrame queued, DataOutputStream stream) throws IOException {
+  private Runnable enqueueFrame(Frame frame) {
+    if (unwrittenFrameCount.incrementAndGet() > MAX_QUEUED_FRAME_COUNT) {
+      closer.accept("more than %d frames are queued".formatted(MAX_QUEUED_FRAME_COUNT));
+      return NOT_QUEUED;
+    }
+    var element = new AtomicReference<@Nullable Frame>(frame);
+    queue.add(element);
+    return () -> element.set(null);
+  }
+
+  private void writeQueuedFrame(@Nullable Frame frame, DataOutputStream stream) throws IOException {
     outputLock.lock();
     try {
-      if (!queued.isObsolete().getAsBoolean()) {
-        writeFrame(queued.frame(), stream);
+      if (frame != null) {
+        writeFrame(frame, stream);
       }
       if (unwrittenFrameCount.decrementAndGet() == 0) {
         flushOutput(stream);

@@ -39,7 +39,7 @@ final class ServerConnection {
 
   private void serveRequest(Frame request, Caller caller) throws IOException {
     CompletableFuture<Frame> reply = router.routeRequest(request, caller);
-    reply.thenAccept(frame -> connection.sendFrame(frame, () -> false));
+    reply.thenAccept(connection::sendFrame);
     int byteCount = reservedByteCount;
     if (byteCount > 0) {
       reservedByteCount = 0;

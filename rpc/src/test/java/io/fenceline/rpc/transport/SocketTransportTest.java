@@ -11,6 +11,7 @@ import io.fenceline.core.NodeId;
 import io.fenceline.rpc.cluster.CertificateGenerator;
 import io.fenceline.rpc.cluster.TlsFiles;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -34,6 +35,13 @@ class SocketTransportTest {
       new NodeCredentials(new NodeId("node"), SECRET, 1, null);
 
   record Echo(List<Payload> payloads) implements Request<List<Payload>> {}
+
+  record BulkEcho(Payload payload) implements Request<List<Payload>> {
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
 
   record Append(int value) implements Request<Integer> {}
 
@@ -94,13 +102,7 @@ class SocketTransportTest {
   @Test
   void neverBlocksSenderWhileServerDoesNotRead() throws IOException {
     NodeCredentials credentials = createTlsCredentials();
-    Address address = startServer(credentials, 0);
-    var resumeSignal = new CompletableFuture<List<Payload>>();
-    resources.add(() -> resumeSignal.complete(List.of()));
-    server
-        .getRouter()
-        .registerAsync(
-            Echo.class, (_, _) -> CompletableFuture.completedFuture(resumeSignal.join()));
+    Address address = startServerThatBlocksAtEcho(credentials);
     Transport transport = connect(credentials, address);
     var request = new Echo(List.of(Payload.of(new byte[16 << 10])));
 
@@ -111,6 +113,22 @@ class SocketTransportTest {
     }
 
     assertFails(() -> transport.call(address, request), ErrorCode.TIMEOUT, "No reply to Echo");
+  }
+
+  @Test
+  void releasesPayloadOfCancelledCallWhileServerDoesNotRead() {
+    Address address = startServerThatBlocksAtEcho(PLAIN);
+    Transport transport = connect(PLAIN, address);
+    var request = new BulkEcho(Payload.of(new byte[1 << 20]));
+    IntStream.range(0, 100).forEach(_ -> transport.send(address, request));
+
+    WeakReference<byte[]> content = sendAndCancelCall(transport, address);
+
+    await()
+        .until(() -> {
+          System.gc();
+          return content.refersTo(null);
+        });
   }
 
   @Test
@@ -249,6 +267,25 @@ class SocketTransportTest {
     server = RpcServer.start(new Address("localhost", port), credentials);
     resources.add(server);
     return new Address("localhost", server.getPort());
+  }
+
+  private Address startServerThatBlocksAtEcho(NodeCredentials credentials) {
+    Address address = startServer(credentials, 0);
+    var resumeSignal = new CompletableFuture<List<Payload>>();
+    resources.add(() -> resumeSignal.complete(List.of()));
+    for (Class<?> requestType : List.of(Echo.class, BulkEcho.class)) {
+      server
+          .getRouter()
+          .registerFamily(
+              requestType, (_, _) -> CompletableFuture.completedFuture(resumeSignal.join()));
+    }
+    return address;
+  }
+
+  private static WeakReference<byte[]> sendAndCancelCall(Transport transport, Address address) {
+    byte[] content = new byte[1 << 20];
+    transport.send(address, new BulkEcho(Payload.of(content))).cancel(false);
+    return new WeakReference<>(content);
   }
 
   private Transport connect(NodeCredentials credentials, Address address) {
