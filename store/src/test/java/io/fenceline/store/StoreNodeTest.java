@@ -18,6 +18,8 @@ import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
 import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.transport.ClusterSecret;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.store.disk.PackDamage;
@@ -148,6 +150,27 @@ class StoreNodeTest {
     fixture.startStore("c", "c");
 
     waitUntil(() -> assertThat(fixture.callStore("c", new FindBlobs(blobIds))).containsOnly(true));
+  }
+
+  @Test
+  void replacesAStoreWhoseDiskStaysStalled(@TempDir Path directory) {
+    try (NodeContext stalledStore = fixture.openContext("d", NodeRole.STORE, "d", directory)) {
+      stalledStore.getMetrics().registerGauge(Replicator.STALL_METRIC, () -> 60_000);
+      fixture.registerStore(stalledStore);
+      List<BlobId> blobIds =
+          IntStream.range(0, 10)
+              .mapToObj(part -> createId(StoreFixture.CURRENT_TOKEN, part))
+              .toList();
+      for (BlobId blobId : blobIds) {
+        fixture.callStore("a", new CopyBlob(blobId, Payload.of(CONTENT)));
+        fixture.verdicts.put(blobId, Verdict.COMMITTED);
+      }
+
+      waitUntil(() ->
+          assertThat(blobIds)
+              .extracting(fixture::listHolders)
+              .containsOnly(List.of("a", "b", "c")));
+    }
   }
 
   @Test
