@@ -28,8 +28,12 @@ that could be closed.
 | Load a revised key's values before the unpredictable branches, so that the cache misses overlap | d20d795 | `ts_mean(ts_median(x, n), 20)`, n = 20; 100 | 143; 292 | 101; 191 |
 | No second comparison of a row that was just replaced | d20d795 | `ts_median`, 5; 20; 60 bars | 26; 40; 71 | 19; 34; 62 |
 | Four rows in a pass when `ts_rank` skips nulls | 51ba435 | 250 bars, `min_count = 2` | 314 | 132 |
+| Hash each column right after copying it, instead of a whole window of 8 MB | | encoding the factor library, three pairs of JVMs | 11.4; 13.1; 14.0 | 10.3; 9.7; 10.3 |
 
 The rows of d20d795 were measured together, so the first three include the fourth's 6 to 9 ns for each computed bar.
+
+A profile put 80% of the encoder in SHA-256, so I first left it alone. Timing the hash of a cached array beside it
+(7.5 ns) showed that part of that time was cache misses. Chunks of 32 to 512 values were no faster than columns.
 
 ## What failed
 
@@ -50,10 +54,10 @@ The rows of d20d795 were measured together, so the first three include the fourt
 - `panel_forecast`: the benchmark revises nearly all of the last 60 bars in every window. The released bits add
   a bar's members in four interleaved chains, so a changed member changes every later partial sum, and each
   revised bar is summed again. Its loops add up to about 35 µs a bar with the rows in the cache, or 260 ns a value,
-  against about 500 measured. Sums over a tree of key ranges would remove the factor, but need a new kernel version.
+  against 480 to 790 measured. Sums over a tree of key ranges would remove the factor, but need a new kernel version.
 - `ts_rank` over 250 bars reads 2,000 bytes for each value: 100 ns at the 20 GB/s that one core got at best. Sorted
   blocks of bars would read about 18 cache lines instead of 31, which did not seem worth another cache with revisions.
-- The factor library's profile is flat. SHA-256 is about 20% (5.5 ns a value alone), the rest of encoding 5%,
+- The factor library's profile is flat. Encoding is about 25% (SHA-256 alone takes 5.5 to 7.8 ns a value),
   revisions about 18%, and no loop has more than 6%. The other cores' load decides whether it meets its target.
 
 ## Checking

@@ -4,7 +4,6 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.DoubleBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
@@ -43,12 +42,8 @@ public record WindowResult(
     return Math.multiplyExact(columns.length * Double.BYTES, getRowCount());
   }
 
-  /** Writes the values at the position of a little-endian buffer, and returns the content hash. */
+  /** Writes the values at the position of {@code buffer}, and returns the content hash. */
   ContentHash encodeValues(ByteBuffer buffer, ContentHash columnNamesHash) {
-    DoubleBuffer values = buffer.asDoubleBuffer();
-    for (double[] column : columns) {
-      values.put(column, 0, getRowCount());
-    }
     MessageDigest digest = ContentHash.createDigest();
     digest.update(
         ByteBuffer.allocate(2 * Long.BYTES)
@@ -58,7 +53,16 @@ public record WindowResult(
             .array());
     digest.update(columnNamesHash.toBytes());
     digest.update(keys.getHash().toBytes());
-    digest.update(buffer.slice(buffer.position(), getValueByteCount()));
+    int columnByteCount = getRowCount() * Double.BYTES;
+    for (int column = 0; column < columns.length; column++) {
+      // Each column is hashed while its copy is still in the cache.
+      ByteBuffer bytes =
+          buffer
+              .slice(buffer.position() + column * columnByteCount, columnByteCount)
+              .order(ByteOrder.LITTLE_ENDIAN);
+      bytes.asDoubleBuffer().put(columns[column], 0, getRowCount());
+      digest.update(bytes);
+    }
     return ContentHash.fromDigest(digest);
   }
 
