@@ -72,4 +72,4 @@ The cluster uses 86 to 92 CPU seconds, and 8 cores have 80 in 10 s:
 
 Of these, 13 are fixed by the formats: Snappy once, and SHA-256 of the file once and of the segments four times. The disk is a second bound. No segment can be written before the last row is read (5.4 s), and then 5.5 GB go to one disk at 1.0 to 1.4 GB/s, with the disk 80 to 98% busy. Starting and ending take 1.4 s.
 
-Not tried: writing the segments of time-ordered files while later rows are read, compiled code from an ahead-of-time cache, splitting one CSV file between threads, and overlapping the upload of a bundle or from Python.
+Not tried: writing the segments of time-ordered files while later rows are read, compiled code from an ahead-of-time cache, and overlapping the upload of a bundle or from Python. [Import formats](import-formats.md) continues with CSV and Feather.

@@ -1,6 +1,7 @@
 package io.fenceline.ingest.history;
 
 import io.fenceline.core.record.ColumnType;
+import io.fenceline.ingest.mapping.AmbiguousPoints;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.ColumnNotes;
 import io.fenceline.ingest.mapping.KnownTimeRule;
@@ -8,6 +9,7 @@ import io.fenceline.ingest.mapping.SchemaResolver;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,24 +39,31 @@ record FileSample(
       if (chunk == null) {
         return new FileSample(file, mapping, rule, Map.of(), List.of(), OptionalInt.of(0));
       }
+      List<String> notes = new ArrayList<>(ColumnNotes.listNotes(mapping, chunk, rules.options()));
       if (table.suggestsDecimalComma()) {
-        resolver.refuseAmbiguousPoints(mapping, chunk);
+        notes.addAll(AmbiguousPoints.checkColumns(mapping, chunk, resolver, rules.options()));
       }
-      Map<Integer, ColumnType> types = new HashMap<>();
-      for (int index : mapping.valueIndexes()) {
-        ColumnType type = resolver.inferType(chunk, index);
-        if (type != null) {
-          types.put(index, type);
-        }
-      }
+
       boolean isWholeFile = table.readChunk(mapping.listSelectedIndexes()) == null;
       return new FileSample(
           file,
           mapping,
           rule,
-          types,
-          ColumnNotes.listNotes(mapping, chunk, rules.options()),
+          inferTypes(mapping, chunk, resolver),
+          notes,
           isWholeFile ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty());
     }
+  }
+
+  private static Map<Integer, ColumnType> inferTypes(
+      ColumnMapping mapping, SourceChunk chunk, SchemaResolver resolver) {
+    Map<Integer, ColumnType> types = new HashMap<>();
+    for (int index : mapping.valueIndexes()) {
+      ColumnType type = resolver.inferType(chunk, index);
+      if (type != null) {
+        types.put(index, type);
+      }
+    }
+    return types;
   }
 }

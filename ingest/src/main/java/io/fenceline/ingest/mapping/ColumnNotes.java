@@ -4,6 +4,7 @@ import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -29,6 +30,11 @@ public final class ColumnNotes {
   }
 
   private static Optional<String> findKeyNote(ColumnCells cells) {
+    if (cells.column() instanceof SourceColumn.Decimals) {
+      return Optional.of(
+          "Column '%s' holds decimals, which become keys such as 700; releases up to 0.2.0 stored 700.0"
+              .formatted(cells.name()));
+    }
     return cells.column() instanceof SourceColumn.Typed typed
             && typed.column().type() == ColumnType.FLOAT64
         ? Optional.of(
@@ -44,6 +50,13 @@ public final class ColumnNotes {
               "Column '%s' declares no time zone and was read as UTC".formatted(cells.name()))
           : Optional.empty();
     }
+    if (isUtcText(cells.column())
+        && options
+            .findZone()
+            .filter(zone -> !zone.normalized().equals(ZoneOffset.UTC))
+            .isPresent()) {
+      return Optional.of("Column '%s' was read as UTC, not in --timezone".formatted(cells.name()));
+    }
     if (options.timeUnit() == null) {
       return Optional.empty();
     }
@@ -52,5 +65,10 @@ public final class ColumnNotes {
             "Column '%s' has times near 1970-01-01; check --time-unit %s"
                 .formatted(cells.name(), options.timeUnit()))
         : Optional.empty();
+  }
+
+  /** Parquet's INT96 times become such text, although some writers store local times in them. */
+  private static boolean isUtcText(SourceColumn column) {
+    return column instanceof SourceColumn.Typed && String.valueOf(column.getText(0)).endsWith("Z");
   }
 }

@@ -77,20 +77,12 @@ public final class SchemaResolver {
   }
 
   /**
-   * Refuses a new column whose points could separate thousands, unless an option describes its
-   * numbers. Thread-safe while no file is added.
+   * Tells whether the dataset or {@code --type} decides a type. Thread-safe while no file is added.
    */
-  public void refuseAmbiguousPoints(ColumnMapping mapping, SourceChunk chunk) {
-    if (options.decimalComma() || options.thousandsSeparator() != null) {
-      return;
-    }
-    List<String> typedNames =
-        Stream.concat(fixedTypes.keySet().stream(), options.types().keySet().stream()).toList();
-    for (int index : mapping.valueIndexes()) {
-      if (ColumnNames.findMatches(typedNames, mapping.names().get(index)).isEmpty()) {
-        TypeInference.refuseAmbiguousPoints(ColumnCells.decode(mapping, chunk, index), spelling);
-      }
-    }
+  public boolean hasFixedType(String sourceName) {
+    return Stream.of(fixedTypes, options.types())
+        .anyMatch(
+            types -> !ColumnNames.findMatches(List.copyOf(types.keySet()), sourceName).isEmpty());
   }
 
   /** As {@link #inferTypes}, with the result of {@link #inferType} for each column index. */

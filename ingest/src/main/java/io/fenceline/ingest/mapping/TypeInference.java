@@ -1,6 +1,5 @@
 package io.fenceline.ingest.mapping;
 
-import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.table.SourceColumn;
 import java.math.BigInteger;
@@ -23,8 +22,7 @@ final class TypeInference {
           "[(+\\-\\u2212]?\\p{Sc}?\\h?-?[.,]?\\d[\\d.,'\\h]*+([eE][+-]?\\d+)?[%\\p{Sc})-]?"
               + "|[+-]?(?i:inf(inity)?)");
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d{1,19}");
-  private static final Pattern POINT_GROUPED_INTEGER =
-      Pattern.compile("0|[+-]?[1-9]\\d{0,2}(\\.\\d{3})?");
+
   private static final int MAX_SAMPLE_COUNT = 10_000;
 
   private TypeInference() {}
@@ -37,26 +35,6 @@ final class TypeInference {
       case SourceColumn.Timestamps _ -> ColumnType.STRING;
       case SourceColumn.Text text -> inferTextType(text, rowCount, spelling);
     };
-  }
-
-  /** Refuses numbers such as 165 and 2.055, in which every point could separate thousands. */
-  static void refuseAmbiguousPoints(ColumnCells cells, TextValues spelling) {
-    int firstPointRow = -1;
-    for (int row = 0; row < cells.chunk().rowCount(); row++) {
-      String text = cells.column().getText(row);
-      if (text != null && !spelling.isNull(text, false, ColumnType.FLOAT64)) {
-        if (!POINT_GROUPED_INTEGER.matcher(text).matches()) {
-          return;
-        }
-        firstPointRow = firstPointRow < 0 && text.contains(".") ? row : firstPointRow;
-      }
-    }
-    if (firstPointRow >= 0) {
-      throw cells.createError(
-          ErrorCode.INVALID_INPUT,
-          firstPointRow,
-          "is ambiguous. If the point separates thousands, pass --decimal-comma --thousands-separator '.'; if it is a decimal point, pass --thousands-separator ','");
-    }
   }
 
   private static @Nullable ColumnType inferTextType(

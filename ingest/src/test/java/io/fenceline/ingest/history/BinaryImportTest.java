@@ -125,6 +125,16 @@ class BinaryImportTest {
   }
 
   @Test
+  void notesThatInt96TimesIgnoreTheTimeZone() {
+    var fixture = new ImportFixture("'timezone': 'Asia/Tokyo'");
+
+    assertThat(fixture.importFile(FIXTURES.resolve("pages-plain.parquet")).getFirst())
+        .startsWith("S0|1970-01-01T00:00:00Z|");
+    assertThat(fixture.getNotes())
+        .contains("Column 'event_time' was read as UTC, not in --timezone");
+  }
+
+  @Test
   void refusesAFloatRecordIdThatMayHaveLostDigits() {
     var fixture = new ImportFixture("'time_unit': 's', 'record_id': 'float_id'");
 

@@ -207,6 +207,15 @@ class TextImportTest {
   }
 
   @Test
+  void notesThreeDecimalsInEveryRowOfASemicolonFile() {
+    var fixture = new ImportFixture("");
+
+    assertThat(fixture.importText(formatColumn("142.315").replace(',', ';')).getFirst())
+        .endsWith("|142.315");
+    assertThat(fixture.getNotes()).singleElement().asString().contains("read as decimal points");
+  }
+
+  @Test
   void notesATimeColumnWithACoarserUnitThanDeclared() {
     var fixture = new ImportFixture("'time_unit': 'us'");
 
