@@ -33,6 +33,9 @@ public final class ImportClient {
     if (!request.bundle()) {
       throw new IllegalArgumentException("request.bundle must be true");
     }
+    if (files.isEmpty()) {
+      throw new FencelineException(ErrorCode.INVALID_ARGUMENT, "files is empty");
+    }
     files.forEach(ImportClient::requireReadableFile);
     long byteCount = files.size() == 1 ? files.getFirst().toFile().length() : 0;
     if (byteCount >= MIN_TAIL_FIRST_BYTE_COUNT) {
