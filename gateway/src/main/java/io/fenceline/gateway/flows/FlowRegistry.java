@@ -143,7 +143,7 @@ public final class FlowRegistry {
                 .call(new CatalogQuery.ListEntries(VERSIONS, keyPrefix, getKey(versions.size())));
         page.forEach(
             entry -> appendVersion(VersionedRecords.decode(entry.value(), StoredVersion.class)));
-      } while (page.size() == CatalogQuery.ListEntries.PAGE_SIZE);
+      } while (CatalogQuery.ListEntries.isFullPage(page));
       return List.copyOf(versions);
     }
 
