@@ -34,6 +34,17 @@ class DatasetCommandsIT {
   }
 
   @Test
+  void refusesAModelInADatasetWithoutValueColumns() {
+    Path file =
+        cluster.writeFile(
+            "events.csv",
+            "symbol,event_time,known_time\nA,2024-01-02T00:00:00Z,2024-01-02T00:00:00Z\n");
+    cluster.runCli("import", "events", file).requireOutput();
+
+    assertFailure(cluster.runCli("model", "add", "events", file, "--live"), 2, "is not a model");
+  }
+
+  @Test
   void readsRecordsAsTheyWereKnown() {
     assertThat(readPrices("read", "ticks", "--as-of", "2024-01-02T00:02:29Z"))
         .containsExactly("10.0", "11.0", "20.0");
