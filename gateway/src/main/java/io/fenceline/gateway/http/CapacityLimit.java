@@ -33,6 +33,12 @@ public final class CapacityLimit {
     }
   }
 
+  /** As {@link #acquireCapacity}, but leaves {@code headroom} free for other operations. */
+  public void acquireWithHeadroom(int weight, int headroom) {
+    acquireCapacity(weight + headroom);
+    releaseCapacity(headroom);
+  }
+
   /** Acquires capacity for optional work, only if half of it stays free. */
   public boolean tryAcquireSpareCapacity(int weight) {
     return permits.availablePermits() - weight >= capacity / 2 && permits.tryAcquire(weight);

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the windows of publications in order, fetching blobs ahead of the consumer.
  *
  * <p>Invariant: the blobs that all readers hold fit one memory budget. Prefetching uses only the
- * first half of it, so stalled readers leave room for the others. Beyond the budget, a reader holds
+ * first half of it, and larger fetches leave the last {@link #RESERVED_BYTES} to those of a live
+ * window's size, so stalled downloads do not stop subscribers. Beyond the budget, a reader holds
  * one roll-up if it replaced blobs that the reader had listed. Thread-safe.
  */
 final class WindowReader {
@@ -42,6 +43,7 @@ final class WindowReader {
   private static final int MAX_FETCH_BLOB_COUNT = 64;
   private static final int MAX_PREFETCH_BYTES = 64 << 20;
   private static final int MAX_SHARED_BLOB_BYTES = 1 << 20;
+  private static final int RESERVED_BYTES = 32 << 20;
 
   private final Storage storage;
   private final CapacityLimit memory;
@@ -98,7 +100,9 @@ final class WindowReader {
         new CapacityLimit(
             "result downloads",
             Math.clamp(
-                Runtime.getRuntime().maxMemory() / 3, BlobRef.MAX_BYTE_COUNT, Integer.MAX_VALUE));
+                Runtime.getRuntime().maxMemory() / 3,
+                BlobRef.MAX_BYTE_COUNT + RESERVED_BYTES,
+                Integer.MAX_VALUE));
   }
 
   /** Lists the publications of the source's windows that end in (from, to]. */
@@ -165,7 +169,7 @@ final class WindowReader {
         }
         consumeFirstFetch();
       }
-      memory.acquireCapacity(byteCount);
+      memory.acquireWithHeadroom(byteCount, byteCount > MAX_SHARED_BLOB_BYTES ? RESERVED_BYTES : 0);
     }
 
     private void consumeFirstFetch() throws IOException {
