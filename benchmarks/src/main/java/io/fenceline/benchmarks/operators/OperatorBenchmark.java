@@ -63,8 +63,8 @@ public final class OperatorBenchmark {
 
   private static void printCase(String name) {
     Plan plan = OperatorCases.compileCase(name, 1);
-    // The first measurement also warms up the JIT for the others.
-    double encodedNanos = measureMedian(plan, 0.02, true);
+    // The JIT compiles the kernels during the first measurement, so it is discarded.
+    measureMedian(plan, 0.02, true);
     System.out.printf(
         Locale.ROOT,
         "| `%s` | %.1f | %.1f | %.1f | %.1f | %d | %.1f | %.1f |%n",
@@ -72,7 +72,7 @@ public final class OperatorBenchmark {
         measureMedian(plan, 0, false),
         measureMedian(plan, 0.02, false),
         measureMedian(plan, 0.2, false),
-        encodedNanos,
+        measureMedian(plan, 0.02, true),
         plan.estimateWindowCost(KEY_COUNT) / KEY_COUNT / plan.getOutputs().size(),
         measureMemoryBytes(plan) / 1e6,
         plan.estimateMemoryBytes(KEY_COUNT) / 1e6);
