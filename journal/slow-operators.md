@@ -28,7 +28,7 @@ that could be closed.
 | Load a revised key's values before the unpredictable branches, so that the cache misses overlap | d20d795 | `ts_mean(ts_median(x, n), 20)`, n = 20; 100 | 143; 292 | 101; 191 |
 | No second comparison of a row that was just replaced | d20d795 | `ts_median`, 5; 20; 60 bars | 26; 40; 71 | 19; 34; 62 |
 | Four rows in a pass when `ts_rank` skips nulls | 51ba435 | 250 bars, `min_count = 2` | 314 | 132 |
-| Hash each column right after copying it, instead of a whole window of 8 MB | | encoding the factor library, three pairs of JVMs | 11.4; 13.1; 14.0 | 10.3; 9.7; 10.3 |
+| Hash each column right after copying it, instead of a whole window of 8 MB | 6e53931 | encoding the factor library, three pairs of JVMs | 11.4; 13.1; 14.0 | 10.3; 9.7; 10.3 |
 
 The rows of d20d795 were measured together, so the first three include the fourth's 6 to 9 ns for each computed bar.
 
