@@ -1,17 +1,23 @@
 package io.fenceline.testing.bars;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.DataGenerator;
 import io.fenceline.testing.generator.Precision;
 import io.fenceline.testing.generator.TestSegments;
+import io.fenceline.testing.reference.RecordVersion;
 import io.fenceline.testing.reference.TestCatalog;
+import io.fenceline.testing.reference.TestDataset;
 import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Seeded data, and flows whose output number i is one random aggregate at age i. */
 final class AggregateScenario {
@@ -33,7 +39,34 @@ final class AggregateScenario {
   }
 
   TestSegments partitionRandomly() {
-    return TestSegments.partitionRandomly(catalog, random);
+    return random.nextInt(40) == 0
+        ? partitionIntoFeedBatches()
+        : TestSegments.partitionRandomly(catalog, random);
+  }
+
+  /** Returns one feed batch for each known time, stamped as the catalog does. */
+  private TestSegments partitionIntoFeedBatches() {
+    var segments = new TestSegments();
+    for (TestDataset dataset : catalog.datasets()) {
+      long rowCount = 0;
+      for (List<RecordVersion> versions :
+          dataset.versions().stream()
+              .collect(
+                  Collectors.groupingBy(
+                      RecordVersion::knownTime, TreeMap::new, Collectors.toList()))
+              .values()) {
+        EncodedSegment batch =
+            SegmentWriter.writeFeedBatch(dataset.withVersions(versions).toBatch());
+        var stamped =
+            batch
+                .statistics()
+                .shiftOrdinals(rowCount)
+                .withKnownTime(versions.getFirst().knownTime());
+        segments.addSegment(dataset.name(), new EncodedSegment(batch.bytes(), stamped));
+        rowCount += versions.size();
+      }
+    }
+    return segments;
   }
 
   /** Computes blocks from a new partitioning of the data. */

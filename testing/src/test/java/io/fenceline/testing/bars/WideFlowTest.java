@@ -3,7 +3,9 @@ package io.fenceline.testing.bars;
 import static io.fenceline.core.Times.SECOND;
 import static io.fenceline.testing.bars.FolderFixture.SCHEMA;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.Evaluator;
@@ -56,6 +58,20 @@ class WideFlowTest {
   }
 
   @Test
+  void refusesAnAggregateWhoseJoinsExceedHalfTheHeap() {
+    String arguments =
+        IntStream.rangeClosed(1, 400)
+            .mapToObj("previous(trades.size, %ds)"::formatted)
+            .collect(Collectors.joining(", "));
+    Plan plan = FolderFixture.compileOutput("sum(coalesce(%s))".formatted(arguments));
+    var segments = new TestSegments();
+    segments.addSegment("trades", SegmentWriter.write(createBusyKey().build()));
+
+    assertThatThrownBy(() -> BlockBarSource.compute(plan, segments.getManifests(), segments, 1, 1))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
   void boundsTheBlocksOfManyAggregatesBesideOneLongLookback() {
     int keyCount = 1000;
     var rows = new RecordBatchBuilder(SCHEMA);
@@ -84,15 +100,20 @@ class WideFlowTest {
         .allSatisfy(row -> assertThat(row).isEqualTo(expected));
   }
 
-  /** Bar 1 has sizes with a mean of 2 and no prices. At step 2, one size grows by 100. */
-  private static void assertBusyKeyResult(Plan plan, double... expected) {
-    var fixture = new FolderFixture(Arena.ofAuto());
-    LiveBarSource live = fixture.folder.subscribe(plan, 2, Map.of());
+  /** Returns rows of bar 1 that have no price, and sizes with a mean of 2. */
+  private static RecordBatchBuilder createBusyKey() {
     var rows = new RecordBatchBuilder(SCHEMA);
     for (int row = 1; row <= BUSY_ROW_COUNT; row++) {
       rows.addRow("A", row, 0, SECOND, false).setLong(0, row % 5);
     }
-    fixture.appendRows(rows, 1);
+    return rows;
+  }
+
+  /** Checks window 2 of the busy key in batch and live, after one size has grown by 100. */
+  private static void assertBusyKeyResult(Plan plan, double... expected) {
+    var fixture = new FolderFixture(Arena.ofAuto());
+    LiveBarSource live = fixture.folder.subscribe(plan, 2, Map.of());
+    fixture.appendRows(createBusyKey(), 1);
     fixture.appendRows(FolderFixture.createTrade(50_000, 2, 100), 2);
     live.acceptSteps();
     TestSegments segments = fixture.segments;

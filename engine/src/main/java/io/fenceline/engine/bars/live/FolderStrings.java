@@ -6,14 +6,17 @@ import io.fenceline.core.record.StringDictionary;
 
 /** Assigns a folder's codes to the values of string columns, and never frees one. Thread-safe. */
 final class FolderStrings {
-  private static final long MAX_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 4;
-
   /** The headers of a string, and its entries in the dictionary and in {@link #snapshot}. */
   private static final int OVERHEAD_BYTES_PER_STRING = 72;
 
   private final StringDictionary strings = new StringDictionary();
+  private final long maxByteCount;
   private String[] snapshot = {};
   private long byteCount;
+
+  FolderStrings(long maxByteCount) {
+    this.maxByteCount = maxByteCount;
+  }
 
   synchronized int internString(String string) {
     int code = strings.findCode(string);
@@ -21,12 +24,12 @@ final class FolderStrings {
       return code;
     }
     byteCount += OVERHEAD_BYTES_PER_STRING + string.length();
-    if (byteCount > MAX_BYTE_COUNT) {
+    if (byteCount > maxByteCount) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
           ("The %d distinct values of the string columns exceed the worker's limit of %d MiB. A live"
                   + " or replay run keeps all of them: read no column of unique strings")
-              .formatted(strings.size(), MAX_BYTE_COUNT >> 20));
+              .formatted(strings.size(), maxByteCount >> 20));
     }
     return strings.intern(string);
   }

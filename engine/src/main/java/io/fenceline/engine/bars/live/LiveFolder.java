@@ -28,12 +28,14 @@ import java.util.function.Supplier;
  * <p>One thread appends and advances. Other threads may subscribe and unsubscribe meanwhile.
  */
 public final class LiveFolder {
+  private static final long MAX_STRING_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 4;
+
   private record QueuedSegment(String datasetName, long minKnownTime, Supplier<Segment> loader) {}
 
   private final SegmentLoader loader;
   private final SegmentAllocator allocator;
   private final FolderKeys keys = new FolderKeys();
-  private final FolderStrings strings = new FolderStrings();
+  private final FolderStrings strings = new FolderStrings(MAX_STRING_BYTE_COUNT);
   private final FolderLock lock = new FolderLock();
   private final Map<String, LiveDataset> datasets = new ConcurrentHashMap<>();
   private final ScanRoutes scans;
