@@ -28,6 +28,9 @@ final class PlanEstimates {
   private static final int PANEL_COMPONENT_BYTES = 40;
   private static final int PANEL_COMPONENT_NANOS = 40;
 
+  /** A task holds two blocks of each aggregate. The smallest has one bar, and a table of keys. */
+  private static final int BLOCK_ROW_COUNT = 3;
+
   private PlanEstimates() {}
 
   static long estimateMemoryBytes(Plan plan, long keyCount) {
@@ -46,7 +49,8 @@ final class PlanEstimates {
               * PANEL_COMPONENT_BYTES;
       scratchByteCount = Math.max(scratchByteCount, demand.scratchRowCount() * rowBytes);
     }
-    return byteCount + scratchByteCount;
+    long blockByteCount = getRowBytes(keyCount) * BLOCK_ROW_COUNT * plan.getAggregates().size();
+    return byteCount + scratchByteCount + blockByteCount;
   }
 
   static long estimateWindowCost(Plan plan, long keyCount) {
