@@ -92,3 +92,32 @@ Three runs of `--phases burst --warm-up 35 --replays 0` at c1a9883, with nothing
 9.1 s to recover, and appends took up to 2.8 s. Four of five runs on older commits had needed none. Just
 afterwards a small commit took 11 ms on that machine against 3 ms on another, so its disk or host may have been
 slow. A regression or the short warm-up is not ruled out. Next: alternate 5046d24 and c1a9883 on one machine.
+
+## Joining beside the folder's thread
+
+A join ran on the folder's thread. Three parts of it stopped the other streams: reloading the view for a
+new column or a longer lookback (1 to 4 s), computing the past steps (0.4 s for 8,000 keys and 30 bars),
+and searching the view for the changes since the last step. All three grow with the lookback.
+
+| Option | Outcome |
+|---|---|
+| A second folder for the new stream | Not built. Folders would multiply, or the old streams would each pause to move over |
+| Load in time slices on the folder's thread, and write new rows to both views | Not built. A download would still block, and every old row would take the slow path of an insertion |
+| Load ahead of the folder from a newer manifest | Not built. With short bars the loader never gets ahead |
+| Load on the joining thread, and then apply a bounded backlog; do the other two parts in slices of 64 keys under a fair lock | Chosen: 610c07d |
+
+Slices are correct because a past step ignores versions that became known after it, and a join keeps its
+rows from expiring. A step that closes during the search lacks revisions for the new stream, so the stream's
+first step is fixed only after the search.
+
+`LiveBenchmark --phases steady,steady --seconds 20` on 8 cores, with two streams of 90 bars over all keys
+started from the command line in the second phase. The running stream's lag in ms, one run each:
+
+| Commit | Without joins: p50 | maximum | With joins: p50 | p90 | maximum |
+|---|---|---|---|---|---|
+| 9491b04 | 43 | 83 | 51 | 750 | 1,743 |
+| 15d59d0 | 39 | 53 | 60 | 112 | 294 |
+
+I did not profile the remaining 294 ms. A join still competes for cores and the garbage collector, and
+applies the last advance of its backlog under the lock. The join itself is slower: 0.44 s against 0.38 s
+once compiled, and 0.5 to 0.65 s against 0.36 to 0.5 s for a process's first.
