@@ -30,8 +30,14 @@ final class Lz4FrameCodec extends Lz4CompressionCodec {
         compressed
             .nioBuffer(Long.BYTES, Math.toIntExact(compressed.writerIndex() - Long.BYTES))
             .order(ByteOrder.LITTLE_ENDIAN);
-    try (ArrowBuf target = allocator.buffer(readUncompressedLength(compressed))) {
-      decompressFrame(frame, target);
+    long byteCount = readUncompressedLength(compressed);
+    try (ArrowBuf target = allocator.buffer(byteCount)) {
+      // Vectors are validated by capacity, and the memory after the content is uninitialized.
+      decompressFrame(frame, target.capacity(byteCount));
+      if (target.writerIndex() != byteCount) {
+        throw new IOException(
+            "an LZ4 frame holds %d bytes instead of %d".formatted(target.writerIndex(), byteCount));
+      }
       target.getReferenceManager().retain();
       return target;
     } catch (IOException e) {

@@ -1,6 +1,7 @@
 package io.fenceline.ingest.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,7 +21,7 @@ class Lz4FrameCodecTest {
   /** The counts are those at which their encoding grows, and one that prevents compression. */
   @ParameterizedTest
   @ValueSource(ints = {0, 14, 15, 269, 270, 1_000, BLOCK_BYTE_COUNT})
-  void restoresLinkedBlocksThatStartWithAnyNumberOfLiterals(int literalCount) throws IOException {
+  void restoresLinkedBlocksAndRequiresTheDeclaredLength(int literalCount) throws IOException {
     var random = new SplittableRandom(1);
     byte[] expected = new byte[2 * BLOCK_BYTE_COUNT + 5_000];
     for (int index = 0; index < expected.length; index++) {
@@ -41,6 +42,10 @@ class Lz4FrameCodecTest {
       try (ArrowBuf actual = new Lz4FrameCodec().doDecompress(allocator, compressed)) {
         assertThat(actual.nioBuffer()).isEqualTo(ByteBuffer.wrap(expected));
       }
+
+      compressed.setLong(0, expected.length + 1L);
+      assertThatThrownBy(() -> new Lz4FrameCodec().doDecompress(allocator, compressed))
+          .hasMessageContaining("bytes instead of");
     }
   }
 }
