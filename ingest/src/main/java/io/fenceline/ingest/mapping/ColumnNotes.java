@@ -30,15 +30,10 @@ public final class ColumnNotes {
   }
 
   private static Optional<String> findKeyNote(ColumnCells cells) {
-    if (cells.column() instanceof SourceColumn.Decimals) {
-      return Optional.of(
-          "Column '%s' holds decimals, which become keys such as 700; releases up to 0.2.0 stored 700.0"
-              .formatted(cells.name()));
-    }
-    return cells.column() instanceof SourceColumn.Typed typed
+    return ValueConverter.spellDecimalsAsFloats(cells).column() instanceof SourceColumn.Typed typed
             && typed.column().type() == ColumnType.FLOAT64
         ? Optional.of(
-            "Column '%s' holds floats, which become keys such as 700.0 and 1.0E7"
+            "Column '%s' holds floats or decimals, which become keys such as 700.0 and 1.0E7"
                 .formatted(cells.name()))
         : Optional.empty();
   }

@@ -95,7 +95,9 @@ public final class RecordConverter {
     int remainingCount = mapping.keyIndexes().size();
     for (int index : mapping.keyIndexes()) {
       remainingCount--;
-      keys = appendKeyPart(keys, ColumnCells.decode(mapping, chunk, index), remainingCount == 0);
+      ColumnCells cells =
+          ValueConverter.spellDecimalsAsFloats(ColumnCells.decode(mapping, chunk, index));
+      keys = appendKeyPart(keys, cells, remainingCount == 0);
     }
     return requireNonNull(keys);
   }

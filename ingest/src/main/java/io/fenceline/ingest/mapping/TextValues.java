@@ -53,10 +53,7 @@ final class TextValues {
     return text.length() <= 4 && NULL_WORDS.contains(text.toLowerCase(Locale.ROOT));
   }
 
-  /**
-   * Returns the numbers among the {@code --null-value}s as a FLOAT64 or INT64 column stores them,
-   * so that -999 also matches the text -999.0 and a binary format's number.
-   */
+  /** Returns the numbers among the {@code --null-value}s, as INT64 values or as FLOAT64 bits. */
   LongSet listNullNumbers(ColumnType type) {
     var numbers = new LongArraySet();
     for (String text : extraNullValues) {

@@ -2,6 +2,7 @@ package io.fenceline.ingest.mapping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.record.ValueColumn;
@@ -27,10 +28,40 @@ final class ValueConverter {
           case SourceColumn.Typed(ValueColumn source) -> convertTyped(cells, source, type);
           case SourceColumn.Decimals decimals when type == ColumnType.FLOAT64 ->
               roundDecimals(decimals.cells());
+          case SourceColumn.Decimals _ when type == ColumnType.STRING ->
+              parseCells(spellDecimalsAsFloats(cells), type);
           default -> parseCells(cells, type);
         };
     boolean isNumeric = type == ColumnType.FLOAT64 || type == ColumnType.INT64;
-    return isNumeric ? markNulls(column, spelling.listNullNumbers(type)) : column;
+    return isNumeric && !(cells.column() instanceof SourceColumn.Text)
+        ? markNulls(column, spelling.listNullNumbers(type))
+        : column;
+  }
+
+  /**
+   * Prepares a column for use as keys or strings. Stored datasets spell the decimal 700 as the
+   * float 700.0, and another spelling would split a key's history.
+   */
+  static ColumnCells spellDecimalsAsFloats(ColumnCells cells) {
+    if (!(cells.column() instanceof SourceColumn.Decimals decimals)) {
+      return cells;
+    }
+    for (int row = 0; row < decimals.cells().length; row++) {
+      BigDecimal decimal = decimals.cells()[row];
+      if (decimal != null && !isExactAsDouble(decimal)) {
+        throw cells.createError(
+            ErrorCode.INVALID_INPUT,
+            row,
+            "has more digits than a float64. Write the column as a string or int64");
+      }
+    }
+    return new ColumnCells(
+        cells.name(), new SourceColumn.Typed(roundDecimals(decimals.cells())), cells.chunk());
+  }
+
+  private static boolean isExactAsDouble(BigDecimal decimal) {
+    double value = decimal.doubleValue();
+    return Double.isFinite(value) && BigDecimal.valueOf(value).compareTo(decimal) == 0;
   }
 
   private ValueColumn convertTyped(ColumnCells cells, ValueColumn source, ColumnType type) {
@@ -120,10 +151,11 @@ final class ValueConverter {
     SourceColumn column = cells.column();
     boolean[] nulls = new boolean[cells.chunk().rowCount()];
     var dictionary = new StringDictionary();
+    boolean hasNullNumbers = !spelling.listNullNumbers(type).isEmpty();
     long[] values =
         cells.convertCells(row -> {
           long plain =
-              column instanceof SourceColumn.Text untyped
+              column instanceof SourceColumn.Text untyped && !hasNullNumbers
                   ? parsePlainNumber(untyped, row, type)
                   : PlainNumbers.NOT_PLAIN;
           if (plain != PlainNumbers.NOT_PLAIN) {

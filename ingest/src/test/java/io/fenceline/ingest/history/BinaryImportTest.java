@@ -114,13 +114,13 @@ class BinaryImportTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"decimals.parquet", "decimals.arrow"})
-  void keepsEveryDigitOfDecimalKeysTimesAndRecordIds(String name) {
+  void keepsEveryDigitOfDecimalTimesAndRecordIds(String name) {
     var fixture = new ImportFixture("'time_unit': 's', 'timezone': 'America/Sao_Paulo'");
 
     // The known time is a date on which daylight-saving time skips midnight.
     assertThat(fixture.importFile(FIXTURES.resolve(name)))
         .containsExactly(
-            "12345678|2016-10-12T11:33:20.123456789Z|2016-10-16T03:00:00Z|1152921504606846977|false|9.007199254740992E15|null");
+            "1.2345678E7|2016-10-12T11:33:20.123456789Z|2016-10-16T03:00:00Z|1152921504606846977|false|9.007199254740992E15|null");
     assertThat(fixture.getSchema().columns().getLast().type()).isEqualTo(ColumnType.FLOAT64);
   }
 
@@ -132,6 +132,14 @@ class BinaryImportTest {
         .startsWith("S0|1970-01-01T00:00:00Z|");
     assertThat(fixture.getNotes())
         .contains("Column 'event_time' was read as UTC, not in --timezone");
+  }
+
+  @Test
+  void refusesADecimalKeyThatAFloatWouldRound() {
+    var fixture = new ImportFixture("'time_unit': 's', 'key': ['record_id']");
+
+    assertThatThrownBy(() -> fixture.importFile(FIXTURES.resolve("decimals.parquet")))
+        .hasMessageContaining("'1152921504606846977' has more digits than a float64");
   }
 
   @Test

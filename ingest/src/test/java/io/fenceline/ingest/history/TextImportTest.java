@@ -122,7 +122,7 @@ class TextImportTest {
           1 x                 | 'types': {'x': 'string'}                          | '1' 'x'
           "1.234,5" 7         | 'decimal_comma': true, 'thousands_separator': '.' | 1234.5 7.0
           "" "" 3             | ``                                                | null null 3.0
-          -999 -999.0 ? 3     | 'null_values': ['-999', '?']                      | null null null 3.0
+          -999 -999.0 ? 3     | 'null_values': ['-999', '?']                      | null -999.0 null 3.0
           """)
   void infersTheTypeOfValueColumns(String cells, String options, String expectedValues) {
     assertThat(new ImportFixture(options).importText(formatColumn(cells.split(" ", -1))))
