@@ -1,19 +1,31 @@
 package io.fenceline.benchmarks.scale;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.cluster.ClusterApi;
 import io.fenceline.client.cluster.ClusterStatus;
+import io.fenceline.client.http.Empty;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.cluster.LatencyHistogram;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Scanner;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The cluster's commit counters at one moment. */
-record CommitCounters(long time, ClusterStatus status) {
+/**
+ * The cluster's commit counters at one moment.
+ *
+ * @param lostLeaseCount the expired and revoked leases; NaN if a shard did not answer
+ */
+record CommitCounters(long time, ClusterStatus status, double lostLeaseCount) {
   private static final String HISTOGRAM_NAME = "commit";
+  private static final Pattern LOST_LEASE_SAMPLE =
+      Pattern.compile("attempt_events_total\\{type=\"(?:expired|revoked)\"} (\\d+)");
 
   static CommitCounters read(FencelineClient client) {
-    return new CommitCounters(TimeSource.SYSTEM.getWallNanos(), client.getClusterStatus());
+    return new CommitCounters(
+        TimeSource.SYSTEM.getWallNanos(), client.getClusterStatus(), countLostLeases(client));
   }
 
   /** Describes the rates, and the workers' commit latencies, since {@code start}. */
@@ -32,12 +44,27 @@ record CommitCounters(long time, ClusterStatus status) {
                                 start, LatencyHistogram.getBucketName(HISTOGRAM_NAME, bound))
                             / callCount))
             .collect(Collectors.joining(", "));
-    return "%.0f commits and %.0f windows a minute, %d stale tokens rejected; commits within %s"
+    return ("%.0f commits and %.0f windows a minute, %.0f leases lost, %d stale tokens rejected;"
+            + " commits within %s")
         .formatted(
             (status.commitCount() - start.status.commitCount()) / minutes,
             (status.publishedWindowCount() - start.status.publishedWindowCount()) / minutes,
+            lostLeaseCount - start.lostLeaseCount,
             status.staleTokenRejectionCount() - start.status.staleTokenRejectionCount(),
             latencies);
+  }
+
+  private static double countLostLeases(FencelineClient client) {
+    try (var scanner =
+        new Scanner(
+            client.getConnection().openStream(ClusterApi.GET_METRICS, new Empty()),
+            StandardCharsets.UTF_8)) {
+      return scanner
+          .findAll(LOST_LEASE_SAMPLE)
+          .mapToDouble(match -> Double.parseDouble(match.group(1)))
+          .reduce(Double::sum)
+          .orElse(Double.NaN);
+    }
   }
 
   private double sumIncrease(CommitCounters start, String metric) {
