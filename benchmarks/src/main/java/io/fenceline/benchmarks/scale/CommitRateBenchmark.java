@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -39,7 +40,7 @@ import picocli.CommandLine.Option;
  * committed on its own. A failed run counts as infinitely slow.
  */
 @Command(name = "CommitRateBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
-public final class CommitRateBenchmark implements Runnable {
+public final class CommitRateBenchmark implements Callable<Integer> {
   private static final TradeHistory HISTORY = new TradeHistory(100, 100_000);
   private static final int MAX_OPEN_REQUEST_COUNT = 1_500;
   private static final int CHECKED_RUN_COUNT = 100;
@@ -72,7 +73,7 @@ public final class CommitRateBenchmark implements Runnable {
   }
 
   @Override
-  public void run() {
+  public Integer call() {
     ClientConfig config = ClientConfig.read(configFile);
     // Each client starts on a random gateway.
     List<FencelineClient> clients =
@@ -92,6 +93,7 @@ public final class CommitRateBenchmark implements Runnable {
       }
     }
     verifySamples(client);
+    return failureCounts.isEmpty() ? 0 : 1;
   }
 
   private void runPhase(
