@@ -52,6 +52,11 @@ final class HardwoodInternals {
   /** The result is valid until this thread decompresses again. */
   static ByteBuffer decompressBytes(CompressionCodec codec, ByteBuffer input, int byteCount)
       throws IOException {
+    // The library checks the size for the other codecs. Its array holds an earlier page's bytes.
+    if (codec == CompressionCodec.UNCOMPRESSED && input.remaining() < byteCount) {
+      throw new IOException(
+          "a page holds %d bytes instead of %d".formatted(input.remaining(), byteCount));
+    }
     return ByteBuffer.wrap(
         DECOMPRESSORS.getDecompressor(codec).decompress(input, byteCount), 0, byteCount);
   }

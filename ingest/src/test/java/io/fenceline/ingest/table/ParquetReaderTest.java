@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hardwood.metadata.CompressionCodec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +38,14 @@ class ParquetReaderTest {
 
     assertThatThrownBy(() -> readRows(new ParquetReader(SourceFile.of("t", bytes)), 1_000))
         .hasMessageContainingAll("column 'symbol'", "wrong checksum");
+  }
+
+  @Test
+  void refusesAnUncompressedPageThatIsShorterThanDeclared() {
+    assertThatThrownBy(() ->
+            HardwoodInternals.decompressBytes(
+                CompressionCodec.UNCOMPRESSED, ByteBuffer.allocate(7), 8))
+        .hasMessage("a page holds 7 bytes instead of 8");
   }
 
   /** Decodes the chunks from last to first, after the reader has closed. */
