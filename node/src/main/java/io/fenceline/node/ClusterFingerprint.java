@@ -27,8 +27,8 @@ record ClusterFingerprint(ClusterSecret secret, int copyCount) {
     } else if (!actual.equals(expected)) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
-          "The data in %s was written with another cluster.secret or copy_count; restore those, or use an empty directory"
-              .formatted(dataDirectory));
+          "%s records another cluster.secret or copy_count. Restore those; delete the file only if the data was written with the current ones"
+              .formatted(file));
     }
   }
 }

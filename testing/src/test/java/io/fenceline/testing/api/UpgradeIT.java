@@ -8,6 +8,7 @@ import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.core.Codec;
 import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.testing.faults.agent.NodeConditions;
@@ -110,6 +111,7 @@ class UpgradeIT {
     Instant crashTime = Instant.parse(Files.readString(directory.resolve("crash_time")).strip());
     long offsetNanos = Duration.between(Instant.now(), crashTime).toNanos();
     return TestCluster.builder()
+        .extraOptions(_ -> new ExtraOptions(List.of(), List.of("--snapshot-entries=100")))
         .withFaultAgent(NodeConditions.ofClockOffset(offsetNanos))
         .open(new ClusterDirectory(directory));
   }
