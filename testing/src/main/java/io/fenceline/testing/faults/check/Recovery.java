@@ -20,13 +20,13 @@ import java.util.stream.Stream;
 record Recovery(Attempt attempt, long startTime, long endTime) {
   private static final Duration DEADLINE = Duration.ofSeconds(60);
 
-  /** Nothing can be decided without a quorum, so recorded outages do not count. */
+  /** The time that a new leader has to fail the overdue tasks. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+
   static void checkDeadline(History history, Consumer<String> violations) {
-    List<Outage> outages = history.listEvents(Outage.class);
+    List<Span> outages = history.listEvents(Outage.class).stream().map(Outage::span).toList();
     for (Recovery recovery : listRecoveries(history)) {
-      long outageNanos =
-          outages.stream().mapToLong(outage -> recovery.computeOverlap(outage.span())).sum();
-      if (recovery.getDuration().minusNanos(outageNanos).compareTo(DEADLINE) > 0) {
+      if (recovery.endTime > recovery.computeDeadline(outages)) {
         violations.accept(
             "%s was republished or failed after %s"
                 .formatted(recovery.attempt, recovery.getDuration()));
@@ -107,8 +107,17 @@ record Recovery(Attempt attempt, long startTime, long endTime) {
             : Stream.empty());
   }
 
-  private long computeOverlap(Span span) {
-    return Math.max(
-        0, Math.min(endTime, span.receiveTime()) - Math.max(startTime, span.sendTime()));
+  /**
+   * Only an outage at the deadline postpones it, to just after the end of that outage and of any
+   * that follow at once. {@code outages} are in order of time.
+   */
+  private long computeDeadline(List<Span> outages) {
+    long deadline = startTime + DEADLINE.toNanos();
+    for (Span outage : outages) {
+      if (outage.sendTime() <= deadline) {
+        deadline = Math.max(deadline, outage.receiveTime() + GRACE_NANOS);
+      }
+    }
+    return deadline;
   }
 }

@@ -36,7 +36,7 @@ public final class LoadRecorder {
   private static final int PRODUCER_COUNT = 4;
   private static final int ANALYSTS_PER_DATASET = 4;
   private static final int FINAL_READER_COUNT = 4;
-  private static final Duration MIN_OUTAGE = Duration.ofSeconds(30);
+  private static final Duration MIN_OUTAGE = Duration.ofSeconds(2);
 
   private final HistoryWriter history;
   private final HttpApi api;

@@ -13,6 +13,7 @@ import io.fenceline.testing.faults.history.Event.Delivery;
 import io.fenceline.testing.faults.history.Event.Export;
 import io.fenceline.testing.faults.history.Event.HashesRead;
 import io.fenceline.testing.faults.history.Event.Import;
+import io.fenceline.testing.faults.history.Event.Outage;
 import io.fenceline.testing.faults.history.Event.ProducerOpen;
 import io.fenceline.testing.faults.history.Event.Provenance;
 import io.fenceline.testing.faults.history.Event.RowsRead;
@@ -206,6 +207,26 @@ class CheckTest {
             100 * SECOND,
             "completed",
             List.of()));
+    assertThat(Check.TASKS_RECOVER_WITHIN_DEADLINE.findViolations(new History(events)))
+        .hasSize(expectedViolationCount);
+  }
+
+  /** The lease ends at second 12, and a second outage lasts from second 90 to 95. */
+  @ParameterizedTest
+  @CsvSource({
+    "66, 79, 80, 0",
+    "66, 79, 81, 1",
+    "20, 60, 73, 1",
+    "73, 79, 80, 1",
+    "66, 89, 96, 0",
+    "66, 88, 96, 1"
+  })
+  void postponesTheDeadlineOnlyForAnOutageAtIt(
+      long outageStart, long outageEnd, int commitSecond, int expectedViolationCount) {
+    replaceEvent(REPUBLICATION, createProvenance(2, commitSecond));
+    events.add(new Outage(new Span(outageStart * SECOND, outageEnd * SECOND)));
+    events.add(new Outage(new Span(90 * SECOND, 95 * SECOND)));
+
     assertThat(Check.TASKS_RECOVER_WITHIN_DEADLINE.findViolations(new History(events)))
         .hasSize(expectedViolationCount);
   }
