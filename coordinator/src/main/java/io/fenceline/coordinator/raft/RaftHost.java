@@ -37,6 +37,11 @@ import org.slf4j.LoggerFactory;
 public final class RaftHost implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftHost.class);
 
+  static {
+    // JRaft's pools keep hundreds of buffers of up to 4 MB for each thread, and never shrink.
+    System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
+  }
+
   private final HostResources resources;
   private final SocketTransport transport;
   private final SocketTransport readTransport;
