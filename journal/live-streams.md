@@ -117,7 +117,8 @@ started from the command line in the second phase. The running stream's lag in m
 |---|---|---|---|---|---|
 | 9491b04 | 43 | 83 | 51 | 750 | 1,743 |
 | 15d59d0 | 39 | 53 | 60 | 112 | 294 |
+| 5dc8931 | 39 | 56 | 55 | 140 | 195 |
 
-I did not profile the remaining 294 ms. A join still competes for cores and the garbage collector, and
+I did not profile the remaining lag. A join still competes for cores and the garbage collector, and
 applies the last advance of its backlog under the lock. The join itself is slower: 0.44 s against 0.38 s
 once compiled, and 0.5 to 0.65 s against 0.36 to 0.5 s for a process's first.
