@@ -108,3 +108,69 @@ inserts, and receipts verified only by the leader. We estimate a quarter for bot
 With 1,000 streams saturating 8 cores, the slowest commit around a SIGKILL of the leader took 331 and
 335 ms, so the election was left as it is. Other runs gave 327 to 580 ms, and 1,026 ms with 8,000
 streams in the one client process.
+
+## From 110,000 to 190,000 on an idle machine
+
+Release 0.2.0 did 107,000 to 114,000 commits/s on 32 idle vCPUs, so the target had no margin. We had
+taken CPU time for the limit, but half of the vCPUs were idle. The one disk was 96% busy at 820 MB/s,
+and it writes about 880. Per-thread I/O counters showed why: a 322-byte command cost each replica about
+1.7 kB, most of it in the log's write-ahead file, flush and compactions.
+
+**Roofline.** A commit has 64 bytes of hashes that no encoding removes, in the log and in the state of
+three replicas: the disk allows 2 million a second. Three HMACs, a codec pass on each hop and two
+inserts on each replica are about 20 µs by our estimate, so 32 vCPUs allow over a million. But 2,000
+closed-loop streams do 2,000 commits a round trip. A synced append takes 1.3 to 1.8 ms here. Waiting for
+half of one, making one and crossing the network twice is about 3 ms, or **650,000 a second**.
+
+All rows have 8 shards and 2,000 streams on 32 otherwise idle vCPUs. A range spans a run's intervals.
+
+| version | thousand commits/s | coordinators' µs a commit |
+|---|---|---|
+| 9491b04, three runs | 109 to 123 | 109 to 136 |
+| f098131: the first four changes below, two runs | 100 to 130 | 96 to 125 |
+| the same with its data in memory, only to locate the limit | 157 to 165 | 110 to 114 |
+| b7edf1a: the next three too, three runs | 157 to 203 | 65 to 95 |
+| with a young generation of up to 512 MB instead of 128, of which G1 used 270; one run | 179 to 215 | 65 to 84 |
+| and transparent huge pages (not kept); one run | 178 to 215 | 63 to 81 |
+| c8e1360: a young generation of 256 MB, three runs | 174 to 223 | 63 to 76 |
+
+While other tenants loaded the host, 9491b04 gave 79 to 96 and b7edf1a 118 to 141.
+
+The changes of a row were timed together. Their own effects come from profiles on 8 vCPUs, as shares of
+a total that fell from 200 to 125 µs.
+
+| change | its own effect |
+|---|---|
+| no lock in the path of a request | not separated; 2% of the client was the thread that wakes contended virtual threads |
+| memtable insert hints for each 9-byte key prefix | the state's writer 15% to 12%; the skip list search (5.5%) left the profile |
+| runs, leased tasks and leases stored whole at a checkpoint; window sets as arrays | removed about 5%. With 10,000 streams and full roll-up backlogs, the checkpoint holds the lock for a median of 200 ms, against 300 with tracking, on busy cores |
+| one description of a blob for its three receipts | formatting 2.7% to 2.5%, of a total that fell by a third |
+| generated codec ([transport](transport.md)) | decoding 4.1% to 2.6%, encoding 7.6% to 4.4% |
+| signatures verified by the leader only, and not logged | 8.1% to 2.4%, and none of it on the apply thread; 99 bytes less |
+| LZ4 for entries of 4 or more commands, and a later log compaction | costs 2%. With the previous row, a replica wrote 490 MB instead of 1,720 for about the same commits |
+
+A follower does not verify signatures that its leader verified. Both have the same secret, and Raft
+trusts the leader anyway. The checks that depend on the state still run on every replica.
+
+### Pages: built, and removed
+
+The state's two inserts a commit were then a quarter of the CPU time. c339efd kept 16 consecutive entries
+in one value, and migrated old data. The writer fell from 15% to 2%, but the apply thread had to look up
+each new page, which took a quarter of its time, and the live heap grew by 20 MB. Alternated with
+b7edf1a on a host that became busy, it gave 139 to 161, 111 to 130 and 130 to 160 thousand, against 172
+to 203, 157 to 177 and 118 to 141. **Wrong guess:** that CPU time is equal wherever it is spent. In a
+closed loop with idle cores, only the time between a request and its reply counts. Remembering that a
+page is its flow's last would save the look-up; we did not try it, because the target needed no new format.
+
+### The distance left
+
+A round trip takes 9 ms instead of 3, and 30% of the vCPUs are idle. It crosses about 14 threads, and
+waits at each for the batch before it. A log of our own in preallocated files would write each byte once,
+and `dd` syncs an overwrite in 1.0 ms against 1.8 for an append. We did not build it: a quiet group
+would keep old segments alive, so it needs its own compaction and damage detection.
+
+### 25 million publications again
+
+The benchmark's failover step had broken `--coordinators 1`. With that fixed, a sole coordinator's heap
+stayed at 33 to 35 MB. With three, which had never been run, it rose steadily from 44 to 61 MB. Class
+histograms showed a growing number of JRaft's pooled send buffers, so 2370bad disables the pools.

@@ -69,6 +69,10 @@ An idle coordinator still takes 6.9% of a core in its first minute, on saturated
 The guess that the cheaper transport would lower it was wrong. It needs timers that stop while nothing
 is leased, which we did not build.
 
+A wake-up costs about 200 µs on this virtual machine, and an idle coordinator has 270 to 300 a second.
+Moving the gate's and the catalog's 100 ms checks from virtual to platform threads gave 6.2 and 6.1%,
+against 7.3 and 6.6% between them. A slower supervisor would save up to 0.6 more, but delay elections.
+
 ## A log with a hole
 
 `RaftDamageTest` halted its JVM once. RocksDB had opened a truncated manifest as an earlier one, without

@@ -47,3 +47,16 @@ message, about 4% now, but streamed payloads and the handshake would have to bec
 
 **The price of positions** is that moving a component corrupts stored data silently. `StoredLayoutTest`
 pins each stored record. Enum constants and sealed subtypes kept their names, so they can be reordered.
+
+## Generated record codecs
+
+Reflection read each field and called each constructor through a method handle that was not a constant,
+and all records shared the call sites. 9b90f6a generates a hidden class for each record with the JDK's
+class-file API. One thread, one commit command of 322 bytes, which are the same in both:
+
+| | encoding, µs | decoding, µs | with C1 only | first use, with class loading |
+|---|---|---|---|---|
+| reflection (f098131) | 1.4, 2.6 | 1.2, 1.3 | 4.9 and 5.7 | 144, 212, 182 ms |
+| generated | 0.9, 0.9 | 0.7, 0.5 | 2.5 and 2.0 | 189, 170, 167 ms |
+
+Four idle workers of each kind took 78 and 79 MB, and 3.1 and 3.2 CPU seconds to start.
