@@ -1,9 +1,9 @@
 # Import formats
 
 ## Problem
-One CSV file imported at 1M rows/s, against 10M for Parquet. Nobody had tried the files that data frame libraries write by default, and the Parquet reader used a library's internal classes in four files.
+One CSV file imported at 1M rows/s, against 10M for Parquet. Few of the files that data frame libraries write had been tried, and the Parquet reader used a library's internal classes in four files.
 
-Timings ran on 8 exclusive vCPUs (4 cores) of a host with a load of 50 to 90. Equal runs differed by up to 1.7x, so single steps are also given as one thread's CPU time, relative to the unchanged splitter in the same run.
+Timings ran on 8 exclusive vCPUs of a host with a load of 50 to 90. Equal runs differed by up to 1.7x, so single steps are also given as one thread's CPU time, relative to the unchanged splitter in the same run.
 
 ## CSV
 The file has 20M rows of 101 bytes. The reading thread took 890 ns a row, and conversion 1,600.
@@ -30,7 +30,7 @@ Wrong guess: creating strings had 30% of the profile, so I removed them. The cos
 JSON Lines is now the slowest format, at 0.3 to 0.5M rows/s (0.24 before). It was scanned for its column names twice, and is now scanned once. The scan and the parser still run on one thread; splitting needs the nesting depth, because an object may span lines.
 
 ## Feather
-`DataFrame.to_feather` writes LZ4 frames of linked blocks, and 5M rows took 75 s. Earlier measurements had used Polars, which does not compress.
+`DataFrame.to_feather` writes LZ4 frames of linked blocks, and 5M rows took 75 s.
 
 | Decoder | ns a row |
 |---|---|
@@ -44,7 +44,7 @@ JSON Lines is now the slowest format, at 0.3 to 0.5M rows/s (0.24 before). It wa
 The served versions, 1.0.0 and 1.0.1, are those that [import speed](import-speed.md) had: the public column reader costs 100 ns a row more, which is over a second of the 10 s target. The internal classes stay, behind `HardwoodInternals`.
 
 ## Misread input
-About 400 files written by pyarrow, Polars, pandas and DuckDB were imported, exported and compared with their source. Every Parquet encoding, page version, time unit and empty row group was right. So were all but one of 357 generated variants of six real files. These were silently wrong:
+About 400 files written by pyarrow, Polars, pandas and DuckDB were imported, exported and compared with their source. Every Parquet encoding, page version, time unit and empty row group was right. Of 357 generated variants of six real files, one was misread. These were silently wrong:
 
 | Input | Result | Remedy |
 |---|---|---|
