@@ -147,7 +147,7 @@ a total that fell from 200 to 125 µs.
 | one description of a blob for its three receipts | formatting 2.7% to 2.5%, of a total that fell by a third |
 | generated codec ([transport](transport.md)) | decoding 4.1% to 2.6%, encoding 7.6% to 4.4% |
 | signatures verified by the leader only, and not logged | 8.1% to 2.4%, and none of it on the apply thread; 99 bytes less |
-| LZ4 for entries of 4 or more commands, and a later log compaction | costs 2%. With the previous row, a replica wrote 490 MB instead of 1,720 for about the same commits |
+| LZ4 for entries of 4 or more commands, and a later log compaction | costs 2%. With the previous row, a replica wrote 490 MB instead of 1,720 for about the same commits, before its first compaction |
 
 A follower does not verify signatures that its leader verified. Both have the same secret, and Raft
 trusts the leader anyway. The checks that depend on the state still run on every replica.
@@ -174,3 +174,4 @@ would keep old segments alive, so it needs its own compaction and damage detecti
 The benchmark's failover step had broken `--coordinators 1`. With that fixed, a sole coordinator's heap
 stayed at 33 to 35 MB. With three, which had never been run, it rose steadily from 44 to 61 MB. Class
 histograms showed a growing number of JRaft's pooled send buffers, so 2370bad disables the pools.
+The heap then stayed at 33 to 35 MB over 15 million commits, on 8 vCPUs.
