@@ -4,6 +4,8 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.flow.plan.Plan;
@@ -21,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +39,7 @@ final class SharedFolder {
   private static final Executor JOIN_THREADS =
       task -> Thread.ofPlatform().daemon().name("live-join").start(task);
 
-  private final InputServices inputs;
+  private final BiFunction<Plan, Long, Map<String, List<SegmentRef>>> segmentLister;
   private final LiveFolder folder;
   private final Map<String, Manifest> lastAdvances = new TreeMap<>();
   private final Map<Subscription, Schedule> subscriptions = new ConcurrentHashMap<>();
@@ -52,13 +55,18 @@ final class SharedFolder {
           Thread.ofPlatform().daemon().name("live-folder").factory());
   private volatile @Nullable FencelineException failure;
 
-  private SharedFolder(InputServices inputs, ViewMemory memory, List<Manifest> manifests) {
-    this.inputs = inputs;
+  /** {@code segmentLister} returns a plan's segments that are known by a time, by dataset name. */
+  SharedFolder(
+      SegmentLoader loader,
+      BiFunction<Plan, Long, Map<String, List<SegmentRef>>> segmentLister,
+      ViewMemory memory,
+      List<Manifest> manifests) {
+    this.segmentLister = segmentLister;
     manifests.forEach(manifest -> lastAdvances.put(manifest.dataset().name(), manifest));
     folder =
         new LiveFolder(
             findFrontier(),
-            inputs.segments(),
+            loader,
             memory.createAllocator(Arena::ofAuto),
             SharedFolder::runInParallel);
     lastAdvances.forEach(
@@ -67,7 +75,8 @@ final class SharedFolder {
 
   /** Starts at the least frontier of {@code manifests}, which list all segments. */
   static SharedFolder start(InputServices inputs, ViewMemory memory, List<Manifest> manifests) {
-    var folder = new SharedFolder(inputs, memory, manifests);
+    var folder =
+        new SharedFolder(inputs.segments(), inputs.manifests()::getSegments, memory, manifests);
     for (Manifest manifest : manifests) {
       Thread.ofPlatform()
           .daemon()
@@ -89,9 +98,7 @@ final class SharedFolder {
 
   CompletableFuture<Subscription> subscribe(Plan plan, long firstWindow) {
     return CompletableFuture.supplyAsync(
-            () ->
-                folder.subscribe(
-                    plan, firstWindow, time -> inputs.manifests().getSegments(plan, time)),
+            () -> folder.subscribe(plan, firstWindow, time -> segmentLister.apply(plan, time)),
             JOIN_THREADS)
         .thenApplyAsync(source -> addSubscription(source, plan.getSchedule()), thread);
   }
