@@ -6,10 +6,10 @@ import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.gateway.http.Arguments;
-import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.table.TableWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,6 +36,7 @@ final class EventWriter implements AutoCloseable {
 
   private final boolean isBinary;
   private final OutputStream output;
+  private final TimeSource timeSource;
   private final ByteArrayOutputStream tableBytes = new ByteArrayOutputStream();
   private final @Nullable TableWriter tableWriter;
   private long lastFlushNanos;
@@ -56,20 +57,29 @@ final class EventWriter implements AutoCloseable {
     }
   }
 
-  EventWriter(HttpCall call, ResultApi.SubscribeRequest request, List<String> columns)
+  EventWriter(
+      OutputStream output,
+      ResultApi.SubscribeRequest request,
+      List<String> columns,
+      TimeSource timeSource)
       throws IOException {
     TableFormat rowFormat = request.rowFormat();
     Arguments.checkArgument(
         rowFormat != TableFormat.PARQUET,
         "Parquet is readable only when complete: follow in arrow, csv or jsonl, or download after the run has ended");
     isBinary = request.encoding() == ResultApi.EventEncoding.CBOR;
-    output =
-        call.openResponseBody(
-            isBinary ? ResultApi.CBOR_MEDIA_TYPE : TableFormat.JSONL.getMediaType());
+    this.output = output;
+    this.timeSource = timeSource;
     tableWriter =
         rowFormat == null
             ? null
             : TableWriter.create(rowFormat, ResultTable.listColumns(columns), tableBytes);
+  }
+
+  static String getMediaType(ResultApi.SubscribeRequest request) {
+    return request.encoding() == ResultApi.EventEncoding.CBOR
+        ? ResultApi.CBOR_MEDIA_TYPE
+        : TableFormat.JSONL.getMediaType();
   }
 
   void writeStart(SubscriptionEvent.Start start) throws IOException {
@@ -96,7 +106,7 @@ final class EventWriter implements AutoCloseable {
             values);
     writeEvent(SubscriptionEvent.ofWindow(result, takeTableBytes()));
     // A few keys of large windows fill the buffer more slowly than a client's timeout allows.
-    if (System.nanoTime() - lastFlushNanos >= HEARTBEAT_INTERVAL.toNanos()) {
+    if (timeSource.getMonotonicNanos() - lastFlushNanos >= HEARTBEAT_INTERVAL.toNanos()) {
       flushEvents();
     }
   }
@@ -117,7 +127,7 @@ final class EventWriter implements AutoCloseable {
 
   void flushEvents() throws IOException {
     output.flush();
-    lastFlushNanos = System.nanoTime();
+    lastFlushNanos = timeSource.getMonotonicNanos();
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.WindowRange;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
@@ -81,7 +82,8 @@ final class SubscriptionSession {
   }
 
   void serveSubscriber(HttpCall call) throws IOException {
-    try (var events = new EventWriter(call, request, source.columns())) {
+    OutputStream body = call.openResponseBody(EventWriter.getMediaType(request));
+    try (var events = new EventWriter(body, request, source.columns(), TimeSource.SYSTEM)) {
       events.writeStart(
           new SubscriptionEvent.Start(
               source.reference(), findResumeTime(), source.getFlowId(), source.columns()));

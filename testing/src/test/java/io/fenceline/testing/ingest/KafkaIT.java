@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 class KafkaIT {
   private static KafkaBroker broker;
@@ -97,6 +98,9 @@ class KafkaIT {
     assertThat(Recordings.exportColumn(cluster, "dirty", "record_id"))
         .containsExactly("1", "2", "3");
     assertThat(cluster.runCli("kafka", "list").requireOutput()).contains("dirty-0=4");
+    JsonNode sources = cluster.runCli("kafka", "list", "--json").requireJson();
+    assertThat(sources.isArray()).isTrue();
+    assertThat(sources.findValuesAsString("topic")).contains("dirty");
     cluster.runCli("kafka", "remove", "dirty", "dirty").requireOutput();
     assertThat(cluster.runCli("kafka", "list").requireOutput()).doesNotContain("dirty");
   }
