@@ -1,13 +1,16 @@
 package io.fenceline.gateway.datasets;
 
+import io.fenceline.client.TableFormat;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.query.RecordQuery;
 import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.CapacityLimit;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
@@ -18,12 +21,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a dataset's records: exports, as-of reads and version histories. */
 public final class RecordRoutes implements RouteGroup {
+  /** A client that stops reading keeps its scan open, so each user leaves one to the others. */
+  private static final int MAX_SCANS_PER_USER = RecordScanner.MAX_CONCURRENT_SCAN_COUNT - 1;
+
   private final CatalogClient catalog;
   private final RecordScanner scanner;
+  private final Map<String, CapacityLimit> scanLimitsByUser = new ConcurrentHashMap<>();
 
   public RecordRoutes(CatalogClient catalog, RecordScanner scanner) {
     this.catalog = catalog;
@@ -40,7 +49,7 @@ public final class RecordRoutes implements RouteGroup {
   private void exportDataset(HttpCall call, DatasetApi.ExportRequest request) throws IOException {
     DatasetInfo dataset =
         Snapshots.getSealedDataset(catalog, request.snapshotId(), request.dataset());
-    RecordTables.sendTable(
+    sendTable(
         call,
         request.format(),
         dataset.schema(),
@@ -51,7 +60,7 @@ public final class RecordRoutes implements RouteGroup {
     long asOfTime = Times.toNanos(request.asOf());
     RecordQuery query = createQuery(request.key(), request.from(), request.to(), asOfTime);
     DatasetInfo dataset = getDatasetSealedThrough(request.dataset(), asOfTime);
-    RecordTables.sendTable(
+    sendTable(
         call, request.format(), dataset.schema(), table -> scanner.readView(dataset, query, table));
   }
 
@@ -67,13 +76,28 @@ public final class RecordRoutes implements RouteGroup {
             eventTime == null ? request.to() : eventTime,
             Long.MAX_VALUE);
     DatasetInfo dataset = catalog.call(new CatalogQuery.GetDataset(request.dataset()));
-    RecordTables.sendTable(
+    sendTable(
         call,
         request.format(),
         dataset.schema(),
         table ->
             scanner.readVersions(
                 dataset, query, batch -> table.accept(selectRecordId(batch, request.recordId()))));
+  }
+
+  private void sendTable(
+      HttpCall call, @Nullable TableFormat format, Schema schema, RecordTables.BatchSource source)
+      throws IOException {
+    CapacityLimit userLimit =
+        scanLimitsByUser.computeIfAbsent(
+            call.getPrincipal().name(),
+            name -> new CapacityLimit("dataset scans of user " + name, MAX_SCANS_PER_USER));
+    userLimit.acquireCapacity(1);
+    try {
+      RecordTables.sendTable(call, format, schema, source);
+    } finally {
+      userLimit.releaseCapacity(1);
+    }
   }
 
   private static RecordQuery createQuery(

@@ -19,7 +19,8 @@ import java.util.function.Predicate;
 
 /** Reads a dataset's record versions from the stores, across compactions. Thread-safe. */
 public final class RecordScanner {
-  private static final int MAX_CONCURRENT_SCAN_COUNT = 4;
+  static final int MAX_CONCURRENT_SCAN_COUNT = 4;
+
   private static final int MAX_MANIFEST_COUNT = 10;
 
   private final ClusterClients cluster;

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
+import io.fenceline.client.users.UserApi;
+import io.fenceline.client.users.UserRole;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Futures;
@@ -16,6 +19,10 @@ import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -25,6 +32,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -178,6 +187,46 @@ class AccessControlIT {
   }
 
   @Test
+  void servesOtherUsersWhileOneUsersExportsAreStalled() throws InterruptedException {
+    // About 25 MB as JSON lines, which exceeds the socket buffers.
+    String rows =
+        IntStream.range(0, 200_000)
+            .mapToObj(id -> "A,2024-01-02T00:00:30Z,2024-01-02T00:00:31Z," + id + "\n")
+            .collect(Collectors.joining("", "symbol,event_time,known_time,record_id\n", ""));
+    cluster.runCli("import", "large", cluster.writeFile("large.csv", rows)).requireOutput();
+    cluster.runCli("snapshot", "seal", "large").requireOutput();
+    ClientConfig ivan = ClientConfig.read(addUser("ivan", "reader"));
+    HttpRequest export =
+        HttpRequest.newBuilder(
+                URI.create(ivan.gateways().getFirst() + "/v1/datasets/large/export?format=jsonl"))
+            .version(HttpClient.Version.HTTP_1_1)
+            .header("Authorization", "Bearer " + ivan.token())
+            .build();
+    var statusCodes = new LinkedBlockingQueue<Integer>();
+    HttpClient stalledClient = HttpClient.newHttpClient();
+
+    try {
+      for (int index = 0; index < 8; index++) {
+        var _ =
+            stalledClient
+                .sendAsync(export, HttpResponse.BodyHandlers.ofInputStream())
+                .thenAccept(response -> statusCodes.add(response.statusCode()));
+      }
+      for (int index = 0; index < 3; index++) {
+        assertThat(statusCodes.take()).isEqualTo(200);
+      }
+
+      String adminToken = ApiCluster.readConfig(cluster).token();
+      assertThat(
+              ApiCluster.sendRequest(cluster, adminToken, "GET", "/v1/datasets/ticks/export", "")
+                  .body())
+          .hasLineCount(6);
+    } finally {
+      stalledClient.shutdownNow();
+    }
+  }
+
+  @Test
   void endsTheSubscriptionOfARemovedUser() {
     String runId = cluster.runCli("live", "start", flowFile, "--param", "n=6").requireOutput();
     var client = new FencelineClient(ClientConfig.read(addUser("frank", "reader")));
@@ -189,6 +238,23 @@ class AccessControlIT {
           .hasFieldOrPropertyWithValue("errorCode", ErrorCode.UNAUTHENTICATED);
     }
     assertFailure(cluster.runCli("user", "remove", "frank"), 2, "NOT_FOUND");
+  }
+
+  @Test
+  void replacesATokenUnderTheIdempotencyKeyThatAddedItsUser() {
+    GatewayConnection connection = cluster.getClient().getConnection();
+    var addition = new UserApi.AddUserRequest("heidi", List.of(UserRole.READER), null, "key");
+    var replacement = new UserApi.ReplaceTokenRequest("heidi", "key");
+    String oldToken = connection.call(UserApi.ADD_USER, addition).token();
+    assertThat(connection.call(UserApi.ADD_USER, addition).token()).isEqualTo(oldToken);
+
+    String newToken = connection.call(UserApi.REPLACE_TOKEN, replacement).token();
+
+    assertThat(connection.call(UserApi.REPLACE_TOKEN, replacement).token()).isEqualTo(newToken);
+    assertThat(getStatus(newToken, "GET /v1/whoami")).isNotEqualTo(401);
+    assertThat(getStatus(oldToken, "GET /v1/whoami")).isEqualTo(401);
+    assertThatThrownBy(() -> connection.call(UserApi.ADD_USER, addition))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.ALREADY_EXISTS);
   }
 
   @Test
