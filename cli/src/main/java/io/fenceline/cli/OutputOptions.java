@@ -12,11 +12,15 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The format and destination of a download. */
 public final class OutputOptions {
+  private static final String GZIP_EXTENSION = "GZ";
+  private static final int GZIP_BUFFER_BYTE_COUNT = 64 << 10;
+
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
@@ -27,13 +31,14 @@ public final class OutputOptions {
   @Option(
       names = {"-o", "--output"},
       paramLabel = "FILE",
-      description = "Write to this file instead of stdout.")
+      description = "Write to this file instead of stdout, with gzip if its name ends in .gz.")
   private @Nullable Path outputFile;
 
   public TableFormat getFormat() {
-    if (format == null && outputFile != null) {
+    if (format == null) {
       for (TableFormat candidate : TableFormat.values()) {
-        if (outputFile.toString().toUpperCase(Locale.ROOT).endsWith("." + candidate.name())) {
+        if (hasExtension(candidate.name())
+            || hasExtension(candidate.name() + "." + GZIP_EXTENSION)) {
           return candidate;
         }
       }
@@ -52,15 +57,32 @@ public final class OutputOptions {
     }
   }
 
-  /** Lets {@code writer} write to the destination directly, so that a reader sees each write. */
+  /** Lets {@code writer} write to the destination directly, so that a reader sees each flush. */
   public void writeIncrementally(Terminal terminal, BodyWriter writer) throws IOException {
     if (outputFile == null) {
       writer.writeTo(terminal.out());
       return;
     }
     try (OutputStream output = Files.newOutputStream(outputFile)) {
-      writer.writeTo(output);
+      writeContent(output, writer);
     }
+  }
+
+  /** Compresses the content if the name of the output file ends in {@code .gz}. */
+  private void writeContent(OutputStream output, BodyWriter writer) throws IOException {
+    if (!hasExtension(GZIP_EXTENSION)) {
+      writer.writeTo(output);
+      return;
+    }
+    try (var compressor =
+        new GZIPOutputStream(output, GZIP_BUFFER_BYTE_COUNT, /* syncFlush= */ true)) {
+      writer.writeTo(compressor);
+    }
+  }
+
+  private boolean hasExtension(String upperCaseExtension) {
+    return outputFile != null
+        && outputFile.toString().toUpperCase(Locale.ROOT).endsWith("." + upperCaseExtension);
   }
 
   /** A name such as /dev/stdout can link to a regular file, which the shell holds open. */
@@ -70,7 +92,7 @@ public final class OutputOptions {
         || (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file));
   }
 
-  private static void replaceFile(InputStream download, Path file) throws IOException {
+  private void replaceFile(InputStream download, Path file) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
     Path partialFile =
         directory.resolve(
@@ -82,7 +104,7 @@ public final class OutputOptions {
         if (Files.exists(file)) {
           Files.setPosixFilePermissions(partialFile, Files.getPosixFilePermissions(file));
         }
-        download.transferTo(output);
+        writeContent(output, download::transferTo);
       }
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {

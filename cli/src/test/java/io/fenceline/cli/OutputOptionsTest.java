@@ -11,6 +11,7 @@ import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -22,12 +23,44 @@ class OutputOptionsTest {
     return CommandLine.populateCommand(new OutputOptions(), arguments);
   }
 
+  private static InputStream decompressFile(Path file) throws IOException {
+    return new GZIPInputStream(new ByteArrayInputStream(Files.readAllBytes(file)));
+  }
+
   @Test
   void takesTheFormatFromTheExtensionUnlessItIsGiven() {
     assertThat(parseOptions("-o", "a.Parquet").getFormat()).isEqualTo(TableFormat.PARQUET);
     assertThat(parseOptions("-o", "a.parquet", "--format", "JSONL").getFormat())
         .isEqualTo(TableFormat.JSONL);
+    assertThat(parseOptions("-o", "a.jsonl.gz").getFormat()).isEqualTo(TableFormat.JSONL);
     assertThat(parseOptions("-o", "a.txt").getFormat()).isEqualTo(TableFormat.CSV);
+  }
+
+  @Test
+  void compressesADownloadToAGzipFile() throws IOException {
+    Path file = directory.resolve("results.csv.gz");
+
+    parseOptions("-o", file.toString())
+        .saveDownload(new ByteArrayInputStream(new byte[] {'x'}), null);
+
+    assertThat(decompressFile(file)).hasContent("x");
+  }
+
+  @Test
+  void makesEachFlushOfAGzipFileReadable() throws IOException {
+    Path file = directory.resolve("results.csv.gz");
+
+    parseOptions("-o", file.toString())
+        .writeIncrementally(
+            null,
+            output -> {
+              output.write('x');
+              output.flush();
+              assertThat(decompressFile(file).read()).isEqualTo('x');
+              output.write('y');
+            });
+
+    assertThat(decompressFile(file)).hasContent("xy");
   }
 
   @Test

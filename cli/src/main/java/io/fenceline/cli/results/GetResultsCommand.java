@@ -56,6 +56,7 @@ public final class GetResultsCommand extends ResultCommand {
           destination -> {
             for (SubscriptionEvent event = start; event != null; event = reader.readEvent()) {
               destination.write(Objects.requireNonNull(event.data()));
+              destination.flush();
             }
           });
     }
