@@ -10,24 +10,52 @@ import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The parent's end of a {@link PluginHost} process. One thread uses it at a time. */
+/**
+ * The parent's end of a {@link PluginHost} process. One thread uses it at a time. Pipe I/O cannot
+ * be interrupted, so a watchdog thread kills a process that sends no heartbeat during a batch.
+ */
 final class PluginProcess implements AutoCloseable {
   private static final int HEAP_MEBIBYTES = 256;
 
   /** The exit status that -XX:+ExitOnOutOfMemoryError uses. */
   private static final int OUT_OF_MEMORY_STATUS = 3;
 
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The timeout counts checks, so that a pause of both processes uses only one. */
+  private static final int CHECKS_PER_TIMEOUT = 60;
+
   private final ContentHash jarId;
   private final Process process;
   private final DataOutputStream output;
   private final DataInputStream input;
+  private final AtomicInteger checkCountSinceHeartbeat = new AtomicInteger();
   private @Nullable Map<String, byte[]> unsentClasses;
+  private volatile boolean isExecuting;
 
   PluginProcess(PluginJar jar) throws IOException {
+    this(jar, startHost(), HEARTBEAT_TIMEOUT);
+  }
+
+  PluginProcess(PluginJar jar, Process process, Duration heartbeatTimeout) {
+    jarId = jar.getId();
+    unsentClasses = jar.getClasses();
+    this.process = process;
+    output = new DataOutputStream(process.getOutputStream());
+    input = new DataInputStream(process.getInputStream());
+    Thread.ofPlatform()
+        .daemon()
+        .name("plugin-watchdog")
+        .start(() -> watchHeartbeats(heartbeatTimeout));
+  }
+
+  static Process startHost() throws IOException {
     var builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -44,11 +72,7 @@ final class PluginProcess implements AutoCloseable {
             PluginHost.class.getName());
     // The locale decides how the JVM decodes the class path. Other variables can hold secrets.
     builder.environment().keySet().retainAll(Set.of("LANG", "LC_ALL", "LC_CTYPE"));
-    jarId = jar.getId();
-    unsentClasses = jar.getClasses();
-    process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    output = new DataOutputStream(process.getOutputStream());
-    input = new DataInputStream(process.getInputStream());
+    return builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
 
   private static Path locateCode(Class<?> type) throws IOException {
@@ -69,6 +93,29 @@ final class PluginProcess implements AutoCloseable {
    * @throws IOException if the process ended for a reason other than the operator
    */
   double[] executeBatch(CallBatch batch) throws IOException, InterruptedException {
+    checkCountSinceHeartbeat.set(0);
+    isExecuting = true;
+    try {
+      return exchangeMessages(batch);
+    } finally {
+      isExecuting = false;
+    }
+  }
+
+  private void watchHeartbeats(Duration timeout) {
+    try {
+      while (!process.waitFor(timeout.dividedBy(CHECKS_PER_TIMEOUT))) {
+        if (isExecuting && checkCountSinceHeartbeat.incrementAndGet() > CHECKS_PER_TIMEOUT) {
+          // Unlike close, this leaves the pipes open, so the caller reports the exit status.
+          process.toHandle().destroyForcibly();
+        }
+      }
+    } catch (InterruptedException _) {
+      close();
+    }
+  }
+
+  private double[] exchangeMessages(CallBatch batch) throws IOException, InterruptedException {
     try {
       sendBatch(batch);
     } catch (IOException _) {
@@ -76,6 +123,7 @@ final class PluginProcess implements AutoCloseable {
     }
     int tag = input.read();
     for (; tag == PluginHost.HEARTBEAT; tag = input.read()) {
+      checkCountSinceHeartbeat.set(0);
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.core.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,12 +78,37 @@ class PluginProcessTest {
         .hasMessageContaining("threw java.lang.ArithmeticException");
   }
 
+  /** The small batch blocks in a read, and the one that exceeds the pipe's buffer in a write. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000_000})
+  void killsAStoppedProcessAfterTheHeartbeatTimeout(int valueCount)
+      throws IOException, InterruptedException {
+    PluginJar jar = loadOperator("return x[0];");
+    Process host = PluginProcess.startHost();
+
+    try (var process = new PluginProcess(jar, host, Duration.ofMillis(100))) {
+      assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + host.pid()).start().waitFor())
+          .isZero();
+      var execution =
+          new FutureTask<>(() -> process.executeBatch(createBatch(new double[valueCount])));
+      Thread.ofPlatform().start(execution);
+
+      assertThatThrownBy(() -> execution.get(1, TimeUnit.MINUTES))
+          .cause()
+          .isInstanceOf(IOException.class)
+          .hasMessage("exit status 137");
+    }
+  }
+
   private PluginJar loadOperator(String body) throws IOException {
     return PluginJar.verifyJar(TestPlugins.buildTimeSeries(directory, body));
   }
 
   private static double[] callForEach(PluginJar jar, double... values) {
-    return PluginProcessPool.SHARED.executeBatch(
-        jar, new CallBatch(TestPlugins.CLASS_NAME, new double[] {5}, new double[][] {values}, 1));
+    return PluginProcessPool.SHARED.executeBatch(jar, createBatch(values));
+  }
+
+  private static CallBatch createBatch(double[] values) {
+    return new CallBatch(TestPlugins.CLASS_NAME, new double[] {5}, new double[][] {values}, 1);
   }
 }
