@@ -13,13 +13,14 @@ public final class Workspace {
 
   /** Takes over {@code root}, deleting what a crashed process left there. */
   public Workspace(Path root) {
+    this(root, computeMaxTaskCount());
+  }
+
+  /** As {@link #Workspace(Path)}, with at most {@code maxTaskCount} tasks running at once. */
+  public Workspace(Path root, int maxTaskCount) {
     this.root = root;
     Directories.deleteRecursively(root);
-    Runtime runtime = Runtime.getRuntime();
-    // More tasks than cores, because some wait for the stores.
-    int maxTaskCount = runtime.availableProcessors() + 2;
-    permits =
-        new Semaphore(Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_TASK, 1, maxTaskCount), true);
+    permits = new Semaphore(maxTaskCount, true);
   }
 
   public TaskGroup createTaskGroup() {
@@ -28,5 +29,12 @@ public final class Workspace {
 
   public ScratchSpace createScratchSpace() {
     return new ScratchSpace(root);
+  }
+
+  private static int computeMaxTaskCount() {
+    Runtime runtime = Runtime.getRuntime();
+    // More tasks than cores, because some wait for the stores.
+    return Math.clamp(
+        runtime.maxMemory() / HEAP_BYTES_PER_TASK, 1, runtime.availableProcessors() + 2);
   }
 }
