@@ -59,8 +59,16 @@ About 400 files written by pyarrow, Polars, pandas and DuckDB were imported, exp
 
 Three remedies were withdrawn after a comparison with the release. Spelling a decimal key `700` instead of `700.0` would have split the histories in existing datasets. Refusing every semicolon column with three decimals refused yen rates. Matching `--null-value` by value in text changed stored values.
 
-Left: two concatenated Parquet files with equal layouts read as the first.
+Two concatenated Parquet files of equal layout read as the first, because the last footer's offsets fit its pages.
+
+| Option | Outcome |
+|---|---|
+| Refuse unreferenced bytes before the footer | Not built. Padding is valid, and a bloom filter's length is optional |
+| Search those bytes for another footer | Not built. It misses a first file that is shorter than the last one's pages |
+| **Search for `PAR1PAR1` where the last file could start** | Chosen. A match counts only if a footer precedes it and every column chunk has a page header at its shifted offset. A single file costs a scan of as many bytes as lie between its pages and its footer |
+
+Parquet durations stay counts and binary columns stay text, so that existing datasets keep their types; both get a note. Polars writes a UUID as bytes without any annotation, so it cannot be recognized.
 
 ## Faults found by reading
-- **Deadlock.** Storing an uploaded block needed one of the permits that decoding tasks held while they waited for that block. It takes a page of many chunks that reaches into the file's tail, and a client slower than the gateway: two attempts through the command line passed, and one at 20 MB/s hung the release. Uploads have their own permits.
+- **Deadlock.** Storing an uploaded block needed one of the permits that decoding tasks held while they waited for that block. It takes a page of many chunks that reaches into the file's tail, and a client slower than the gateway: two attempts through the command line passed, and one at 20 MB/s hung the release. Uploads have their own permits, which `ImporterTest` checks.
 - **Unbounded heap.** The check for repeats held every stored row in the import's range of event times. It keeps only those at an imported key and time.

@@ -109,10 +109,30 @@ def write_delta_fixture() -> None:
         writer.write_table(table[1:])
 
 
+def write_type_fixtures() -> None:
+    """Polars reads a UUID as plain bytes, and writes it without a type."""
+    frame = pl.DataFrame(build_table("us", TIMES)).with_columns(
+        latency=pl.Series([1500, None], dtype=pl.Duration("ms")),
+        code=pl.Series([b"ab", None]),
+        uuid=pl.Series([bytes(range(240, 256)), None]),
+    )
+    frame.write_parquet(DIRECTORY / "types.parquet")
+    frame.write_ipc(DIRECTORY / "types.arrow")
+
+
+def write_legacy_stream_fixture() -> None:
+    table = build_table("us", TIMES)
+    options = pa.ipc.IpcWriteOptions(use_legacy_format=True)
+    with pa.ipc.new_stream(DIRECTORY / "legacy.arrows", table.schema, options=options) as writer:
+        writer.write_table(table)
+
+
 def main() -> None:
     write_page_fixtures()
     write_decimal_fixtures()
     write_delta_fixture()
+    write_type_fixtures()
+    write_legacy_stream_fixture()
     for unit, codec in [("ms", "gzip"), ("us", "lz4"), ("ns", "snappy")]:
         pq.write_table(build_table(unit, TIMES), DIRECTORY / f"{unit}.parquet", compression=codec)
     table = build_table("us", TIMES)
@@ -130,6 +150,8 @@ def main() -> None:
     far_times = [TIMES[0], TIMES[1].replace(year=3023)]
     pq.write_table(build_table("ms", far_times), DIRECTORY / "year-3023.parquet")
     pq.write_table(table.append_column("levels", [[[1], [2]]]), DIRECTORY / "nested.parquet")
+    magic_table = pa.table({"text": ["PAR1PAR1"]})
+    pq.write_table(magic_table, DIRECTORY / "magic.parquet", compression="none")
 
 
 if __name__ == "__main__":

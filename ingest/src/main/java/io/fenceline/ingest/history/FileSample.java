@@ -40,6 +40,7 @@ record FileSample(
         return new FileSample(file, mapping, rule, Map.of(), List.of(), OptionalInt.of(0));
       }
       List<String> notes = new ArrayList<>(ColumnNotes.listNotes(mapping, chunk, rules.options()));
+      notes.addAll(table.listNotes(mapping.listSelectedIndexes()));
       if (table.suggestsDecimalComma()) {
         notes.addAll(AmbiguousPoints.checkColumns(mapping, chunk, resolver, rules.options()));
       }

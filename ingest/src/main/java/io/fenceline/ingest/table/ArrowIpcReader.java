@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowReader;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads the Arrow IPC file (Feather) and stream formats. */
 final class ArrowIpcReader implements FormatReader {
   static final String FILE_MAGIC = "ARROW1";
-  static final String STREAM_MAGIC = "\377\377\377\377";
+
+  /** The continuation marker or, in the legacy format, a length and the schema's root offset. */
+  static final Pattern STREAM_START = Pattern.compile("(?s)\\xFF{4}|.{3}\\x00\\x10\\x00{3}");
 
   private final SourceFile file;
   private final ArrowReader reader;
@@ -77,6 +80,12 @@ final class ArrowIpcReader implements FormatReader {
     batchOffset += rowCount;
     nextRowIndex += rowCount;
     return new SourceChunk(rowCount, index -> requireNonNull(columns.get(index)), locator);
+  }
+
+  @Override
+  public List<String> listNotes(List<Integer> columnIndexes) {
+    return ArrowTypeNotes.listNotes(
+        columnIndexes.stream().map(batch.getSchema().getFields()::get).toList());
   }
 
   @Override

@@ -23,6 +23,8 @@ import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.ArrowDictionaryBatch;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.ipc.message.MessageChannelReader;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.types.pojo.Schema;
 
 /**
  * Opens Arrow readers that check the lengths which the library would allocate on the heap
@@ -96,6 +98,11 @@ final class BoundedArrowReaders {
         super.loadDictionary(requireValidDictionary(batch));
       }
     };
+  }
+
+  static Schema readSchema(InputStream input) throws IOException {
+    return MessageSerializer.deserializeSchema(
+        new PrefixCheckingChannel(Channels.newChannel(input)));
   }
 
   private static ArrowDictionaryBatch requireValidDictionary(ArrowDictionaryBatch batch) {

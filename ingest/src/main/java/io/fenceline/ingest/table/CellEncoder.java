@@ -97,7 +97,10 @@ record CellEncoder(
   }
 
   private SourceColumn createStrings(long[] codes, Utf8Dictionary dictionary) {
-    checkNonNegative(codes, _ -> "the value is not UTF-8 text");
+    checkNonNegative(
+        codes,
+        _ ->
+            "the value is not UTF-8 text. Write binary values such as UUIDs as strings, or name the other value columns with --columns");
     return new SourceColumn.Typed(
         new ValueColumn(ColumnType.STRING, codes, nulls, dictionary.toArray()));
   }

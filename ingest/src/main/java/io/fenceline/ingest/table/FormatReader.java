@@ -16,6 +16,11 @@ interface FormatReader extends Closeable {
    */
   @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount) throws IOException;
 
+  /** Returns a note for each selected column that is not read as its declared type. */
+  default List<String> listNotes(List<Integer> columnIndexes) {
+    return List.of();
+  }
+
   /** Tells whether the layout is that of spreadsheets in locales with a decimal comma. */
   default boolean suggestsDecimalComma() {
     return false;

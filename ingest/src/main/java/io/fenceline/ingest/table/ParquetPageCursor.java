@@ -58,7 +58,7 @@ final class ParquetPageCursor {
     while (source == null || unreadGroupRowCount == 0) {
       openRowGroup(rowGroups.next());
     }
-    ParquetPageHeader header = readHeader();
+    ParquetPageHeader header = readHeader(file, offset, endOffset);
     offset += header.headerByteCount();
     if (header.layout() instanceof ParquetPageHeader.Dictionary) {
       dictionary = new ParquetPage(source, header, offset, null);
@@ -91,7 +91,8 @@ final class ParquetPageCursor {
   }
 
   /** A header does not state its length, and its statistics can hold long strings. */
-  private ParquetPageHeader readHeader() throws IOException {
+  static ParquetPageHeader readHeader(SourceFile file, long offset, long endOffset)
+      throws IOException {
     for (int maxByteCount = MIN_HEADER_READ_BYTES; ; maxByteCount *= 16) {
       ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(endOffset - offset, 0, maxByteCount));
       file.readFully(offset, bytes);

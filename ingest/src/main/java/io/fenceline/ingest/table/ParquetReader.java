@@ -2,18 +2,14 @@ package io.fenceline.ingest.table;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hardwood.InputFile;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.SeekableByteChannel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -38,13 +34,15 @@ final class ParquetReader implements FormatReader {
   private final long fileRowCount;
   private final int maxBatchRowCount;
   private final FileSchema schema;
+  private final @Nullable String arrowSchema;
   private final List<String> columnNames;
   private final Map<Integer, ParquetPageCursor> cursors = new HashMap<>();
   private long nextRowIndex;
 
   ParquetReader(SourceFile file) throws IOException {
     this.file = file;
-    FileMetaData footer = HardwoodInternals.readFooter(new FooterInput(file));
+    FileMetaData footer = ParquetFooter.readFooter(file);
+    arrowSchema = footer.keyValueMetadata().get("ARROW:schema");
     rowGroups = footer.rowGroups();
     fileRowCount = rowGroups.stream().mapToLong(RowGroup::numRows).sum();
     if (fileRowCount != footer.numRows()) {
@@ -92,6 +90,15 @@ final class ParquetReader implements FormatReader {
   }
 
   @Override
+  public List<String> listNotes(List<Integer> columnIndexes) {
+    List<String> names = columnIndexes.stream().map(columnNames::get).toList();
+    return ArrowTypeNotes.listNotes(
+        ArrowTypeNotes.decodeFields(arrowSchema).stream()
+            .filter(field -> names.contains(field.getName()))
+            .toList());
+  }
+
+  @Override
   public void close() {}
 
   private ParquetPageCursor openColumn(int index) {
@@ -103,33 +110,5 @@ final class ParquetReader implements FormatReader {
       throw FormatReader.createTypeError(file, columnNames.get(index), column.logicalType());
     }
     return new ParquetPageCursor(file, column, rowGroups);
-  }
-
-  private record FooterInput(SourceFile file) implements InputFile {
-    @Override
-    public void open() {}
-
-    @Override
-    public ByteBuffer readRange(long offset, int length) throws IOException {
-      Objects.checkFromIndexSize(offset, length, length());
-      ByteBuffer range = ByteBuffer.allocate(length);
-      file.readFully(offset, range);
-      return range;
-    }
-
-    @Override
-    public long length() throws IOException {
-      try (SeekableByteChannel channel = file.content().openChannel()) {
-        return channel.size();
-      }
-    }
-
-    @Override
-    public String name() {
-      return file.name();
-    }
-
-    @Override
-    public void close() {}
   }
 }

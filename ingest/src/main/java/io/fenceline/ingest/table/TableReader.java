@@ -76,7 +76,7 @@ public final class TableReader implements AutoCloseable {
       return InputFormat.PARQUET;
     }
     if (magic.startsWith(ArrowIpcReader.FILE_MAGIC)
-        || magic.startsWith(ArrowIpcReader.STREAM_MAGIC)) {
+        || ArrowIpcReader.STREAM_START.matcher(magic).lookingAt()) {
       return InputFormat.ARROW;
     }
     String text = new String(prefix, UTF_8).replace("\uFEFF", "");
@@ -91,6 +91,11 @@ public final class TableReader implements AutoCloseable {
     List<String> names = reader.getColumnNames();
     checkColumnCount(file, names.size());
     return names;
+  }
+
+  /** Returns a note for each selected column that is not read as its declared type. */
+  public List<String> listNotes(List<Integer> columnIndexes) {
+    return reader.listNotes(columnIndexes);
   }
 
   /** Tells whether the layout is that of spreadsheets in locales with a decimal comma. */

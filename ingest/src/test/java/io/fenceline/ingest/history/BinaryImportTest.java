@@ -34,7 +34,8 @@ class BinaryImportTest {
         "polars.parquet",
         "lz4.feather",
         "polars.arrow",
-        "polars.arrows"
+        "polars.arrows",
+        "legacy.arrows"
       })
   void readsEveryFormatAndUnitAsTheSameRows(String name) {
     assertThat(
@@ -163,6 +164,29 @@ class BinaryImportTest {
   void readsTheDictionaryDeltasOfAnArrowFile() {
     assertThat(new ImportFixture("").importFile(FIXTURES.resolve("deltas.arrow")))
         .isEqualTo(new ImportFixture("").importFile(FIXTURES.resolve("lz4.feather")));
+  }
+
+  @Test
+  void notesTheUnitOfAParquetDuration() {
+    var fixture = new ImportFixture("'timezone': 'UTC', 'columns': ['latency']");
+
+    assertThat(fixture.importFile(FIXTURES.resolve("types.parquet")).getFirst()).endsWith("|1500");
+    assertThat(fixture.getNotes())
+        .containsExactly(
+            "Column 'latency' holds durations, which were read as counts of milliseconds");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"types.parquet", "types.arrow"})
+  void readsBytesAsTextWithANoteOrRefusesThem(String name) {
+    var fixture = new ImportFixture("'timezone': 'UTC', 'columns': ['code']");
+
+    assertThat(fixture.importFile(FIXTURES.resolve(name)).getFirst()).endsWith("|'ab'");
+    assertThat(fixture.getNotes())
+        .containsExactly("Column 'code' holds bytes, which were read as UTF-8 text");
+    assertThatThrownBy(
+            () -> new ImportFixture("'columns': ['uuid']").importFile(FIXTURES.resolve(name)))
+        .hasMessageContainingAll("row 1, column 'uuid'", "such as UUIDs as strings");
   }
 
   @Test

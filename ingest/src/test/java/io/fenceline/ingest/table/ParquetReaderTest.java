@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hardwood.metadata.CompressionCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,6 +47,33 @@ class ParquetReaderTest {
             HardwoodInternals.decompressBytes(
                 CompressionCodec.UNCOMPRESSED, ByteBuffer.allocate(7), 8))
         .hasMessage("a page holds 7 bytes instead of 8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ns", "polars", "pages-plain"})
+  void refusesConcatenatedFiles(String firstName) throws IOException {
+    String first = Files.readString(FIXTURES.resolve(firstName + ".parquet"), ISO_8859_1);
+    String other = Files.readString(FIXTURES.resolve("types.parquet"), ISO_8859_1);
+
+    for (String suffix : List.of(first, first + first, other)) {
+      var file = SourceFile.of("t", (first + suffix).getBytes(ISO_8859_1));
+      assertThatThrownBy(() -> new ParquetReader(file))
+          .hasMessageContaining("a concatenation of Parquet files");
+    }
+  }
+
+  @Test
+  void readsAPaddedFileWhoseValuesContainTheMagic() throws IOException {
+    byte[] bytes = Files.readAllBytes(FIXTURES.resolve("magic.parquet"));
+    int footerLength =
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+    String padded =
+        new StringBuilder(new String(bytes, ISO_8859_1))
+            .insert(bytes.length - 8 - footerLength, "\0".repeat(100_000))
+            .toString();
+
+    assertThat(readRows(new ParquetReader(SourceFile.of("t", padded.getBytes(ISO_8859_1))), 1))
+        .containsExactly(List.of("PAR1PAR1"));
   }
 
   /** Decodes the chunks from last to first, after the reader has closed. */
