@@ -94,9 +94,9 @@ public final class JvmOptions {
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     options.addAll(
         switch (node.role()) {
-          case COORDINATOR -> listServerOptions("1g", "256m");
-          case STORE -> listServerOptions("1g", "64m");
-          case GATEWAY -> listServerOptions("3g", "1g");
+          case COORDINATOR -> listServerOptions("1g", "256m", "4m");
+          case STORE -> listServerOptions("1g", "64m", "4m");
+          case GATEWAY -> listServerOptions("3g", "1g", "16m");
           case WORKER -> listWorkerOptions(processorCount, topology.workerHeapMegabytes());
         });
     boolean usesQuickCompiler = usesQuickCompiler(node, topology);
@@ -129,9 +129,11 @@ public final class JvmOptions {
 
   /**
    * A small young generation with early promotion keeps pauses short. G1 frees promoted garbage
-   * concurrently, so the heap follows the live data and not its limit.
+   * concurrently, so the heap follows the live data and not its limit. Common arrays must be under
+   * half of {@code regionSize}, because a larger one makes the heap grow.
    */
-  private static List<String> listServerOptions(String maxHeapSize, String youngSize) {
+  private static List<String> listServerOptions(
+      String maxHeapSize, String youngSize, String regionSize) {
     return List.of(
         "-XX:+UseG1GC",
         "-Xms192m",
@@ -139,7 +141,7 @@ public final class JvmOptions {
         "-XX:MaxNewSize=" + youngSize,
         "-XX:MaxTenuringThreshold=2",
         "-XX:G1PeriodicGCInterval=60000",
-        "-XX:G1HeapRegionSize=4m");
+        "-XX:G1HeapRegionSize=" + regionSize);
   }
 
   /** G1 never copies large arrays, such as bar blocks. The serial collector is the smallest. */
