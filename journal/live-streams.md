@@ -86,12 +86,12 @@ the code. The first replay misses the target:
 One task for each worker, with the keys divided among its threads, would load the lookback once instead of
 four times. It was not built, because the scheduler counts a task as one core.
 
-## The burst on the final commit
+## The burst on c1a9883
 
 Three runs of `--phases burst --warm-up 35 --replays 0` at c1a9883, with nothing else running, needed 6.5 to
 9.1 s to recover, and appends took up to 2.8 s. Four of five runs on older commits had needed none. Just
 afterwards a small commit took 11 ms on that machine against 3 ms on another, so its disk or host may have been
-slow. A regression or the short warm-up is not ruled out. Next: alternate 5046d24 and c1a9883 on one machine.
+slow. [Recovery from a burst](feed-bursts.md) has the cause.
 
 ## Joining beside the folder's thread
 
