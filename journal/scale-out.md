@@ -156,3 +156,46 @@ those 77 ms. The offsets of the earlier runs are unknown.
 `DeskThroughputBenchmark` keeps one run in progress for each vCPU. From 32 to 256 vCPUs the rate for each
 vCPU fell by 6%, and the machines were 82 to 90% busy. On the larger clusters the third interval was 1 to
 15% slower than the first, for a cause that we did not look for.
+
+## The roofline of a cold run
+
+A run over 3 billion rows without cached segments took 25.0 s at 164832b and 25.5 s at ff8f908, against 1.3 s
+with them. To find the bound, all 16 machines downloaded zeros from each other over plain TCP: each received
+214 to 353 MB/s, 281 on average. During the run each receives 240 to 330 MB/s until it has its share, and is
+55 to 85% busy. In a worker's profile, stage 1 is 4%, hashing 6%, reading frames 17% and writing the cache files
+32%. So the network bounds the run, and the distance from the roofline is in bytes, not in their rate.
+
+| bytes, at ff8f908 | GB a machine | seconds at 281 MB/s |
+|---|---|---|
+| an equal share of the 61 GB, less the sixteenth that its own store sends | 3.6 | 13 |
+| received on average: 8 GB are cached twice, and the rest is presumably hedged reads | 4.8 | 17 |
+| received by the busiest: rendezvous hashing gave the workers 2.7 to 6.1 GB | 6.5 | 23 |
+
+We tried none of the three remedies. Owners with bounded loads would save up to 6 s. A reader chooses among a
+blob's copies at random, and preferring the one on its own machine would save an eighth of the bytes on 16
+machines. Fewer duplicates would save up to 4 s, but the one attempt above left the network idle instead.
+
+## Healthy leases
+
+`CommitRateBenchmark` now counts expired and revoked leases. On 1,000 nodes it lost none without a fault, up
+to 5,000 runs/s. That load keeps fewer than 200 of the 2,880 slots busy at 3,100 runs/s, so we also read the
+counters after the loads that saturate their workers (ff8f908, 8 GB heaps).
+
+| load | leases | revoked |
+|---|---|---|
+| the desk's mix on 32; 64; 256 vCPUs | 6,909; 13,229; 63,879 | 0; 17; 33 |
+| four runs over 3 billion rows, on two clusters | 521; 529 | 9; 17 |
+| 1,000 streams, and then 60 batch runs that verify them | 3,955 | 15, all in the batch runs |
+
+Most were revoked for 320 to 590 ms without a report, and a few for slow progress. Each task then succeeded
+elsewhere. Only for the last row did we compare the workers' logs: five had young collections of 270 to 406 ms
+within two seconds, three of them above the least report timeout of 320 ms. That timeout lets a standby
+replace a paused stream in 0.4 s. A longer one for range tasks alone was not tried.
+
+## Two mistakes of the harness
+
+- **An import through another machine's gateway takes up to three times as long.** Half of the generators
+  uploaded their Arrow files through the tunnel, because the script numbered them in another order than the
+  topology. The slowest had not finished after 220 s. With each on its own machine's gateway, the import took 86 s.
+- **The script then sealed the dataset without its last day.** The gateway refused that day, as it must, and the
+  reference check failed on a window whose lookback includes it. A fresh cluster with all days passed.
