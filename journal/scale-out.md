@@ -187,10 +187,30 @@ counters after the loads that saturate their workers (ff8f908, 8 GB heaps).
 | four runs over 3 billion rows, on two clusters | 521; 529 | 9; 17 |
 | 1,000 streams, and then 60 batch runs that verify them | 3,955 | 15, all in the batch runs |
 
-Most were revoked for 320 to 590 ms without a report, and a few for slow progress. Each task then succeeded
-elsewhere. Only for the last row did we compare the workers' logs: five had young collections of 270 to 406 ms
+The log lines that we read name 320 to 590 ms without a report or, rarely, slow progress. Each task then
+recovered. Only for the last row did we compare the workers' logs: five had young collections of 270 to 406 ms
 within two seconds, three of them above the least report timeout of 320 ms. That timeout lets a standby
 replace a paused stream in 0.4 s. A longer one for range tasks alone was not tried.
+
+## Commit latency and CPU steal
+
+At ff8f908, 15 minutes of 1,020 runs/s had only 95.11% of their commits within 25 ms, although the 20 s before
+them had 99.94%, and 90 s at 164832b had 99.91%. That could be a slowdown as the state grows. It could also be
+our own doing: to save time, imports and the saturated desk ran meanwhile on up to 36 other machines, which may
+share hosts with the coordinators. Two samples showed up to 18% CPU steal there.
+
+We repeated the run on other machines with the same build, and recorded each minute. In its first 6 minutes the
+other 1,000-node cluster was still under load.
+
+| minutes | mean steal of the 5 coordinators | commits within 25 ms |
+|---|---|---|
+| 1 to 6 | 1.8 to 4.2% | 99.54 to 99.97% |
+| 7, 8 | 5.0%, 7.2% | 98.46%, 97.86% |
+| 9 to 15 | 2.4 to 3.2% | 99.84 to 99.98% |
+
+The whole run had 99.67%. Latency follows steal (a correlation of 0.93, mostly from those two minutes) and not
+time, so 900,000 commits of growth do not explain the miss. That steal caused it remains an inference, because
+the first run has no record by the minute.
 
 ## Two mistakes of the harness
 
