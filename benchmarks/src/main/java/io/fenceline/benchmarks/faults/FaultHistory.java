@@ -46,6 +46,8 @@ public final class FaultHistory implements Callable<Integer> {
           ClientConfig.read(configFile),
           historyFile,
           seed,
+          // A client cannot tell a lost quorum from lost gateways, so no outage is excused.
+          () -> {},
           () -> {
             System.out.println("The load is running");
             Futures.sleep(Duration.ofSeconds(durationSeconds));

@@ -76,7 +76,7 @@ record Recovery(Attempt attempt, long startTime, long endTime) {
             .anyMatch(status -> List.of("replay", "recompute").contains(status.mode()));
     Attempt previous = null;
     for (Attempt next : successors) {
-      listPublicationTimes(next, provenances).forEach(endTimes::add);
+      listPublicationTimes(next, provenances, verifiesWindows).forEach(endTimes::add);
       // A verified window keeps its provenance, so only the next attempt's start shows that commit.
       if (verifiesWindows
           && previous != null
@@ -94,13 +94,14 @@ record Recovery(Attempt attempt, long startTime, long endTime) {
   }
 
   /** Returns when the attempt's first window was published, and when the attempt completed. */
-  private static Stream<Long> listPublicationTimes(Attempt attempt, List<Provenance> provenances) {
+  private static Stream<Long> listPublicationTimes(
+      Attempt attempt, List<Provenance> provenances, boolean verifiesWindows) {
+    boolean skipsPublishedWindows = attempt.kind().equals("stream") && !verifiesWindows;
     return Stream.concat(
         provenances.stream()
             .filter(provenance ->
                 Objects.equals(provenance.windowEnd(), attempt.firstWindowEnd())
-                    && (attempt.kind().equals("stream")
-                        || provenance.fenceToken() >= attempt.fenceToken()))
+                    && (skipsPublishedWindows || provenance.fenceToken() >= attempt.fenceToken()))
             .map(Provenance::commitTime),
         attempt.outcome().equals("completed")
             ? Stream.ofNullable(attempt.endTime())

@@ -100,7 +100,7 @@ public sealed interface Event {
       FlowSpec flow, long windowEnd, String hash, String runId, long fenceToken, long commitTime)
       implements Event {}
 
-  /** An interval of seconds in which no gateway could reach every gate shard. */
+  /** An interval of seconds in which a gate shard had no quorum. */
   record Outage(Span span) implements Event {}
 
   /** A response with status 500, after which the client repeated the request. */

@@ -1,8 +1,11 @@
 package io.fenceline.testing.faults.inject;
 
 import io.fenceline.client.ClientConfig;
+import io.fenceline.core.GroupId;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.gate.GateQuery.GetGateStatistics;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.testing.faults.agent.Step;
 import io.fenceline.testing.faults.check.Report;
@@ -30,6 +33,8 @@ import java.util.concurrent.Semaphore;
  * Halfway, it kills all nodes together. The seed fixes each role's faults, but not their timing.
  */
 public final class FaultTrial {
+
+  private static final Duration QUORUM_TIMEOUT = Duration.ofMinutes(5);
 
   private final FaultCluster cluster;
   private final Path faultLogFile;
@@ -80,6 +85,7 @@ public final class FaultTrial {
           config,
           historyFile,
           seed,
+          trial::awaitGateQuorums,
           () -> {
             trial.injectFaults(duration.dividedBy(2));
             trial.restartAllNodes();
@@ -88,6 +94,16 @@ public final class FaultTrial {
     }
     return Report.checkHistory(History.read(historyFile))
         .merge(Report.ofCounts(trial.counts, trial.violations));
+  }
+
+  /** Bypasses the gateways, because their failure excuses no late recovery. */
+  private void awaitGateQuorums() {
+    NodeContext context = cluster.getCluster().getContext();
+    for (int index = 0; index < context.getConfig().gateShardCount(); index++) {
+      context
+          .getGroupClient()
+          .call(new GetGateStatistics(GroupId.ofGateShard(index)), QUORUM_TIMEOUT);
+    }
   }
 
   private void injectFaults(Duration duration) {

@@ -57,16 +57,24 @@ public final class LoadRecorder {
     liveDataset = new DatasetClient(api, history, "faults_live_" + suffix);
   }
 
-  /** Applies load while {@code faultInjection} runs, and then reads everything again. */
+  /**
+   * Applies load while {@code faultInjection} runs, and then reads everything again.
+   *
+   * @param quorumWait blocks while a gate shard has no quorum, which is recorded as an outage
+   */
   public static void recordHistory(
-      ClientConfig config, Path historyFile, long seed, Runnable faultInjection)
+      ClientConfig config,
+      Path historyFile,
+      long seed,
+      Runnable quorumWait,
+      Runnable faultInjection)
       throws IOException {
     try (var history = new HistoryWriter(historyFile)) {
       var recorder = new LoadRecorder(config, history, seed);
       try {
         recorder.startImportLoad();
         recorder.startLiveLoad();
-        recorder.startLoop(Duration.ofMillis(500), recorder::probeGate);
+        recorder.startLoop(Duration.ofMillis(500), () -> recorder.recordOutage(quorumWait));
         faultInjection.run();
       } finally {
         recorder.isStopping = true;
@@ -170,9 +178,10 @@ public final class LoadRecorder {
     });
   }
 
-  /** A listing of runs needs a quorum in every gate shard. */
-  private void probeGate() {
-    Span span = api.get("runs?limit=1").span();
+  private void recordOutage(Runnable quorumWait) {
+    long startTime = history.getTime();
+    quorumWait.run();
+    var span = new Span(startTime, history.getTime());
     if (span.receiveTime() - span.sendTime() >= MIN_OUTAGE.toNanos()) {
       history.writeEvent(new Outage(span));
     }

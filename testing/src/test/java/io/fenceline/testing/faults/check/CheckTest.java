@@ -177,31 +177,34 @@ class CheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"replay, 72, 3, 0", "replay, 73, 3, 1", "replay, 72, 2, 1", "batch, 72, 3, 1"})
+  @CsvSource({
+    "replay, range, 72, 3, 0",
+    "replay, range, 73, 3, 1",
+    "replay, range, 72, 2, 1",
+    "batch, range, 72, 3, 1",
+    "replay, stream, 72, 3, 0",
+    "replay, stream, 73, 3, 1"
+  })
   void countsOnlyTimelyVerificationAsRecovery(
-      String mode, long secondEndTime, long thirdWindowEnd, int expectedViolationCount) {
+      String mode,
+      String kind,
+      long secondEndTime,
+      long thirdWindowEnd,
+      int expectedViolationCount) {
     events.add(
         new RunStatus(
             createSpan(8), "other", "replay", FLOW, mode, 0, null, "running", 0, null, ""));
     events.add(
-        new Attempt("replay", FLOW, 2, "range", 3, 2 * SECOND, 12 * SECOND, "expired", List.of()));
+        new Attempt("replay", FLOW, 2, kind, 3, 2 * SECOND, 12 * SECOND, "expired", List.of()));
+    events.add(
+        new Attempt(
+            "replay", FLOW, 2, kind, 4, 2 * SECOND, secondEndTime * SECOND, "expired", List.of()));
     events.add(
         new Attempt(
             "replay",
             FLOW,
             2,
-            "range",
-            4,
-            2 * SECOND,
-            secondEndTime * SECOND,
-            "expired",
-            List.of()));
-    events.add(
-        new Attempt(
-            "replay",
-            FLOW,
-            2,
-            "range",
+            kind,
             5,
             thirdWindowEnd * SECOND,
             100 * SECOND,
