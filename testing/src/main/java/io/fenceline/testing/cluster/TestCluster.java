@@ -27,6 +27,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +108,19 @@ public final class TestCluster implements AutoCloseable {
       Futures.sleep(Duration.ofMillis(20));
     }
     throw new AssertionError("Group %s has no leader after %s".formatted(groupId, LEADER_TIMEOUT));
+  }
+
+  /** Returns whether a majority of the coordinators answers within a second. */
+  public boolean hasCoordinatorMajority() {
+    List<CompletableFuture<Boolean>> answers =
+        listNodes(NodeRole.COORDINATOR).stream()
+            .map(node -> context.getTransport().send(node.getSpec().address(), new GetLeadership()))
+            .map(reply ->
+                reply
+                    .handle((_, failure) -> failure == null)
+                    .completeOnTimeout(false, 1, TimeUnit.SECONDS))
+            .toList();
+    return answers.stream().filter(CompletableFuture::join).count() > answers.size() / 2;
   }
 
   /** Returns the current value of one of a node's metrics, or 0 if it has not reported it. */

@@ -96,8 +96,11 @@ public final class FaultTrial {
         .merge(Report.ofCounts(trial.counts, trial.violations));
   }
 
-  /** Bypasses the gateways, because their failure excuses no late recovery. */
+  /** Waits only after a majority was down: nothing else excuses a late recovery. */
   private void awaitGateQuorums() {
+    if (cluster.getCluster().hasCoordinatorMajority()) {
+      return;
+    }
     NodeContext context = cluster.getCluster().getContext();
     for (int index = 0; index < context.getConfig().gateShardCount(); index++) {
       context

@@ -60,7 +60,7 @@ public final class LoadRecorder {
   /**
    * Applies load while {@code faultInjection} runs, and then reads everything again.
    *
-   * @param quorumWait blocks while a gate shard has no quorum, which is recorded as an outage
+   * @param quorumWait blocks for the length of an outage that postpones recovery deadlines
    */
   public static void recordHistory(
       ClientConfig config,
