@@ -137,3 +137,62 @@ Random bit flips had found two defects by luck, so each kind of file was then co
 The harness itself counted a slow disk or a partition whether or not the node had written or sent anything.
 It now counts such a fault only if it met a write or a message, and prints 0 for a kind or step that never
 occurred.
+
+## A failed campaign, on 41e3510
+
+Seeds 7100 and 7101 reported 7 recoveries of 66 to 67 s, all in one incident: every coordinator was killed
+about a second before the gate would have failed those runs. No data was wrong or lost. The checker's rule was
+replaced in three steps, 547e178, 864eeb4 and 75eba62, because independent reviews found the first two weaker
+than the old rule in some cases. Three more campaigns with seeds 7102 to 7107 had 1,612 faults and no violation.
+
+## An independent campaign, on 0f3ebec
+
+A model that wrote none of the code ran `FaultCampaign --clusters 5 --seconds 400 --seed 48311` once, on 22
+vCPUs; the machine's load average reached 176. It had 1,145 faults and no violation. One live run failed
+after 55.0 s, as promise 4 allows: three revocations were followed by kills of all coordinators, workers and
+stores. Its retry continued without a gap. A separate script over the raw histories found one hash for each
+of 144,242 windows, each of 11,392 acknowledged batches recorded once, 337 subscriptions without a gap or a
+duplicate, and all 203 stale batches rejected. The errors in the logs follow injected damage or full disks,
+except 7 collisions of `log-copy:0` with an elected leader's term, which cost another election.
+
+**The deadline rule of 547e178.** With seed 7100 the test was wrong, not the product. The seven deadlines fell
+about 6 s into 13 s without a quorum, and the runs failed within 0.1 s of the elections, as the guarantees
+already said. The old rule ignored outages under 30 s. The new rule is not as strict in every case, though.
+It is stricter for an outage that ends before the deadline, which no longer counts. It is weaker in that any
+probe of 2 s or more is an outage, and the probe passes through a gateway: dead gateways postpone the deadline
+although the gate has a quorum. This campaign recorded 105 outages, 115 to 148 s in each cluster, and 22 of
+them mostly coincided with a kill or pause of all gateways. The probe should ask the coordinators. The result
+does not depend on the rule: none of the 1,364 recoveries exceeded 55.1 s, so the old rule passes too.
+
+**What the history checks miss.**
+
+- Under both rules, a replay of published windows takes the original commit time as its recovery, which then
+  counts as 0 s. That applied to 49 recoveries. Measured from later evidence, they took at most 35.1 s.
+- No check tests stale tokens of imports and compactions, or a store's receipt for a stale token. Workers'
+  commits are checked on sampled windows, against the cluster's own attempt records.
+- `MODES_AGREE` relies on the cluster's own comparison of hashes.
+- Catching up before voting, refusing to publish without a quorum, and the number of copies show only through
+  their consequences.
+
+## A second independent check, on 864eeb4
+
+**The deadline rule of 547e178 and 864eeb4, against 9491b04**, from reading the code. Dead gateways no longer
+postpone the deadline, a replay no longer counts the original commit as its recovery, and an outage that ends
+over 1 s before the deadline no longer counts. Two cases remain weaker, because 9491b04 ignored outages under
+30 s. An `Outage` names no shard, so 2 s without one shard, or summed over the shards, excuses a run on a
+healthy one. And the probe measures that no leader answered, so a slow election or a stalled leader counts
+although a majority is up. One probe for each shard, intersected with the injector's intervals without a
+majority, would close both.
+
+**The campaign.** A model that wrote none of the code ran `FaultCampaign --clusters 5 --seconds 400 --seed 60727`
+once, on 22 vCPUs: 1,239 faults, no violation and no failed run. None of the 1,379 recoveries exceeded 40.7 s,
+so no outage excused one. A separate script over the raw histories found one hash for each of 161,676 windows,
+each of 13,664 acknowledged batches recorded once, 349 subscriptions without a gap or a duplicate, and all 202
+stale batches rejected. Of the 34 outages, 31 overlap a kill or pause of all coordinators. The other three, of
+2.1 to 2.8 s, overlap only faults of one coordinator at a time. Two ended with an election. The third was a
+one-way partition with no gate election, so the probe does record outages while a majority is up.
+
+**75eba62**, read but not run, starts an outage only when a majority of the coordinators does not answer within
+1 s. That closes both cases while a majority stays up. After a majority returns, the outage still lasts until the
+last shard answers, so a slow election then excuses runs on every shard. A quorum lost while a majority answers,
+such as one coordinator down and another catching up, is no longer excused, which can cause a false violation.

@@ -128,3 +128,22 @@ a second, coordinators pause for 0.4 to 2.8% of the time and at most 16 ms.
 Workers got regions of up to 16 MB. With 1 MB, each bar block was a humongous object and started a
 marking cycle: 16 rounds of the `daily` job had 117 pauses of 1.84 s in all, and then 57 of 1.09 s. Its
 time fell from 370 to 293 ms.
+
+## The gateway's regions
+
+Under a steady feed, a gateway's memory rose in almost every minute: 1,088 MB after one, 1,776 after 10 and 1,981
+after 30. In another run on a saturated machine it had stayed between 315 and 813 MB, so I did not take it for a leak.
+My explanation, not traced in G1: the young generation may fill the whole heap, so each of compaction's humongous
+columns expands it. Four minutes of each option, one run each on a busy machine:
+
+| Young limit; regions | MB after each minute | Pauses after the first minute: count; sum | Lag p99 |
+|---|---|---|---|
+| 1 GB; 4 MB | 1,088, 1,166, 1,251, 1,394 | not logged | |
+| G1's default; 4 MB | 624, 361, 403, 394 | 458; 3.0 s | 110 ms |
+| G1's default; 16 MB | 1,473, 660, 387, 636 | 256; 2.1 s | 96 ms |
+| 1 GB; 32 MB | 848, 980, 1,081, 1,158 | 75; 0.5 s | 76 ms |
+
+The default limit is smallest, but shrinks and grows the heap all the time. I chose 1 GB with 16 MB regions, which
+leaves a user's smaller heap enough of them. Its 30 minutes held 1,735 to 1,849 MB from minute 2 to 20, and 392 to
+2,108 afterwards, beside heavy work. So it is level sooner, but not smaller. An import of 100 million rows took
+14.2, 13.7 and 13.0 s against 14.3, 13.9 and 12.6, and ended with 3.0 to 3.2 GB resident against 2.2 to 2.7.
