@@ -51,7 +51,7 @@ final class BlobStager {
       startAttempts(call);
       var expected =
           new StagedBlob(request.blobId(), computeHash(), request.byteCount(), List.of());
-      while (isReceiptExpected(call, upStores)) {
+      while (ensureExpectedReceipt(call, upStores)) {
         call.pollReply().ifPresent(reply -> recordReceipt(call, reply, expected));
         probeLateStores(call);
         startAttempts(call);
@@ -116,6 +116,17 @@ final class BlobStager {
     return !request.isBulk()
         && coveredDomains.size() < copyCount
         && call.startAttempt(isUncovered.and(call::isResponsive));
+  }
+
+  /**
+   * A probe can find a store unhealthy at any moment, so a substitute is tried before giving up.
+   */
+  private boolean ensureExpectedReceipt(HedgedCall<Receipt> call, List<NodeInfo> upStores) {
+    if (isReceiptExpected(call, upStores)) {
+      return true;
+    }
+    startAttempts(call);
+    return isReceiptExpected(call, upStores);
   }
 
   private void probeLateStores(HedgedCall<Receipt> call) {
