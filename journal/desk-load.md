@@ -93,3 +93,17 @@ With twice the trades and five times the per-instrument runs of the first: inter
 0.84 s, sweeps of 2.4 to 8.4 s, and lag p99 117 ms. No healthy lease was revoked after the warm-up. Leases sum
 to 0.73 s for the median run, against about 0.35 s of stage 2 on one thread; the rest is lookbacks, staging and
 slower shared cores. The p99 target holds at 12 runs a second and breaks at 18.
+
+## Slower figures at 3d50aec
+
+Two full runs gave an interactive p50 of 0.20 s and p99 of 1.50 and 1.65 s, where one run of 6df257d on another
+machine had given 0.15 and 0.84. Sweeps raised the p50 2.4 to 2.5 times instead of 1.6. Three short alternating
+pairs of 9491b04 and 75eba62 (docs/performance.md) have equal medians and similar CPU time, and 9491b04 misses the
+sweep ratio there too, so most of that difference is probably the machine.
+
+The tails are open. In those pairs 75eba62 had a live lag of 0.8 to 2.7 s in every run, and 9491b04 in one; the full
+runs of 3d50aec never exceeded 0.34 s. Its slowest year run was longer in each pair, and the whole command took 6
+to 15 s longer. I kept only the summary tables, so I do not know which fault caused the lags. Untested suspects:
+joins are 15 to 50% slower (610c07d), so a standby may not be ready for an early second fault; a cold worker's
+report timeout is longer (84d0dc8); and the gateway's larger regions. Next: the same pairs with the report's
+lines for each fault.

@@ -58,3 +58,10 @@ was found by reading; `StagingFailoverTest` times out without the change.
 
 **Left.** A store that answers pings and writes, but cannot reach a group's leader, still delays the writers of a cluster
 of three stores until its token check fails, after 15 s. Readers hedge after 2 s, and do not use the stall probe.
+
+## A race that cost a copy
+
+`StagingFailoverTest` failed once with two receipts although a fourth store was healthy. A probe can report the
+stall after the writer has looked for a substitute, and before it decides whether to wait. A sleep between those
+two steps did not reproduce it; the sleep together with a delayed probe did, with the same message. With d8d75c2,
+which looks again before giving up, that forced timing passes.
