@@ -196,3 +196,17 @@ one-way partition with no gate election, so the probe does record outages while 
 1 s. That closes both cases while a majority stays up. After a majority returns, the outage still lasts until the
 last shard answers, so a slow election then excuses runs on every shard. A quorum lost while a majority answers,
 such as one coordinator down and another catching up, is no longer excused, which can cause a false violation.
+
+## A third independent check, on d8d75c2
+
+A model that wrote none of the code ran `FaultCampaign --clusters 6 --seconds 280 --seed 410507` once, on 32
+vCPUs: 1,206 faults and no violation. One recompute run was marked failed after 55.1 s, as promise 4 allows. Its
+task lost five leases while the campaign killed and then paused all workers, killed all stores, and killed all
+coordinators twice; the sixth attempt had at most 6.4 s. The retry succeeded 5.9 s after the failure. None of the
+1,355 recoveries exceeded 60 s, so no outage excused one, and all 32 outages overlap a kill or pause of all
+coordinators. A separate script over the raw histories found one hash for each of 155,100 windows, each of 14,085
+acknowledged batches recorded once, 372 subscriptions without a gap or a duplicate, and all 248 stale batches
+rejected. Only the campaign's checker recomputes point-in-time values. From reading the code, d8d75c2 is safe: it
+only adds attempts, at most one for each store, and changes neither receipt validation nor the minimum copy count.
+It adds no regression test, and it narrows the race without closing it: if the substitute also becomes unhealthy
+just before the second check, the write still ends with two copies although another store is free.
