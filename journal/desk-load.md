@@ -107,3 +107,6 @@ to 15 s longer. I kept only the summary tables, so I do not know which fault cau
 joins are 15 to 50% slower (610c07d), so a standby may not be ready for an early second fault; a cold worker's
 report timeout is longer (84d0dc8); and the gateway's larger regions. Next: the same pairs with the report's
 lines for each fault.
+
+One such run of d8d75c2 on another machine did not reproduce the lag: its maximum was 319 ms, with an interactive
+p99 of 1.69 s. Its slowest year run took 8.1 s.
