@@ -4,13 +4,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypedDict
 
-from fenceline.encoding import Json, build_path, encode_json, list_names
+from fenceline.encoding import Json, Time, build_path, encode_json, list_names
 from fenceline.errors import InvalidRequestError
 from fenceline.transport import Request, Transport
 
 _CHUNK_BYTE_COUNT = 1 << 20
 _IMPORT_TIMEOUT_SECONDS = 3_600
-_LIST_OPTIONS = {"key", "columns", "null_values"}
+_LIST_OPTIONS = {"key", "columns", "null_values", "column_names"}
+_TIME_COLUMN_OPTIONS = {"event_time", "known_time"}
 _REQUEST_OPTIONS = {"known_delay", "repeats", "backfill"}
 
 
@@ -21,8 +22,8 @@ class ReadOptions(TypedDict, total=False):
     key: str | Sequence[str]
     key_from_filename: bool
     key_separator: str
-    event_time: str
-    known_time: str
+    event_time: str | Sequence[str]
+    known_time: str | Sequence[str]
     record_id: str
     deleted: str
     columns: Sequence[str]
@@ -35,21 +36,33 @@ class ReadOptions(TypedDict, total=False):
     decimal_comma: bool
     thousands_separator: str
     null_values: Sequence[str]
+    column_names: Sequence[str]
+    header_rows: int
+    event_time_shift: str
+    session_close: str
 
 
 class ImportOptions(ReadOptions, total=False):
     """Adds the rules on known time and repeats."""
 
+    known_time_unit: Literal["s", "ms", "us", "ns"]
+    known_time_format: str
+    known_time_of_day: str
+    known_at: Time
+    known_time_from_filename: str
     known_delay: str
     repeats: Literal["revisions", "records"]
     backfill: bool
 
 
 def encode_read_options(options: Mapping[str, Any]) -> Json:
-    return {
-        name: list_names(value) if name in _LIST_OPTIONS else value
-        for name, value in options.items()
-    }
+    return {name: _encode_option(name, value) for name, value in options.items()}
+
+
+def _encode_option(name: str, value: Any) -> Any:
+    if name in _TIME_COLUMN_OPTIONS and value is not None:
+        return ",".join(list_names(value))
+    return list_names(value) if name in _LIST_OPTIONS else value
 
 
 def upload_history(

@@ -39,7 +39,7 @@ final class ReadFlags {
   @Option(
       names = "--event-time",
       paramLabel = "COLUMN",
-      description = "When the record happened. Default: event_time.")
+      description = "When the record happened; Date,Time joins two columns. Default: event_time.")
   private @Nullable String eventTime;
 
   @Option(
@@ -120,6 +120,68 @@ final class ReadFlags {
       description = "A further spelling of null in value columns.")
   private List<String> nullValues = new ArrayList<>();
 
+  @Option(
+      names = "--column-names",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The names of all columns of a file without a header.")
+  private List<String> columnNames = new ArrayList<>();
+
+  @Option(
+      names = "--header-rows",
+      paramLabel = "COUNT",
+      description = "The number of header rows. Default: 1, or 0 with --column-names.")
+  private @Nullable Integer headerRows;
+
+  @Option(
+      names = "--event-time-shift",
+      paramLabel = "DURATION",
+      description = "Added to each event time, such as 1m for minute bars stamped at their open.")
+  private @Nullable String eventTimeShift;
+
+  @Option(
+      names = "--session-close",
+      paramLabel = "CALENDAR",
+      description = "The event time is a date, and means that session's close, such as in XNYS.")
+  private @Nullable String sessionClose;
+
+  @Option(
+      names = "--known-time-unit",
+      paramLabel = "UNIT",
+      description = "The unit of epoch known times. Default: --time-unit.")
+  private @Nullable String knownTimeUnit;
+
+  @Option(
+      names = "--known-time-format",
+      paramLabel = "PATTERN",
+      description = "The format of text known times. Default: --time-format.")
+  private @Nullable String knownTimeFormat;
+
+  @Option(
+      names = "--known-time-of-day",
+      paramLabel = "HH:MM",
+      description = "The time of a known time that is only a date. Default: the end of that day.")
+  private @Nullable String knownTimeOfDay;
+
+  @Option(
+      names = "--known-at",
+      paramLabel = "TIME",
+      description = "The known time of every row of an import.")
+  private @Nullable String knownAt;
+
+  @Option(
+      names = "--known-time-from-filename",
+      paramLabel = "REGEX",
+      description = "The first group, matched in a file's name, is the known time of its rows.")
+  private @Nullable String knownTimeFromFilename;
+
+  @Option(names = "--no-header", description = "The same as --header-rows 0.")
+  void setNoHeader(boolean hasNoHeader) {
+    if (hasNoHeader) {
+      headerRows = 0;
+    }
+  }
+
   ReadOptions toOptions() {
     return new ReadOptions(
         format,
@@ -139,6 +201,15 @@ final class ReadFlags {
         encoding,
         hasDecimalComma,
         thousandsSeparator,
-        nullValues);
+        nullValues,
+        columnNames,
+        headerRows,
+        eventTimeShift,
+        sessionClose,
+        knownTimeUnit,
+        knownTimeFormat,
+        knownTimeOfDay,
+        knownAt,
+        knownTimeFromFilename);
   }
 }

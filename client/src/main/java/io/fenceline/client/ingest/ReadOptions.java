@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a file's cells become record versions. Every component is optional, and has the meaning of
  * the command line flag of the same name, which docs/import.md describes.
+ *
+ * @param eventTime a column, or several separated by commas, such as {@code Date,Time}
+ * @param knownTime a column, or several separated by commas
  */
 public record ReadOptions(
     @Nullable InputFormat format,
@@ -39,7 +42,16 @@ public record ReadOptions(
     @Nullable String encoding,
     boolean decimalComma,
     @Nullable String thousandsSeparator,
-    List<String> nullValues) {
+    List<String> nullValues,
+    List<String> columnNames,
+    @Nullable Integer headerRows,
+    @Nullable String eventTimeShift,
+    @Nullable String sessionClose,
+    @Nullable String knownTimeUnit,
+    @Nullable String knownTimeFormat,
+    @Nullable String knownTimeOfDay,
+    @Nullable String knownAt,
+    @Nullable String knownTimeFromFilename) {
 
   public static final String KEY = "symbol";
   public static final String EVENT_TIME = "event_time";
@@ -48,12 +60,17 @@ public record ReadOptions(
   public static final String DELETED = "deleted";
   public static final List<String> DEFAULT_NAMES =
       List.of(KEY, EVENT_TIME, KNOWN_TIME, RECORD_ID, DELETED);
+  private static final int MAX_HEADER_ROWS = 100;
 
   public ReadOptions {
     key = List.copyOf(requireNonNullElse(key, List.of()));
     columns = List.copyOf(requireNonNullElse(columns, List.of()));
     types = Map.copyOf(requireNonNullElse(types, Map.of()));
     nullValues = List.copyOf(requireNonNullElse(nullValues, List.of()));
+    columnNames = List.copyOf(requireNonNullElse(columnNames, List.of()));
+    if (headerRows != null && (headerRows < 0 || headerRows > MAX_HEADER_ROWS)) {
+      throw createError("--header-rows", headerRows.toString(), "0 to " + MAX_HEADER_ROWS);
+    }
     if (keySeparator != null && keySeparator.isEmpty()) {
       throw createError("--key-separator", "", "at least one character");
     }
@@ -61,6 +78,56 @@ public record ReadOptions(
       throw createError(
           "--thousands-separator", thousandsSeparator, "one that is not the decimal separator");
     }
+  }
+
+  /** Creates options without those from {@code columnNames} on, which {@link #fromJson} sets. */
+  public ReadOptions(
+      @Nullable InputFormat format,
+      List<String> key,
+      boolean keyFromFilename,
+      @Nullable String keySeparator,
+      @Nullable String eventTime,
+      @Nullable String knownTime,
+      @Nullable String recordId,
+      @Nullable String deleted,
+      List<String> columns,
+      Map<String, ColumnType> types,
+      @Nullable String timeUnit,
+      @Nullable String timeFormat,
+      @Nullable String timezone,
+      @Nullable String delimiter,
+      @Nullable String encoding,
+      boolean decimalComma,
+      @Nullable String thousandsSeparator,
+      List<String> nullValues) {
+    this(
+        format,
+        key,
+        keyFromFilename,
+        keySeparator,
+        eventTime,
+        knownTime,
+        recordId,
+        deleted,
+        columns,
+        types,
+        timeUnit,
+        timeFormat,
+        timezone,
+        delimiter,
+        encoding,
+        decimalComma,
+        thousandsSeparator,
+        nullValues,
+        List.of(),
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   /** Parses the HTTP form, such as {@code {"key": ["ticker"], "time_unit": "us"}}. */
@@ -78,6 +145,11 @@ public record ReadOptions(
 
   public String getEventTimeName() {
     return requireNonNullElse(eventTime, EVENT_TIME);
+  }
+
+  /** Returns the number of header rows: by default 1, or 0 if {@code columnNames} are given. */
+  public int getHeaderRowCount() {
+    return requireNonNullElse(headerRows, columnNames.isEmpty() ? 1 : 0);
   }
 
   public String getKeySeparator() {
