@@ -78,7 +78,9 @@ record TaskRunner(
     }
   }
 
-  /** Compaction retires segments, and a live folder drops a slow stream or loses the catalog. */
+  /**
+   * Compaction retires segments, and a live aggregator drops a slow stream or loses the catalog.
+   */
   private static boolean canResume(TaskContext task, FencelineException failure) {
     return switch (failure.getErrorCode()) {
       case BLOB_NOT_FOUND, BLOB_UNAVAILABLE -> true;

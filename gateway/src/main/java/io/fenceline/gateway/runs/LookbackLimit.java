@@ -3,7 +3,7 @@ package io.fenceline.gateway.runs;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.engine.bars.fold.InputUsage;
-import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.flows.BoundFlow;
@@ -41,7 +41,7 @@ final class LookbackLimit {
     for (Input input : usage.getReaches().keySet()) {
       if (input.keys() == null) {
         byteCount +=
-            LiveFolder.getVersionByteCount(usage.getColumnNames(input).size())
+            LiveAggregator.getVersionByteCount(usage.getColumnNames(input).size())
                 * estimateRowCount(
                     flow.getDataset(input).statistics(),
                     plan.getEarliestEventTime(input, window),

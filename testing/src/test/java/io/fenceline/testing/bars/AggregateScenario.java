@@ -4,7 +4,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.block.BlockBarSource;
-import io.fenceline.engine.bars.live.LiveFolder;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.DataGenerator;
 import io.fenceline.testing.generator.Precision;
@@ -75,14 +75,14 @@ final class AggregateScenario {
     return BlockBarSource.compute(plan, segments.getManifests(), segments, firstWindow, lastWindow);
   }
 
-  LiveFolder createFolder(TestSegments segments, long startTime) {
-    var folder =
-        new LiveFolder(
+  LiveAggregator createAggregator(TestSegments segments, long startTime) {
+    var aggregator =
+        new LiveAggregator(
             startTime, segments, (size, _) -> MemorySegment.ofArray(new byte[(int) size]));
     segments
         .getManifests()
-        .forEach((name, list) -> list.forEach(each -> folder.append(name, each)));
-    return folder;
+        .forEach((name, list) -> list.forEach(each -> aggregator.append(name, each)));
+    return aggregator;
   }
 
   static long findWindowAfter(Plan plan, int minutes) {

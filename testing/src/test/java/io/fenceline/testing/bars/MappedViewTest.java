@@ -27,19 +27,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Damages the mapped file in which a folder keeps two records of bar 1. */
+/** Damages the mapped file in which an aggregator keeps two records of bar 1. */
 class MappedViewTest {
   private final Arena arena = Arena.ofShared();
   private FileChannel channel;
   private MemorySegment memory;
-  private FolderFixture fixture;
+  private AggregatorFixture fixture;
 
   @BeforeEach
-  void createFolder(@TempDir Path directory) throws IOException {
+  void createAggregator(@TempDir Path directory) throws IOException {
     channel = FileChannel.open(directory.resolve("view"), CREATE_NEW, READ, WRITE);
     memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, 8 << 20, arena);
-    fixture = new FolderFixture(SegmentAllocator.slicingAllocator(memory));
-    RecordBatchBuilder rows = FolderFixture.createTrade(1, 1, 5);
+    fixture = new AggregatorFixture(SegmentAllocator.slicingAllocator(memory));
+    RecordBatchBuilder rows = AggregatorFixture.createTrade(1, 1, 5);
     fixture.appendRows(rows.addRow("A", 2, 0, SECOND, false).setLong(0, 7), 1);
   }
 
@@ -84,15 +84,15 @@ class MappedViewTest {
   }
 
   @Test
-  void failsTheFolderAfterANewSubscriberFindsDamage() {
+  void failsTheAggregatorAfterANewSubscriberFindsDamage() {
     flipBit(4);
 
-    assertDetectsDamage(() -> fixture.folder.subscribe(FolderFixture.PLAN, 1, Map.of()));
-    assertDetectsDamage(() -> fixture.folder.advanceTo(2 * SECOND));
+    assertDetectsDamage(() -> fixture.aggregator.subscribe(AggregatorFixture.PLAN, 1, Map.of()));
+    assertDetectsDamage(() -> fixture.aggregator.advanceTo(2 * SECOND));
   }
 
   private void appendLateTrade(long step) {
-    fixture.appendRows(FolderFixture.createTrade(step + 1, step, 1), step);
+    fixture.appendRows(AggregatorFixture.createTrade(step + 1, step, 1), step);
   }
 
   private void flipBit(int wordIndex) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.fenceline.core.Times;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
-import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.bars.BarFollower.Cell;
 import io.fenceline.testing.generator.DataGenerator;
@@ -59,17 +59,18 @@ class VersionedBarsTest {
       long first = findWindowAfter(plan, scenario.random.nextInt(40));
       long last = findWindowAfter(plan, 70);
       TestSegments segments = scenario.partitionRandomly();
-      LiveFolder folder =
-          scenario.createFolder(segments, LiveFolder.findStartTime(plan.getSchedule(), first));
-      LiveBarSource source = folder.subscribe(plan, first, segments.getManifests());
+      LiveAggregator aggregator =
+          scenario.createAggregator(
+              segments, LiveAggregator.findStartTime(plan.getSchedule(), first));
+      LiveBarSource source = aggregator.subscribe(plan, first, segments.getManifests());
       var actual = new BarFollower(plan, source);
       var expected = new BarFollower(plan, scenario.computeBlocks(plan, first, last));
 
       for (long step = first; step <= last; step++) {
         long asOfTime = plan.getSchedule().getAsOfTime(step);
-        folder.advanceTo(
+        aggregator.advanceTo(
             asOfTime - scenario.random.nextLong(plan.getSchedule().getBarDuration() / 8));
-        folder.advanceTo(asOfTime);
+        aggregator.advanceTo(asOfTime);
         source.acceptSteps();
         assertThat(actual.readStep(step))
             .as("seed %d, step %d%n%s", seed, step, flow)
@@ -80,28 +81,29 @@ class VersionedBarsTest {
   }
 
   @Test
-  void streamsThatJoinAndLeaveASharedFolderEqualBlocks() {
+  void streamsThatJoinAndLeaveASharedAggregatorEqualBlocks() {
     for (int seed = 0; seed < SEED_COUNT / 10; seed++) {
       var scenario = new AggregateScenario(seed, Precision.FULL);
       TestSegments segments = scenario.partitionRandomly();
-      LiveFolder folder = scenario.createFolder(segments, DataGenerator.START_TIME);
+      LiveAggregator aggregator = scenario.createAggregator(segments, DataGenerator.START_TIME);
       List<CheckedStream> streams = new ArrayList<>();
       String flow = scenario.generateFlow();
 
-      while (folder.getTime() < DataGenerator.START_TIME + Times.HOUR) {
+      while (aggregator.getTime() < DataGenerator.START_TIME + Times.HOUR) {
         switch (scenario.random.nextInt(5)) {
           case 0 -> flow = scenario.generateFlow();
-          case 1 -> flow += "output t%d = lag(x, 20)\n".formatted(folder.getTime());
+          case 1 -> flow += "output t%d = lag(x, 20)\n".formatted(aggregator.getTime());
           case 2 -> {
             if (!streams.isEmpty()) {
-              folder.unsubscribe(streams.remove(scenario.random.nextInt(streams.size())).source);
+              aggregator.unsubscribe(
+                  streams.remove(scenario.random.nextInt(streams.size())).source);
             }
           }
-          default -> streams.add(new CheckedStream(scenario, flow, folder, segments));
+          default -> streams.add(new CheckedStream(scenario, flow, aggregator, segments));
         }
-        folder.advanceTo(folder.getTime() + scenario.random.nextLong(1, 4 * Times.MINUTE));
+        aggregator.advanceTo(aggregator.getTime() + scenario.random.nextLong(1, 4 * Times.MINUTE));
         for (CheckedStream stream : streams) {
-          stream.checkSteps(folder.getTime(), seed);
+          stream.checkSteps(aggregator.getTime(), seed);
         }
       }
     }
@@ -128,7 +130,8 @@ class VersionedBarsTest {
   }
 
   /**
-   * A subscription that starts up to 5 steps from the folder's time, and is compared with blocks.
+   * A subscription that starts up to 5 steps from the aggregator's time, and is compared with
+   * blocks.
    */
   private static final class CheckedStream {
     private final String flow;
@@ -139,15 +142,15 @@ class VersionedBarsTest {
     private long nextStep;
 
     CheckedStream(
-        AggregateScenario scenario, String flow, LiveFolder folder, TestSegments segments) {
+        AggregateScenario scenario, String flow, LiveAggregator aggregator, TestSegments segments) {
       this.flow = flow;
       plan = scenario.catalog.compileFlow(flow);
       nextStep =
           Math.max(
               plan.getSchedule().getFirstBar(),
-              LiveFolder.findNextStep(plan.getSchedule(), folder.getTime())
+              LiveAggregator.findNextStep(plan.getSchedule(), aggregator.getTime())
                   + scenario.random.nextInt(-5, 2));
-      source = folder.subscribe(plan, nextStep, segments.getManifests());
+      source = aggregator.subscribe(plan, nextStep, segments.getManifests());
       actual = new BarFollower(plan, source);
       expected =
           new BarFollower(plan, scenario.computeBlocks(plan, nextStep, findWindowAfter(plan, 70)));

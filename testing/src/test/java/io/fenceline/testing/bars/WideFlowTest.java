@@ -1,7 +1,7 @@
 package io.fenceline.testing.bars;
 
 import static io.fenceline.core.Times.SECOND;
-import static io.fenceline.testing.bars.FolderFixture.SCHEMA;
+import static io.fenceline.testing.bars.AggregatorFixture.SCHEMA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,7 +49,7 @@ class WideFlowTest {
             .mapToObj(index -> "trades.price + " + index)
             .collect(Collectors.joining(", "));
     Plan plan =
-        FolderFixture.compileOutput(
+        AggregatorFixture.compileOutput(
             "lag(sum(coalesce(%s, trades.size + previous(trades.size, 1s))), 1)"
                 .formatted(arguments));
 
@@ -63,7 +63,7 @@ class WideFlowTest {
         IntStream.rangeClosed(1, 400)
             .mapToObj("previous(trades.size, %ds)"::formatted)
             .collect(Collectors.joining(", "));
-    Plan plan = FolderFixture.compileOutput("sum(coalesce(%s))".formatted(arguments));
+    Plan plan = AggregatorFixture.compileOutput("sum(coalesce(%s))".formatted(arguments));
     var segments = new TestSegments();
     segments.addSegment("trades", SegmentWriter.write(createBusyKey().build()));
 
@@ -111,10 +111,10 @@ class WideFlowTest {
 
   /** Checks window 2 of the busy key in batch and live, after one size has grown by 100. */
   private static void assertBusyKeyResult(Plan plan, double... expected) {
-    var fixture = new FolderFixture(Arena.ofAuto());
-    LiveBarSource live = fixture.folder.subscribe(plan, 2, Map.of());
+    var fixture = new AggregatorFixture(Arena.ofAuto());
+    LiveBarSource live = fixture.aggregator.subscribe(plan, 2, Map.of());
     fixture.appendRows(createBusyKey(), 1);
-    fixture.appendRows(FolderFixture.createTrade(50_000, 2, 100), 2);
+    fixture.appendRows(AggregatorFixture.createTrade(50_000, 2, 100), 2);
     live.acceptSteps();
     TestSegments segments = fixture.segments;
     BarSource blocks = BlockBarSource.compute(plan, segments.getManifests(), segments, 2, 2);
@@ -128,7 +128,7 @@ class WideFlowTest {
   }
 
   private static Plan compileOutputs(int count, IntFunction<String> expressions) {
-    return FolderFixture.compileStatements(
+    return AggregatorFixture.compileStatements(
         IntStream.range(0, count)
             .mapToObj(index -> "output x%d = %s\n".formatted(index, expressions.apply(index)))
             .collect(Collectors.joining()));

@@ -5,8 +5,8 @@ import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
-import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.WindowRange;
@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 enum Driver {
   BATCH,
   REPLAY,
-  /** A live stream that joins its folder after some of its windows are due. */
+  /** A live stream that joins its aggregator after some of its windows are due. */
   LIVE;
 
   List<ContentHash> computeHashes(
@@ -61,14 +61,16 @@ enum Driver {
     long startTime =
         this == LIVE
             ? schedule.getAsOfTime(joinWindow) - 1
-            : LiveFolder.findStartTime(schedule, firstWindow);
-    var folder = new LiveFolder(startTime, segments, Arena.ofAuto());
-    LiveBarSource source = folder.subscribe(plan, firstWindow, segments.getManifests());
+            : LiveAggregator.findStartTime(schedule, firstWindow);
+    var aggregator = new LiveAggregator(startTime, segments, Arena.ofAuto());
+    LiveBarSource source = aggregator.subscribe(plan, firstWindow, segments.getManifests());
     segments
         .getManifests()
-        .forEach((name, manifest) -> manifest.forEach(segment -> folder.append(name, segment)));
+        .forEach((name, manifest) -> manifest.forEach(segment -> aggregator.append(name, segment)));
     return new StepEvaluator(
-            plan, source, step -> folder.advanceTo(schedule.getBarEnd(step) + schedule.getDelay()))
+            plan,
+            source,
+            step -> aggregator.advanceTo(schedule.getBarEnd(step) + schedule.getDelay()))
         ::evaluateWindow;
   }
 }

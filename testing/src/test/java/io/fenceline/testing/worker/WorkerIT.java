@@ -116,7 +116,7 @@ class WorkerIT {
   }
 
   @Test
-  void streamsCatchUpAndJoinTheSharedFolderWithoutSeam() {
+  void streamsCatchUpAndJoinTheSharedAggregatorWithoutSeam() {
     // The ticks keep becoming known for a minute after the streams start.
     Instant startTime = Instant.now().minusSeconds(60);
     cluster.runCli("import", "stream", writeTicks(startTime, 12_000, 10)).requireOutput();

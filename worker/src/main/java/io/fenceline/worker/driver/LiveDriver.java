@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs a live stream. One that is far behind catches up from bar blocks. It then subscribes to the
- * shared folder, which provides every step that its remaining windows read.
+ * shared aggregator, which provides every step that its remaining windows read.
  */
 public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDriver batchDriver)
     implements Driver {
@@ -33,8 +33,8 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
       checkCalendar(task);
       downloadLookback(task, frontier);
     }
-    try (var membership = liveInputs.joinFolder(plan, output.getNextWindow())) {
-      followFolder(task, task.await(membership.subscription()));
+    try (var membership = liveInputs.joinAggregator(plan, output.getNextWindow())) {
+      followAggregator(task, task.await(membership.subscription()));
     }
   }
 
@@ -58,13 +58,13 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
     }
   }
 
-  /** Downloads in parallel and reports progress, neither of which a join to the folder does. */
+  /** Downloads in parallel and reports progress, neither of which a join to the aggregator does. */
   private void downloadLookback(TaskContext task, long frontier) {
     var segments = inputs.manifests().getSegments(task.getPlan(), frontier);
     new ReadAheadLoader(task, inputs.segments(), segments, frontier).downloadAll();
   }
 
-  private static void followFolder(TaskContext task, Subscription subscription) {
+  private static void followAggregator(TaskContext task, Subscription subscription) {
     TaskOutput output = task.getOutput();
     awaitStep(task, subscription, subscription.getSource().getFirstStep() - 1);
     var evaluator =

@@ -2,8 +2,8 @@ package io.fenceline.worker.driver;
 
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
-import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.input.InputServices;
@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Feeds recorded versions in known-time order through a live folder of the task's own, flat out or
- * at the run's speed. It uses no cached bars, so it verifies stage 1 too.
+ * Feeds recorded versions in known-time order through a live aggregator of the task's own, flat out
+ * or at the run's speed. It uses no cached bars, so it verifies stage 1 too.
  */
 public record ReplayDriver(InputServices inputs, ViewMemory memory) implements Driver {
   @Override
@@ -52,18 +52,18 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
     long firstWindow = task.getOutput().getNextWindow();
     long lastAsOfTime = schedule.getAsOfTime(task.getOutput().getLastWindow());
     Map<String, List<SegmentRef>> segments = inputs.manifests().getSegments(plan, lastAsOfTime);
-    var folder =
-        new LiveFolder(
-            LiveFolder.findStartTime(schedule, firstWindow),
+    var aggregator =
+        new LiveAggregator(
+            LiveAggregator.findStartTime(schedule, firstWindow),
             new ReadAheadLoader(task, inputs.segments(), segments, lastAsOfTime),
             memory.createAllocator(() -> arena));
-    LiveBarSource source = folder.subscribe(plan, firstWindow, segments);
-    segments.forEach((name, list) -> list.forEach(segment -> folder.append(name, segment)));
+    LiveBarSource source = aggregator.subscribe(plan, firstWindow, segments);
+    segments.forEach((name, list) -> list.forEach(segment -> aggregator.append(name, segment)));
     return new StepEvaluator(
         plan,
         source,
         step -> {
-          folder.advanceTo(schedule.getBarEnd(step) + schedule.getDelay());
+          aggregator.advanceTo(schedule.getBarEnd(step) + schedule.getDelay());
           task.addProgress(1);
         });
   }

@@ -17,20 +17,22 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Follows one dataset's chain by long poll, and passes each advance to a folder. A poll names the
- * folder's next as-of time, so that the catalog seals that time as soon as its clock passes it.
+ * Follows one dataset's chain by long poll, and passes each advance to an aggregator. A poll names
+ * the aggregator's next as-of time, so that the catalog seals that time as soon as its clock passes
+ * it.
  *
  * <p>Nothing is due before an as-of time, so polls are spaced at shrinking intervals toward it. A
  * few large advances cost far less than one for each batch, which starts with cold CPU caches.
  */
-record ChainTail(CatalogClient catalog, BlobClient blobs, DatasetInfo start, SharedFolder folder)
+record ChainTail(
+    CatalogClient catalog, BlobClient blobs, DatasetInfo start, SharedAggregator aggregator)
     implements Runnable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
   private static final double PAUSE_FRACTION = 0.6;
   private static final long MIN_PAUSE_NANOS = 20 * Times.MILLISECOND;
   private static final long MAX_PAUSE_NANOS = 600 * Times.MILLISECOND;
 
-  /** The folder loads the rest of a longer advance, as after a stall, when it gets there. */
+  /** The aggregator loads the rest of a longer advance, as after a stall, when it gets there. */
   private static final int MAX_DOWNLOAD_BYTE_COUNT = 16 << 20;
 
   /**
@@ -49,25 +51,25 @@ record ChainTail(CatalogClient catalog, BlobClient blobs, DatasetInfo start, Sha
   @Override
   public void run() {
     try {
-      for (DatasetInfo dataset = start; !folder.isClosed(); ) {
+      for (DatasetInfo dataset = start; !aggregator.isClosed(); ) {
         checkLive(dataset);
         Manifest manifest =
             catalog.tailManifest(
                 dataset.datasetId(),
                 dataset.statistics().rowCount(),
-                folder.findNextAsOfTime(dataset.frontier()),
+                aggregator.findNextAsOfTime(dataset.frontier()),
                 true,
                 POLL_TIMEOUT);
-        folder.submitAdvance(manifest, downloadPrefix(manifest.segments()));
+        aggregator.submitAdvance(manifest, downloadPrefix(manifest.segments()));
         dataset = manifest.dataset();
         pauseAfter(dataset.frontier());
       }
     } catch (RuntimeException e) {
-      folder.submitFailure(FencelineException.from(e));
+      aggregator.submitFailure(FencelineException.from(e));
     }
   }
 
-  /** Bypasses the segment cache: the folder keeps what it needs of each batch. */
+  /** Bypasses the segment cache: the aggregator keeps what it needs of each batch. */
   private List<Segment> downloadPrefix(List<SegmentRef> segments) {
     List<BlobRef> blobRefs = new ArrayList<>();
     long byteCount = 0;
@@ -87,7 +89,7 @@ record ChainTail(CatalogClient catalog, BlobClient blobs, DatasetInfo start, Sha
   /** An idle catalog's frontier lags its clock, so the local clock can shorten the pause. */
   private void pauseAfter(long frontier) {
     long time = Math.max(frontier, TimeSource.SYSTEM.getWallNanos());
-    long asOfTime = folder.findNextAsOfTime(frontier);
+    long asOfTime = aggregator.findNextAsOfTime(frontier);
     double pauseNanos = PAUSE_FRACTION * ((double) asOfTime - time);
     // Without a subscriber, a pause could exceed many bars of the one that is about to join.
     if (asOfTime < Long.MAX_VALUE && pauseNanos >= MIN_PAUSE_NANOS) {

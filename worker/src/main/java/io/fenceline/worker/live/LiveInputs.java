@@ -22,9 +22,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Gives each live stream a folder, shared with the streams that have its datasets, its bar duration
- * and a similar lookback. So a long lookback neither delays short ones nor fails them by its size.
- * A folder lives a little longer than its last stream. Thread-safe.
+ * Gives each live stream an aggregator, shared with the streams that have its datasets, its bar
+ * duration and a similar lookback. So a long lookback neither delays short ones nor fails them by
+ * its size. An aggregator lives a little longer than its last stream. Thread-safe.
  */
 public final class LiveInputs {
   private static final long SHORT_RETENTION = 4 * Times.MINUTE;
@@ -35,9 +35,9 @@ public final class LiveInputs {
   private static final Executor AFTER_LINGER_TIME =
       CompletableFuture.delayedExecutor(15, TimeUnit.SECONDS, Thread::startVirtualThread);
 
-  private record FolderKey(Map<ContentHash, Integer> retentionClasses, long barDuration) {}
+  private record AggregatorKey(Map<ContentHash, Integer> retentionClasses, long barDuration) {}
 
-  /** A stream's share of a folder. */
+  /** A stream's share of an aggregator. */
   public record Membership(CompletableFuture<Subscription> subscription, Runnable release)
       implements AutoCloseable {
     @Override
@@ -48,8 +48,8 @@ public final class LiveInputs {
 
   private final InputServices inputs;
   private final ViewMemory memory;
-  private final Map<FolderKey, SharedFolder> folders = new HashMap<>();
-  private final Map<SharedFolder, Integer> memberCounts = new HashMap<>();
+  private final Map<AggregatorKey, SharedAggregator> aggregators = new HashMap<>();
+  private final Map<SharedAggregator, Integer> memberCounts = new HashMap<>();
 
   public LiveInputs(InputServices inputs, ViewMemory memory) {
     this.inputs = inputs;
@@ -75,7 +75,7 @@ public final class LiveInputs {
         manifests.stream().flatMap(manifest -> manifest.silentProducerIds().stream()).toList());
   }
 
-  /** Tells whether a stream must catch up from bar blocks before it joins a folder. */
+  /** Tells whether a stream must catch up from bar blocks before it joins an aggregator. */
   public static boolean isFarBehind(Plan plan, long nextWindow, long lastSealedWindow) {
     Schedule schedule = plan.getSchedule();
     return lastSealedWindow > nextWindow
@@ -83,44 +83,47 @@ public final class LiveInputs {
             > Math.max(MAX_JOIN_LAG_BARS, plan.getLookbackBars());
   }
 
-  /** Tells whether a folder is close to {@code firstWindow}, and holds its whole lookback. */
+  /** Tells whether an aggregator is close to {@code firstWindow}, and holds its whole lookback. */
   public synchronized CompletableFuture<Boolean> canJoinFromMemory(Plan plan, long firstWindow) {
-    SharedFolder folder = folders.get(createKey(plan, firstWindow));
-    return folder == null
+    SharedAggregator aggregator = aggregators.get(createKey(plan, firstWindow));
+    return aggregator == null
         ? CompletableFuture.completedFuture(false)
-        : folder.canJoinFromMemory(plan, firstWindow);
+        : aggregator.canJoinFromMemory(plan, firstWindow);
   }
 
-  /** Subscribes {@code plan}. A new folder, if one is needed, starts at the current frontier. */
-  public synchronized Membership joinFolder(Plan plan, long firstWindow) {
-    FolderKey key = createKey(plan, firstWindow);
-    SharedFolder folder =
-        folders.compute(
+  /**
+   * Subscribes {@code plan}. A new aggregator, if one is needed, starts at the current frontier.
+   */
+  public synchronized Membership joinAggregator(Plan plan, long firstWindow) {
+    AggregatorKey key = createKey(plan, firstWindow);
+    SharedAggregator aggregator =
+        aggregators.compute(
             key,
             (_, current) ->
                 current == null || current.isClosed()
-                    ? SharedFolder.start(inputs, memory, inputs.manifests().reloadManifests(plan))
+                    ? SharedAggregator.start(
+                        inputs, memory, inputs.manifests().reloadManifests(plan))
                     : current);
-    memberCounts.merge(folder, 1, Integer::sum);
-    CompletableFuture<Subscription> subscription = folder.subscribe(plan, firstWindow);
+    memberCounts.merge(aggregator, 1, Integer::sum);
+    CompletableFuture<Subscription> subscription = aggregator.subscribe(plan, firstWindow);
     Runnable release =
         () -> {
-          subscription.thenAccept(folder::unsubscribe);
-          leaveFolder(key, folder);
+          subscription.thenAccept(aggregator::unsubscribe);
+          leaveAggregator(key, aggregator);
         };
-    return new Membership(subscription, () -> scheduleRelease(folder, release));
+    return new Membership(subscription, () -> scheduleRelease(aggregator, release));
   }
 
-  private synchronized void scheduleRelease(SharedFolder folder, Runnable release) {
-    if (memberCounts.getOrDefault(folder, 0) == 1) {
+  private synchronized void scheduleRelease(SharedAggregator aggregator, Runnable release) {
+    if (memberCounts.getOrDefault(aggregator, 0) == 1) {
       AFTER_LINGER_TIME.execute(release);
     } else {
       release.run();
     }
   }
 
-  private static FolderKey createKey(Plan plan, long window) {
-    return new FolderKey(classifyRetention(plan, window), plan.getSchedule().getBarDuration());
+  private static AggregatorKey createKey(Plan plan, long window) {
+    return new AggregatorKey(classifyRetention(plan, window), plan.getSchedule().getBarDuration());
   }
 
   /** Classifies how long each input's records are kept: up to 4 minutes, up to 32, and so on. */
@@ -137,11 +140,12 @@ public final class LiveInputs {
     return classes;
   }
 
-  private synchronized void leaveFolder(FolderKey key, SharedFolder folder) {
-    memberCounts.merge(folder, -1, Integer::sum);
-    if (memberCounts.remove(folder, 0)) {
-      folders.remove(key, folder);
-      folder.submitFailure(new FencelineException(ErrorCode.CANCELLED, "The folder has no stream"));
+  private synchronized void leaveAggregator(AggregatorKey key, SharedAggregator aggregator) {
+    memberCounts.merge(aggregator, -1, Integer::sum);
+    if (memberCounts.remove(aggregator, 0)) {
+      aggregators.remove(key, aggregator);
+      aggregator.submitFailure(
+          new FencelineException(ErrorCode.CANCELLED, "The aggregator has no stream"));
     }
   }
 }

@@ -8,7 +8,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Hands the steps that a {@link SharedFolder} computes to one stream's thread. Thread-safe. */
+/** Hands the steps that a {@link SharedAggregator} computes to one stream's thread. Thread-safe. */
 public final class Subscription {
   private record ComputedStep(long step, InputState inputs) {}
 
@@ -40,12 +40,12 @@ public final class Subscription {
     return awaitedInputs;
   }
 
-  /** Returns the first step that the folder has not computed. */
+  /** Returns the first step that the aggregator has not computed. */
   synchronized long getNextStep() {
     return nextStep;
   }
 
-  /** Returns the oldest of the folder's steps that the stream may not have read. */
+  /** Returns the oldest of the aggregator's steps that the stream may not have read. */
   synchronized long getAwaitedStep() {
     return Math.max(awaitedStep, source.getFirstStep());
   }

@@ -18,20 +18,21 @@ import java.util.function.Supplier;
 public final class ViewMemory {
   private final ScratchMemory scratchMemory;
   private final AtomicLong freeNativeByteCount;
-  private final long maxFolderByteCount;
+  private final long maxAggregatorByteCount;
 
-  public ViewMemory(ScratchMemory scratchMemory, long maxNativeByteCount, long maxFolderByteCount) {
+  public ViewMemory(
+      ScratchMemory scratchMemory, long maxNativeByteCount, long maxAggregatorByteCount) {
     this.scratchMemory = scratchMemory;
     freeNativeByteCount = new AtomicLong(maxNativeByteCount);
-    this.maxFolderByteCount = maxFolderByteCount;
+    this.maxAggregatorByteCount = maxAggregatorByteCount;
   }
 
-  /** Returns one folder's allocator, whose memory is valid while its arena is. */
+  /** Returns one aggregator's allocator, whose memory is valid while its arena is. */
   public SegmentAllocator createAllocator(Supplier<Arena> arenas) {
     Map<MemorySegment.Scope, Long> byteCounts = new WeakHashMap<>();
     return (byteCount, _) -> {
       synchronized (byteCounts) {
-        checkFolderLimit(byteCounts, byteCount);
+        checkAggregatorLimit(byteCounts, byteCount);
         MemorySegment memory = allocate(byteCount, arenas.get());
         byteCounts.merge(memory.scope(), byteCount, Long::sum);
         return memory;
@@ -39,7 +40,7 @@ public final class ViewMemory {
     };
   }
 
-  private void checkFolderLimit(Map<MemorySegment.Scope, Long> byteCounts, long newByteCount) {
+  private void checkAggregatorLimit(Map<MemorySegment.Scope, Long> byteCounts, long newByteCount) {
     if (fitsLimit(byteCounts, newByteCount)) {
       return;
     }
@@ -50,12 +51,12 @@ public final class ViewMemory {
           ErrorCode.LIMIT_EXCEEDED,
           ("The records in the lookback exceed the worker's limit of %d MiB. A live or replay run"
                   + " keeps all of them: shorten the bar, the bar counts or max_age, or select keys")
-              .formatted(maxFolderByteCount >> 20));
+              .formatted(maxAggregatorByteCount >> 20));
     }
   }
 
   private boolean fitsLimit(Map<MemorySegment.Scope, Long> byteCounts, long newByteCount) {
-    return byteCounts.values().stream().reduce(newByteCount, Long::sum) <= maxFolderByteCount;
+    return byteCounts.values().stream().reduce(newByteCount, Long::sum) <= maxAggregatorByteCount;
   }
 
   private MemorySegment allocate(long byteCount, Arena arena) {

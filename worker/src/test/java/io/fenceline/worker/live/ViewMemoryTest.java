@@ -25,7 +25,7 @@ class ViewMemoryTest {
   }
 
   @Test
-  void spillsToFilesAndThenRefusesOnlyTheFullFolder() {
+  void spillsToFilesAndThenRefusesOnlyTheFullAggregator() {
     SegmentAllocator allocator = memory.createAllocator(Arena::ofAuto);
     List<MemorySegment> slabs =
         List.of(allocator.allocate(SLAB_BYTE_COUNT), allocator.allocate(SLAB_BYTE_COUNT));

@@ -8,7 +8,7 @@ import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.InputUsage;
-import io.fenceline.engine.bars.fold.KeyFolder;
+import io.fenceline.engine.bars.fold.KeyAggregator;
 import io.fenceline.flow.plan.Input;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -37,8 +37,8 @@ public final class BarBlockComputer {
         group.aggregates().stream()
             .map(aggregate -> new BarBlockBuilder(aggregate, range, keys, strings))
             .toList();
-    var folder =
-        new KeyFolder(
+    var aggregator =
+        new KeyAggregator(
             group.aggregates(),
             builders,
             group.schedule(),
@@ -49,7 +49,8 @@ public final class BarBlockComputer {
                     indexedRange,
                     findIncludedSlots(input, union.keys()),
                     strings));
-    folder.foldKeys(findIncludedSlots(group.aggregates().getFirst().input(), union.keys()), range);
+    aggregator.foldKeys(
+        findIncludedSlots(group.aggregates().getFirst().input(), union.keys()), range);
     return builders.stream().map(BarBlockBuilder::build).toList();
   }
 

@@ -8,8 +8,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
 /**
- * Bounds the heap of a {@link KeyFolder}, whose every term has a buffer as long as the loaded
- * table. Up to a fixed size the folder reuses them. Above it, one aggregate at a time gets
+ * Bounds the heap of a {@link KeyAggregator}, whose every term has a buffer as long as the loaded
+ * table. Up to a fixed size the aggregator reuses them. Above it, one aggregate at a time gets
  * temporary buffers, from a budget that all threads share. Thread-safe.
  */
 final class BufferBudget {

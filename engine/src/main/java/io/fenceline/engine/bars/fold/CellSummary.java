@@ -5,8 +5,8 @@ import io.fenceline.flow.kernel.aggregate.FoldSummary;
 import java.util.List;
 
 /**
- * The state of a {@link KeyFolder}'s aggregates for one key and bar. It can follow changes of the
- * records with an event time strictly between {@code firstTime} and {@code lastTime}.
+ * The state of a {@link KeyAggregator}'s aggregates for one key and bar. It can follow changes of
+ * the records with an event time strictly between {@code firstTime} and {@code lastTime}.
  */
 public record CellSummary(long firstTime, long lastTime, List<FoldSummary> aggregates) {
   public boolean covers(long eventTime) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled record expression, evaluated column by column for the loaded key. Not thread-safe. */
 final class RecordValues {
-  /** What all expressions of one {@link KeyFolder} share. */
+  /** What all expressions of one {@link KeyAggregator} share. */
   record Context(
       Function<Input, RecordReader> readers,
       Supplier<BarRange> currentRange,

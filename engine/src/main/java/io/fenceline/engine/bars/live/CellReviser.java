@@ -3,7 +3,7 @@ package io.fenceline.engine.bars.live;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSummary;
-import io.fenceline.engine.bars.fold.KeyFolder;
+import io.fenceline.engine.bars.fold.KeyAggregator;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -22,7 +22,7 @@ final class CellReviser {
 
   private final Schedule schedule;
   private final List<CellRow> cells;
-  private final KeyFolder folder;
+  private final KeyAggregator aggregator;
   private final SummaryCache summaries;
 
   /** The last changed time of a bar reaches every cell that its earlier ones do. */
@@ -34,11 +34,11 @@ final class CellReviser {
   /** The newest value of each aggregate, for the cells revised since the last step. */
   private final Map<Cell, double[]> revisions = new LinkedHashMap<>();
 
-  CellReviser(List<Node.Aggregate> aggregates, Schedule schedule, FolderViews views) {
+  CellReviser(List<Node.Aggregate> aggregates, Schedule schedule, AggregatorViews views) {
     this.schedule = schedule;
     cells = aggregates.stream().map(_ -> new CellRow()).toList();
-    folder = views.createFolder(aggregates, cells, schedule, new BitSet(), false);
-    summaries = new SummaryCache(folder);
+    aggregator = views.createAggregator(aggregates, cells, schedule, new BitSet(), false);
+    summaries = new SummaryCache(aggregator);
   }
 
   /** Notes a change before the view applies it. */
@@ -87,7 +87,7 @@ final class CellReviser {
       reviseCell(slot, bar++);
     }
     // The bars from `bar` on depend on no record at or before this time.
-    long dependencyBound = LiveScan.findExpiryTime(schedule, bar, folder.getMaxReach());
+    long dependencyBound = LiveScan.findExpiryTime(schedule, bar, aggregator.getMaxReach());
     for (long time : changedTimes) {
       while (time > dependencyBound && bar < endBar) {
         bar = Math.max(bar, schedule.findBar(time));
@@ -100,7 +100,7 @@ final class CellReviser {
   private long reviseCell(int slot, long bar) {
     CellSummary summary = summaries.updateSummary(slot, bar);
     if (summary == null) {
-      folder.foldKey(slot, new BarRange(schedule, bar, 1, 0));
+      aggregator.foldKey(slot, new BarRange(schedule, bar, 1, 0));
       summaries.recordFold(slot, bar);
     }
     double[] values = new double[cells.size()];
@@ -108,6 +108,6 @@ final class CellReviser {
       values[index] = summary == null ? cells.get(index).takeValue(slot) : summary.getValue(index);
     }
     revisions.put(new Cell(slot, bar), values);
-    return summary == null ? folder.findDependencyBound() : schedule.getBarEnd(bar);
+    return summary == null ? aggregator.findDependencyBound() : schedule.getBarEnd(bar);
   }
 }

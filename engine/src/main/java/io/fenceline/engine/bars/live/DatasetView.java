@@ -15,9 +15,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The known versions of one dataset's records that a folder's aggregates can read. Appending to a
- * key and reading its newest rows use only dense arrays, not its {@link KeyPages}. Scans may read
- * it concurrently, but not while it changes.
+ * The known versions of one dataset's records that an aggregator's aggregates can read. Appending
+ * to a key and reading its newest rows use only dense arrays, not its {@link KeyPages}. Scans may
+ * read it concurrently, but not while it changes.
  */
 final class DatasetView {
   /**
@@ -70,7 +70,7 @@ final class DatasetView {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching reads.
   private long prefetchResult;
 
-  DatasetView(Coverage coverage, FolderKeys keys, SegmentAllocator allocator) {
+  DatasetView(Coverage coverage, AggregatorKeys keys, SegmentAllocator allocator) {
     this.coverage = coverage;
     selection = keys.selectKeys(coverage.keys);
     pool = new PagePool(allocator, PagePool.FIRST_VALUE + coverage.columnNames.size());

@@ -4,9 +4,9 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some of a folder's keys. Immutable.
+ * Some of an aggregator's keys. Immutable.
  *
- * @param slots null for all keys, including those that the folder sees later
+ * @param slots null for all keys, including those that the aggregator sees later
  */
 record KeySelection(@Nullable BitSet slots) {
   static final KeySelection ALL = new KeySelection(null);
@@ -26,7 +26,7 @@ record KeySelection(@Nullable BitSet slots) {
   }
 
   /** Returns a new set of the selected slots that {@code keys} has assigned. */
-  BitSet listSlots(FolderKeys keys) {
+  BitSet listSlots(AggregatorKeys keys) {
     if (slots != null) {
       return (BitSet) slots.clone();
     }

@@ -17,14 +17,14 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * One stream's subscription to a {@link LiveFolder}. It has its own slots, for the keys that have
- * had a value.
+ * One stream's subscription to a {@link LiveAggregator}. It has its own slots, for the keys that
+ * have had a value.
  *
- * <p>The folder's thread queues steps. The stream's thread, which may be another one, makes them
- * readable with {@link #acceptSteps}, reads them, and frees them with {@link #releaseSteps}.
+ * <p>The aggregator's thread queues steps. The stream's thread, which may be another one, makes
+ * them readable with {@link #acceptSteps}, reads them, and frees them with {@link #releaseSteps}.
  */
 public final class LiveBarSource implements BarSource {
-  /** An update in the folder's codes, with the strings that they stand for. */
+  /** An update in the aggregator's codes, with the strings that they stand for. */
   record Publication(int aggregateIndex, BarUpdate update, String[] keys, String[] strings) {}
 
   private final Plan plan;
@@ -34,10 +34,10 @@ public final class LiveBarSource implements BarSource {
   private final StringDictionary keys = new StringDictionary();
   private final StringDictionary strings = new StringDictionary();
 
-  /** For each of the folder's slots, this source's slot plus 1, or 0. */
-  private int[] slotsByFolderSlot = {};
+  /** For each of the aggregator's slots, this source's slot plus 1, or 0. */
+  private int[] slotsByAggregatorSlot = {};
 
-  private String[] folderStrings = {};
+  private String[] aggregatorStrings = {};
   private long firstStep;
 
   LiveBarSource(Plan plan) {
@@ -61,15 +61,15 @@ public final class LiveBarSource implements BarSource {
     publications.add(publication);
   }
 
-  /** Makes readable every step that a finished {@link LiveFolder#advanceTo} computed. */
+  /** Makes readable every step that a finished {@link LiveAggregator#advanceTo} computed. */
   public void acceptSteps() {
     while (!publications.isEmpty()) {
       Publication next = publications.remove();
-      slotsByFolderSlot = IntArrays.grow(slotsByFolderSlot, next.keys.length);
+      slotsByAggregatorSlot = IntArrays.grow(slotsByAggregatorSlot, next.keys.length);
       BarUpdate update = next.update;
       assignSlots(update.slots, next.keys);
       assignSlots(update.revisedSlots, next.keys);
-      folderStrings = next.strings;
+      aggregatorStrings = next.strings;
       updatesByAggregate.get(next.aggregateIndex).put(update.step, update);
     }
   }
@@ -100,7 +100,7 @@ public final class LiveBarSource implements BarSource {
     BarUpdate update = getUpdate(aggregateIndex, bar);
     double[] values = translateValues(aggregateIndex, update.values);
     for (int index = 0; index < update.slots.size(); index++) {
-      row[slotsByFolderSlot[update.slots.getInt(index)] - 1] = values[index];
+      row[slotsByAggregatorSlot[update.slots.getInt(index)] - 1] = values[index];
     }
   }
 
@@ -111,7 +111,8 @@ public final class LiveBarSource implements BarSource {
     for (int index = 0; index < update.revisedSlots.size(); index++) {
       long bar = step - update.revisionAges.getInt(index);
       if (bar >= minBar) {
-        sink.accept(bar, slotsByFolderSlot[update.revisedSlots.getInt(index)] - 1, values[index]);
+        sink.accept(
+            bar, slotsByAggregatorSlot[update.revisedSlots.getInt(index)] - 1, values[index]);
       }
     }
   }
@@ -141,11 +142,11 @@ public final class LiveBarSource implements BarSource {
     return update;
   }
 
-  private void assignSlots(IntArrayList folderSlots, String[] folderKeys) {
-    for (int index = 0; index < folderSlots.size(); index++) {
-      int folderSlot = folderSlots.getInt(index);
-      if (slotsByFolderSlot[folderSlot] == 0) {
-        slotsByFolderSlot[folderSlot] = keys.intern(folderKeys[folderSlot]) + 1;
+  private void assignSlots(IntArrayList aggregatorSlots, String[] aggregatorKeys) {
+    for (int index = 0; index < aggregatorSlots.size(); index++) {
+      int aggregatorSlot = aggregatorSlots.getInt(index);
+      if (slotsByAggregatorSlot[aggregatorSlot] == 0) {
+        slotsByAggregatorSlot[aggregatorSlot] = keys.intern(aggregatorKeys[aggregatorSlot]) + 1;
       }
     }
   }
@@ -157,7 +158,7 @@ public final class LiveBarSource implements BarSource {
     }
     return values
         .doubleStream()
-        .map(code -> Double.isNaN(code) ? code : internString(folderStrings[(int) code]))
+        .map(code -> Double.isNaN(code) ? code : internString(aggregatorStrings[(int) code]))
         .toArray();
   }
 }

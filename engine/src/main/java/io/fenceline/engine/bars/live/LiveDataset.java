@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves one dataset's segments into its view as their rows become known. Guarded by the {@link
- * FolderLock}.
+ * AggregatorLock}.
  */
 final class LiveDataset {
   /** Rows stay this much longer than a scan needs them, for streams that join a little behind. */
@@ -22,8 +22,8 @@ final class LiveDataset {
   private static final long RETENTION_AFTER_REBUILD = 5 * Times.SECOND;
 
   private final String name;
-  private final FolderKeys keys;
-  private final FolderStrings strings;
+  private final AggregatorKeys keys;
+  private final AggregatorStrings strings;
   private final List<PendingSegment> pendingSegments = new ArrayList<>();
   private final List<LiveScan> readers = new ArrayList<>();
   private final SegmentAllocator allocator;
@@ -38,7 +38,8 @@ final class LiveDataset {
   /** The greatest event time at which a changed record concerns a reader. */
   private long foldedTime = Long.MIN_VALUE;
 
-  LiveDataset(String name, FolderKeys keys, FolderStrings strings, SegmentAllocator allocator) {
+  LiveDataset(
+      String name, AggregatorKeys keys, AggregatorStrings strings, SegmentAllocator allocator) {
     this.name = name;
     this.keys = keys;
     this.strings = strings;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.InputUsage;
-import io.fenceline.engine.bars.fold.KeyFolder;
+import io.fenceline.engine.bars.fold.KeyAggregator;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import java.util.BitSet;
@@ -27,11 +27,11 @@ final class LiveScan {
 
   private final List<Node.Aggregate> aggregates;
   private final Schedule schedule;
-  private final FolderKeys keys;
+  private final AggregatorKeys keys;
   private final Map<String, Long> reaches = new HashMap<>();
   private final List<LiveDataset> inputs;
   private final List<CellRow> newCells;
-  private final KeyFolder folder;
+  private final KeyAggregator aggregator;
   private final CellReviser reviser;
 
   /** The slots that {@link #newCells} covers, and those of them that must be folded again. */
@@ -47,7 +47,8 @@ final class LiveScan {
   private long nextStep;
   private long releasedTime;
 
-  LiveScan(List<Node.Aggregate> aggregates, Schedule schedule, long firstStep, FolderViews views) {
+  LiveScan(
+      List<Node.Aggregate> aggregates, Schedule schedule, long firstStep, AggregatorViews views) {
     this.aggregates = aggregates;
     this.schedule = schedule;
     keys = views.keys();
@@ -55,7 +56,7 @@ final class LiveScan {
     reachByInput.forEach((input, reach) -> reaches.put(input.name(), reach));
     inputs = reachByInput.keySet().stream().map(views.datasets()).toList();
     newCells = aggregates.stream().map(_ -> new CellRow()).toList();
-    folder = views.createFolder(aggregates, newCells, schedule, staleSlots, false);
+    aggregator = views.createAggregator(aggregates, newCells, schedule, staleSlots, false);
     reviser = new CellReviser(aggregates, schedule, views);
     moveToStep(firstStep);
   }
@@ -111,7 +112,7 @@ final class LiveScan {
   /** Marks a few keys' changes that arrived while they, or their older bars, were not in demand. */
   void markMissedChanges() {
     reviser.discardSummaries();
-    for (int slot : unmarkedSlots.stream().limit(FolderLock.SLICE_KEY_COUNT).toArray()) {
+    for (int slot : unmarkedSlots.stream().limit(AggregatorLock.SLICE_KEY_COUNT).toArray()) {
       for (LiveDataset dataset : inputs) {
         dataset
             .getView()
@@ -183,7 +184,7 @@ final class LiveScan {
       staleSlots.stream().forEach(cells::takeValue);
     }
     staleSlots.or(unfoldedSlots);
-    folder.foldKeys(staleSlots, new BarRange(schedule, nextStep, 1, 0));
+    aggregator.foldKeys(staleSlots, new BarRange(schedule, nextStep, 1, 0));
     foldedSlots.or(staleSlots);
     staleSlots.clear();
   }

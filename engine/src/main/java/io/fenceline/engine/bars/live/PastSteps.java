@@ -7,7 +7,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.InputUsage;
-import io.fenceline.engine.bars.fold.KeyFolder;
+import io.fenceline.engine.bars.fold.KeyAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource.Publication;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
@@ -20,10 +20,11 @@ import java.util.stream.LongStream;
 
 /**
  * Computes the steps before a subscription from the versions in the views, as a bar block does from
- * segments. So a stream joins a folder without reading any segment that the folder has applied. The
- * folder may advance between slices: those steps do not see the versions that it adds.
+ * segments. So a stream joins an aggregator without reading any segment that the aggregator has
+ * applied. The aggregator may advance between slices: those steps do not see the versions that it
+ * adds.
  */
-record PastSteps(FolderViews views, FolderLock lock, Plan plan, LiveBarSource source) {
+record PastSteps(AggregatorViews views, AggregatorLock lock, Plan plan, LiveBarSource source) {
   /** Bounds the rows of one key that are loaded together. */
   private static final long MAX_RANGE_DURATION = Times.MINUTE;
 
@@ -59,9 +60,13 @@ record PastSteps(FolderViews views, FolderLock lock, Plan plan, LiveBarSource so
     BitSet slots =
         views.keys().selectKeys(aggregates.getFirst().input().keys()).listSlots(views.keys());
     List<List<Integer>> slices =
-        slots.stream().boxed().gather(Gatherers.windowFixed(FolderLock.SLICE_KEY_COUNT)).toList();
+        slots.stream()
+            .boxed()
+            .gather(Gatherers.windowFixed(AggregatorLock.SLICE_KEY_COUNT))
+            .toList();
     var sliceSlots = new BitSet();
-    KeyFolder folder = views.createFolder(aggregates, sinks, schedule, sliceSlots, true);
+    KeyAggregator aggregator =
+        views.createAggregator(aggregates, sinks, schedule, sliceSlots, true);
     int maxBarCount =
         Math.clamp(MAX_RANGE_DURATION / schedule.getBarDuration(), 1, MAX_RANGE_BAR_COUNT);
     long endStep = source.getFirstStep();
@@ -73,7 +78,7 @@ record PastSteps(FolderViews views, FolderLock lock, Plan plan, LiveBarSource so
       for (List<Integer> slice : slices) {
         sliceSlots.clear();
         slice.forEach(sliceSlots::set);
-        lock.runSlice(() -> folder.foldKeys(sliceSlots, range));
+        lock.runSlice(() -> aggregator.foldKeys(sliceSlots, range));
       }
     }
   }

@@ -4,20 +4,20 @@ import io.fenceline.core.segment.Segment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** The rows of a segment whose known time the folder has not reached yet. Not thread-safe. */
+/** The rows of a segment whose known time the aggregator has not reached yet. Not thread-safe. */
 final class PendingSegment {
   /** A part is split when a pass over it keeps this many rows for each that it drains. */
   private static final int MAX_KEPT_RATIO = 32;
 
   private final Segment segment;
   private final int[] slotsByKeyIndex;
-  private final FolderStrings strings;
+  private final AggregatorStrings strings;
 
   /** The rows of each part become known before those of the next. No part is empty. */
   private final Deque<PendingRows> parts = new ArrayDeque<>();
 
   /** Selects the rows of {@code segment} that become known after {@code afterTime}. */
-  PendingSegment(Segment segment, long afterTime, FolderKeys keys, FolderStrings strings) {
+  PendingSegment(Segment segment, long afterTime, AggregatorKeys keys, AggregatorStrings strings) {
     this.segment = segment;
     this.strings = strings;
     PendingRows rows;

@@ -48,7 +48,7 @@ final class RowDecoder implements PendingRows.RowSink {
       Segment segment,
       int[] slotsByKeyIndex,
       DatasetView view,
-      FolderStrings strings,
+      AggregatorStrings strings,
       VersionSink sink) {
     this.segment = segment;
     this.slotsByKeyIndex = slotsByKeyIndex;

@@ -14,7 +14,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
-/** The scans of a {@link LiveFolder}, and the subscribers of their aggregates. Not thread-safe. */
+/**
+ * The scans of a {@link LiveAggregator}, and the subscribers of their aggregates. Not thread-safe.
+ */
 final class ScanRoutes {
   /** Routes the aggregate {@code scanIndex} of a scan to a subscriber. */
   private record Route(
@@ -24,11 +26,11 @@ final class ScanRoutes {
       int lookbackBars,
       KeySelection selection) {}
 
-  private final FolderViews views;
+  private final AggregatorViews views;
   private final Consumer<List<Runnable>> taskRunner;
   private final Map<LiveScan, List<Route>> routesByScan = new LinkedHashMap<>();
 
-  ScanRoutes(FolderViews views, Consumer<List<Runnable>> taskRunner) {
+  ScanRoutes(AggregatorViews views, Consumer<List<Runnable>> taskRunner) {
     this.taskRunner = taskRunner;
     this.views = views;
   }
@@ -42,7 +44,7 @@ final class ScanRoutes {
     List<Node.Aggregate> missing =
         shared.stream().filter(each -> findScan(each, schedule).isEmpty()).toList();
     InputUsage.groupByScan(missing)
-        .forEach(group -> startScan(group, schedule, LiveFolder.findNextStep(schedule, time)));
+        .forEach(group -> startScan(group, schedule, LiveAggregator.findNextStep(schedule, time)));
     ToIntFunction<Node.Aggregate> lookbacks = InputUsage.indexLookbacks(plan);
     for (int index = 0; index < aggregates.size(); index++) {
       Node.Aggregate aggregate = shared.get(index);

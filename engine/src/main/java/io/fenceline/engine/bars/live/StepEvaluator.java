@@ -5,7 +5,7 @@ import io.fenceline.engine.Evaluator;
 import io.fenceline.flow.plan.Plan;
 import java.util.function.LongConsumer;
 
-/** Evaluates windows over steps that a folder computes one by one. Not thread-safe. */
+/** Evaluates windows over steps that an aggregator computes one by one. Not thread-safe. */
 public final class StepEvaluator {
   private final Plan plan;
   private final LiveBarSource source;
@@ -13,7 +13,7 @@ public final class StepEvaluator {
   private final Evaluator evaluator;
   private long nextStep;
 
-  /** {@code stepProvider} returns once the folder has computed the given step. */
+  /** {@code stepProvider} returns once the aggregator has computed the given step. */
   public StepEvaluator(Plan plan, LiveBarSource source, LongConsumer stepProvider) {
     this.plan = plan;
     this.source = source;

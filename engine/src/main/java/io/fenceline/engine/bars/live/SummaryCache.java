@@ -1,7 +1,7 @@
 package io.fenceline.engine.bars.live;
 
 import io.fenceline.engine.bars.fold.CellSummary;
-import io.fenceline.engine.bars.fold.KeyFolder;
+import io.fenceline.engine.bars.fold.KeyAggregator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
@@ -23,17 +23,17 @@ final class SummaryCache {
   /** The records at {@code changedTimes} have been subtracted from {@code summary}. */
   private record Entry(CellSummary summary, LongSet changedTimes) {}
 
-  private final KeyFolder folder;
+  private final KeyAggregator aggregator;
   private final Long2ObjectSortedMap<Int2ObjectMap<Entry>> entriesByBar =
       new Long2ObjectAVLTreeMap<>();
 
-  SummaryCache(KeyFolder folder) {
-    this.folder = folder;
+  SummaryCache(KeyAggregator aggregator) {
+    this.aggregator = aggregator;
   }
 
-  /** Summarizes the cell that the folder has just folded, which has no summary. */
+  /** Summarizes the cell that the aggregator has just folded, which has no summary. */
   void recordFold(int slot, long bar) {
-    CellSummary summary = folder.summarizeCell(MIN_ROW_COUNT);
+    CellSummary summary = aggregator.summarizeCell(MIN_ROW_COUNT);
     if (summary != null) {
       entriesByBar
           .computeIfAbsent(bar, _ -> new Int2ObjectOpenHashMap<>())
@@ -50,7 +50,7 @@ final class SummaryCache {
     if (!entry.summary.covers(eventTime) || entry.changedTimes.size() == MAX_CHANGE_COUNT) {
       entriesByBar.get(bar).remove(slot);
     } else if (entry.changedTimes.add(eventTime)) {
-      folder.updateSummary(entry.summary, slot, eventTime, false);
+      aggregator.updateSummary(entry.summary, slot, eventTime, false);
     }
   }
 
@@ -60,7 +60,7 @@ final class SummaryCache {
     if (entry == null) {
       return null;
     }
-    entry.changedTimes.forEach(time -> folder.updateSummary(entry.summary, slot, time, true));
+    entry.changedTimes.forEach(time -> aggregator.updateSummary(entry.summary, slot, time, true));
     entry.changedTimes.clear();
     if (entry.summary.isValid()) {
       return entry.summary;

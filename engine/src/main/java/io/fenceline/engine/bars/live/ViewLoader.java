@@ -11,11 +11,11 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills a new view on a joining thread, while the folder advances with the old view.
+ * Fills a new view on a joining thread, while the aggregator advances with the old view.
  *
  * <p>Invariant: the view and the backlog together hold every covered row that is known by the
- * folder's time. A row may be loaded twice, which a view ignores. One thread at a time may load,
- * and another one may add to the backlog.
+ * aggregator's time. A row may be loaded twice, which a view ignores. One thread at a time may
+ * load, and another one may add to the backlog.
  */
 final class ViewLoader {
   /**
@@ -31,8 +31,8 @@ final class ViewLoader {
   private record Load(long heapByteCount, Runnable action) {}
 
   private final DatasetView view;
-  private final FolderKeys keys;
-  private final FolderStrings strings;
+  private final AggregatorKeys keys;
+  private final AggregatorStrings strings;
   private final Recording recording;
   private final Queue<Load> backlog = new ArrayDeque<>();
   private long backlogByteCount;
@@ -40,9 +40,13 @@ final class ViewLoader {
   /** The known time through which the recording has been read. */
   private long recordingTime = Long.MIN_VALUE;
 
-  /** Creates a loader for the empty {@code view} of a folder that is as of {@code time}. */
+  /** Creates a loader for the empty {@code view} of an aggregator that is as of {@code time}. */
   ViewLoader(
-      DatasetView view, FolderKeys keys, FolderStrings strings, Recording recording, long time) {
+      DatasetView view,
+      AggregatorKeys keys,
+      AggregatorStrings strings,
+      Recording recording,
+      long time) {
     this.view = view;
     this.keys = keys;
     this.strings = strings;
@@ -50,7 +54,7 @@ final class ViewLoader {
     restartBacklog(time);
   }
 
-  /** Notes that the folder applies the rows of {@code segment} known in (afterTime, time]. */
+  /** Notes that the aggregator applies the rows of {@code segment} known in (afterTime, time]. */
   synchronized void addToBacklog(Segment segment, long afterTime, long time) {
     long heapByteCount = segment.getMemory().isNative() ? 0 : segment.getMemory().byteSize();
     backlog.add(new Load(heapByteCount, () -> loadRows(segment, afterTime, time)));

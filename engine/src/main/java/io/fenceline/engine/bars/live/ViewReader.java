@@ -34,7 +34,7 @@ final class ViewReader extends RecordReader {
   /**
    * Creates a reader to which only the keys of {@code selection} have records.
    *
-   * @param batchSlots the set that the caller passes to {@code KeyFolder.foldKeys}
+   * @param batchSlots the set that the caller passes to {@code KeyAggregator.foldKeys}
    * @param readsPastSteps whether each version is visible at the steps that knew it. Otherwise the
    *     newest version of each record is visible at all steps
    */

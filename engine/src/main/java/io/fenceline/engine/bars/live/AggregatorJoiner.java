@@ -15,26 +15,28 @@ import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 
 /**
- * Adds subscribers to a {@link LiveFolder} while it advances. A join loads missing records without
- * the folder's lock, and does the rest in short slices. Thread-safe.
+ * Adds subscribers to a {@link LiveAggregator} while it advances. A join loads missing records
+ * without the aggregator's lock, and does the rest in short slices. Thread-safe.
  *
- * @param folderTime returns the as-of time of the views
+ * @param aggregatorTime returns the as-of time of the views
  */
-record FolderJoiner(FolderViews views, ScanRoutes scans, FolderLock lock, LongSupplier folderTime) {
+record AggregatorJoiner(
+    AggregatorViews views, ScanRoutes scans, AggregatorLock lock, LongSupplier aggregatorTime) {
   boolean hasLookback(Plan plan, long firstWindow) {
     return findCoverages(plan, firstWindow).entrySet().stream()
         .allMatch(entry -> isCovered(entry.getKey(), entry.getValue()));
   }
 
-  /** Implements {@link LiveFolder#subscribe}. {@code recordings} takes a dataset's name. */
-  LiveBarSource joinFolder(Plan plan, long firstWindow, Function<String, Recording> recordings) {
+  /** Implements {@link LiveAggregator#subscribe}. {@code recordings} takes a dataset's name. */
+  LiveBarSource joinAggregator(
+      Plan plan, long firstWindow, Function<String, Recording> recordings) {
     Map<LiveDataset, Coverage> coverages = findCoverages(plan, firstWindow);
     var source = new LiveBarSource(plan);
     lock.runSlice(() -> coverages.forEach(LiveDataset::retainRows));
     try {
       coverages.forEach((dataset, coverage) ->
           extendView(dataset, coverage, recordings.apply(dataset.getName())));
-      lock.runSlice(() -> scans.addRoutes(source, plan, folderTime.getAsLong()));
+      lock.runSlice(() -> scans.addRoutes(source, plan, aggregatorTime.getAsLong()));
       boolean isStarted;
       do {
         isStarted = lock.callSlice(() -> tryStartSource(source, plan.getSchedule()));
@@ -42,7 +44,7 @@ record FolderJoiner(FolderViews views, ScanRoutes scans, FolderLock lock, LongSu
       new PastSteps(views, lock, plan, source).publishSteps(firstWindow);
       return source;
     } catch (RuntimeException | Error e) {
-      lock.runUpdate(() -> scans.removeRoutes(source, folderTime.getAsLong()));
+      lock.runUpdate(() -> scans.removeRoutes(source, aggregatorTime.getAsLong()));
       throw e;
     } finally {
       lock.runUpdate(() -> coverages.forEach(LiveDataset::releaseRows));
@@ -52,7 +54,7 @@ record FolderJoiner(FolderViews views, ScanRoutes scans, FolderLock lock, LongSu
   /** Returns what a subscriber reads of each dataset. */
   private Map<LiveDataset, Coverage> findCoverages(Plan plan, long firstWindow) {
     Schedule schedule = plan.getSchedule();
-    long nextStep = LiveFolder.findNextStep(schedule, folderTime.getAsLong());
+    long nextStep = LiveAggregator.findNextStep(schedule, aggregatorTime.getAsLong());
     long firstStep = Math.min(schedule.getLastBarOfWindow(firstWindow), nextStep);
     ToIntFunction<Node.Aggregate> lookbacks = InputUsage.indexLookbacks(plan);
     Map<LiveDataset, Coverage> coverages = new LinkedHashMap<>();
@@ -81,10 +83,12 @@ record FolderJoiner(FolderViews views, ScanRoutes scans, FolderLock lock, LongSu
     synchronized (dataset) {
       if (!isCovered(dataset, coverage)) {
         ViewLoader loader =
-            lock.callSlice(() -> dataset.startLoad(coverage, recording, folderTime.getAsLong()));
+            lock.callSlice(
+                () -> dataset.startLoad(coverage, recording, aggregatorTime.getAsLong()));
         try {
           loader.loadBacklog();
-          lock.runSlice(() -> dataset.replaceView(loader.loadBacklog(), folderTime.getAsLong()));
+          lock.runSlice(
+              () -> dataset.replaceView(loader.loadBacklog(), aggregatorTime.getAsLong()));
         } finally {
           lock.runUpdate(dataset::endLoad);
         }
@@ -97,7 +101,7 @@ record FolderJoiner(FolderViews views, ScanRoutes scans, FolderLock lock, LongSu
     if (scans.markMissedChanges(source)) {
       return false;
     }
-    source.startAtStep(LiveFolder.findNextStep(schedule, folderTime.getAsLong()));
+    source.startAtStep(LiveAggregator.findNextStep(schedule, aggregatorTime.getAsLong()));
     return true;
   }
 }

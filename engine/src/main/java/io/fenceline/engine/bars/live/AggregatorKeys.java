@@ -7,8 +7,8 @@ import java.util.BitSet;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns a folder's slots to keys in order of first use. Thread-safe. */
-final class FolderKeys {
+/** Assigns an aggregator's slots to keys in order of first use. Thread-safe. */
+final class AggregatorKeys {
   private final StringDictionary keys = new StringDictionary();
   private final KeyInterner interner = new KeyInterner(keys);
   private String[] snapshot = {};

@@ -27,31 +27,31 @@ import java.util.function.Supplier;
  *
  * <p>One thread appends and advances. Other threads may subscribe and unsubscribe meanwhile.
  */
-public final class LiveFolder {
+public final class LiveAggregator {
   private static final long MAX_STRING_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 4;
 
   private record QueuedSegment(String datasetName, long minKnownTime, Supplier<Segment> loader) {}
 
   private final SegmentLoader loader;
   private final SegmentAllocator allocator;
-  private final FolderKeys keys = new FolderKeys();
-  private final FolderStrings strings = new FolderStrings(MAX_STRING_BYTE_COUNT);
-  private final FolderLock lock = new FolderLock();
+  private final AggregatorKeys keys = new AggregatorKeys();
+  private final AggregatorStrings strings = new AggregatorStrings(MAX_STRING_BYTE_COUNT);
+  private final AggregatorLock lock = new AggregatorLock();
   private final Map<String, LiveDataset> datasets = new ConcurrentHashMap<>();
   private final ScanRoutes scans;
-  private final FolderJoiner joiner;
+  private final AggregatorJoiner joiner;
   private final PriorityQueue<QueuedSegment> queue =
       new PriorityQueue<>(Comparator.comparingLong(QueuedSegment::minKnownTime));
   private volatile long time;
 
   /**
-   * Creates a folder as of {@code startTime}.
+   * Creates an aggregator as of {@code startTime}.
    *
    * @param allocator provides the views' memory to the advancing and the subscribing threads, a few
    *     megabytes at a time, which must stay valid while it is reachable
    * @param taskRunner runs independent tasks, possibly in parallel, and returns when all have ended
    */
-  public LiveFolder(
+  public LiveAggregator(
       long startTime,
       SegmentLoader loader,
       SegmentAllocator allocator,
@@ -59,13 +59,13 @@ public final class LiveFolder {
     this.time = startTime;
     this.loader = loader;
     this.allocator = allocator;
-    var views = new FolderViews(input -> getDataset(input.name()), keys, strings);
+    var views = new AggregatorViews(input -> getDataset(input.name()), keys, strings);
     scans = new ScanRoutes(views, taskRunner);
-    joiner = new FolderJoiner(views, scans, lock, this::getTime);
+    joiner = new AggregatorJoiner(views, scans, lock, this::getTime);
   }
 
-  /** Creates a folder that uses only the calling thread. */
-  public LiveFolder(long startTime, SegmentLoader loader, SegmentAllocator allocator) {
+  /** Creates an aggregator that uses only the calling thread. */
+  public LiveAggregator(long startTime, SegmentLoader loader, SegmentAllocator allocator) {
     this(startTime, loader, allocator, tasks -> tasks.forEach(Runnable::run));
   }
 
@@ -74,7 +74,9 @@ public final class LiveFolder {
     return Long.BYTES * (PagePool.FIRST_VALUE + columnCount);
   }
 
-  /** Returns the start time from which a folder's first step is the last that a window reads. */
+  /**
+   * Returns the start time from which an aggregator's first step is the last that a window reads.
+   */
   public static long findStartTime(Schedule schedule, long window) {
     return schedule.getBarStart(schedule.getLastBarOfWindow(window)) + schedule.getDelay();
   }
@@ -106,7 +108,7 @@ public final class LiveFolder {
    */
   public LiveBarSource subscribe(
       Plan plan, long firstWindow, LongFunction<Map<String, List<SegmentRef>>> manifests) {
-    return joiner.joinFolder(
+    return joiner.joinAggregator(
         plan,
         firstWindow,
         name ->
@@ -137,7 +139,7 @@ public final class LiveFolder {
   /**
    * Applies the rows known by {@code frontier}, and queues the steps up to it at the subscribers.
    * Every such row of every dataset must have been appended. The caller bounds the queues, by not
-   * advancing far ahead of a subscriber. After an exception the folder must be discarded.
+   * advancing far ahead of a subscriber. After an exception the aggregator must be discarded.
    */
   public void advanceTo(long frontier) {
     while (time < frontier) {

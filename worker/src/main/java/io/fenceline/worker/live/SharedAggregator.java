@@ -6,8 +6,8 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
-import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.gate.InputState;
@@ -27,20 +27,21 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one {@link LiveFolder} for all of a worker's streams over the same datasets.
+ * Runs one {@link LiveAggregator} for all of a worker's streams over the same datasets.
  *
- * <p>One thread advances the folder, and never waits for a stream: each join has its own thread,
- * and a stream that falls far behind is unsubscribed and catches up from bar blocks. After any
- * failure the folder is closed for good, and its streams subscribe to a new one. Thread-safe.
+ * <p>One thread advances the aggregator, and never waits for a stream: each join has its own
+ * thread, and a stream that falls far behind is unsubscribed and catches up from bar blocks. After
+ * any failure the aggregator is closed for good, and its streams subscribe to a new one.
+ * Thread-safe.
  */
-final class SharedFolder {
+final class SharedAggregator {
   private static final int MAX_QUEUED_ADVANCE_COUNT = 4;
   private static final int MAX_UNREAD_STEP_COUNT = 128;
   private static final Executor JOIN_THREADS =
       task -> Thread.ofPlatform().daemon().name("live-join").start(task);
 
   private final BiFunction<Plan, Long, Map<String, List<SegmentRef>>> segmentLister;
-  private final LiveFolder folder;
+  private final LiveAggregator aggregator;
   private final Map<String, Manifest> lastAdvances = new TreeMap<>();
   private final Map<Subscription, Schedule> subscriptions = new ConcurrentHashMap<>();
   private final Semaphore advancePermits = new Semaphore(MAX_QUEUED_ADVANCE_COUNT);
@@ -52,38 +53,38 @@ final class SharedFolder {
           5,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().daemon().name("live-folder").factory());
+          Thread.ofPlatform().daemon().name("live-aggregator").factory());
   private volatile @Nullable FencelineException failure;
 
   /** {@code segmentLister} returns a plan's segments that are known by a time, by dataset name. */
-  SharedFolder(
+  SharedAggregator(
       SegmentLoader loader,
       BiFunction<Plan, Long, Map<String, List<SegmentRef>>> segmentLister,
       ViewMemory memory,
       List<Manifest> manifests) {
     this.segmentLister = segmentLister;
     manifests.forEach(manifest -> lastAdvances.put(manifest.dataset().name(), manifest));
-    folder =
-        new LiveFolder(
+    aggregator =
+        new LiveAggregator(
             findFrontier(),
             loader,
             memory.createAllocator(Arena::ofAuto),
-            SharedFolder::runInParallel);
-    lastAdvances.forEach(
-        (name, manifest) -> manifest.segments().forEach(segment -> folder.append(name, segment)));
+            SharedAggregator::runInParallel);
+    lastAdvances.forEach((name, manifest) ->
+        manifest.segments().forEach(segment -> aggregator.append(name, segment)));
   }
 
   /** Starts at the least frontier of {@code manifests}, which list all segments. */
-  static SharedFolder start(InputServices inputs, ViewMemory memory, List<Manifest> manifests) {
-    var folder =
-        new SharedFolder(inputs.segments(), inputs.manifests()::getSegments, memory, manifests);
+  static SharedAggregator start(InputServices inputs, ViewMemory memory, List<Manifest> manifests) {
+    var aggregator =
+        new SharedAggregator(inputs.segments(), inputs.manifests()::getSegments, memory, manifests);
     for (Manifest manifest : manifests) {
       Thread.ofPlatform()
           .daemon()
           .name("chain-tail")
-          .start(new ChainTail(inputs.catalog(), inputs.blobs(), manifest.dataset(), folder));
+          .start(new ChainTail(inputs.catalog(), inputs.blobs(), manifest.dataset(), aggregator));
     }
-    return folder;
+    return aggregator;
   }
 
   CompletableFuture<Boolean> canJoinFromMemory(Plan plan, long firstWindow) {
@@ -91,14 +92,16 @@ final class SharedFolder {
         () ->
             !isClosed()
                 && !LiveInputs.isFarBehind(
-                    plan, firstWindow, plan.getSchedule().findLastSealedWindow(folder.getTime()))
-                && folder.hasLookback(plan, firstWindow),
+                    plan,
+                    firstWindow,
+                    plan.getSchedule().findLastSealedWindow(aggregator.getTime()))
+                && aggregator.hasLookback(plan, firstWindow),
         JOIN_THREADS);
   }
 
   CompletableFuture<Subscription> subscribe(Plan plan, long firstWindow) {
     return CompletableFuture.supplyAsync(
-            () -> folder.subscribe(plan, firstWindow, time -> segmentLister.apply(plan, time)),
+            () -> aggregator.subscribe(plan, firstWindow, time -> segmentLister.apply(plan, time)),
             JOIN_THREADS)
         .thenApplyAsync(source -> addSubscription(source, plan.getSchedule()), thread);
   }
@@ -115,7 +118,7 @@ final class SharedFolder {
   long findNextAsOfTime(long time) {
     long nextTime = Long.MAX_VALUE;
     for (Schedule schedule : subscriptions.values()) {
-      long step = LiveFolder.findNextStep(schedule, time);
+      long step = LiveAggregator.findNextStep(schedule, time);
       if (step <= schedule.getLastBar()) {
         nextTime = Math.min(nextTime, schedule.getBarEnd(step) + schedule.getDelay());
       }
@@ -123,7 +126,9 @@ final class SharedFolder {
     return nextTime;
   }
 
-  /** Queues an advance whose first segments are downloaded. Blocks while the folder is behind. */
+  /**
+   * Queues an advance whose first segments are downloaded. Blocks while the aggregator is behind.
+   */
   void submitAdvance(Manifest advance, List<Segment> downloads) {
     advancePermits.acquireUninterruptibly();
     thread.execute(() -> {
@@ -132,16 +137,16 @@ final class SharedFolder {
           applyAdvance(advance, downloads);
         }
       } catch (RuntimeException | Error e) {
-        closeFolder(toStreamFailure(e));
+        closeAggregator(toStreamFailure(e));
       } finally {
         advancePermits.release();
       }
     });
   }
 
-  /** Closes the folder after the advances that are queued. */
+  /** Closes the aggregator after the advances that are queued. */
   void submitFailure(FencelineException cause) {
-    thread.execute(() -> closeFolder(cause));
+    thread.execute(() -> closeAggregator(cause));
   }
 
   private Subscription addSubscription(LiveBarSource source, Schedule schedule) {
@@ -150,28 +155,28 @@ final class SharedFolder {
       throw cause;
     }
     var subscription = new Subscription(source);
-    subscription.addSteps(findLastStep(schedule, folder.getTime()), describeInputs());
+    subscription.addSteps(findLastStep(schedule, aggregator.getTime()), describeInputs());
     subscriptions.put(subscription, schedule);
     return subscription;
   }
 
   private void removeSubscription(Subscription subscription) {
     if (subscriptions.remove(subscription) != null) {
-      folder.unsubscribe(subscription.getSource());
+      aggregator.unsubscribe(subscription.getSource());
     }
   }
 
   private void applyAdvance(Manifest advance, List<Segment> downloads) {
     String name = advance.dataset().name();
-    downloads.forEach(segment -> folder.append(name, segment));
+    downloads.forEach(segment -> aggregator.append(name, segment));
     advance.segments().stream()
         .skip(downloads.size())
-        .forEach(segment -> folder.append(name, segment));
+        .forEach(segment -> aggregator.append(name, segment));
     lastAdvances.put(name, advance);
     long frontier = findFrontier();
     subscriptions.forEach(
         (subscription, schedule) -> dropIfLagging(subscription, schedule, frontier));
-    folder.advanceTo(frontier);
+    aggregator.advanceTo(frontier);
     InputState inputState = null;
     for (Map.Entry<Subscription, Schedule> entry : subscriptions.entrySet()) {
       long lastStep = findLastStep(entry.getValue(), frontier);
@@ -192,7 +197,7 @@ final class SharedFolder {
     }
   }
 
-  private void closeFolder(FencelineException cause) {
+  private void closeAggregator(FencelineException cause) {
     if (!isClosed()) {
       failure = cause;
       subscriptions.keySet().forEach(subscription -> subscription.fail(cause));
@@ -201,7 +206,8 @@ final class SharedFolder {
   }
 
   /**
-   * Streams exceed a folder's limit together. They join again, and only one that cannot fit fails.
+   * Streams exceed an aggregator's limit together. They join again, and only one that cannot fit
+   * fails.
    */
   private static FencelineException toStreamFailure(Throwable advanceFailure) {
     FencelineException cause = FencelineException.from(advanceFailure);
@@ -225,6 +231,6 @@ final class SharedFolder {
 
   /** Returns the last step whose as-of time is at most {@code time}. */
   private static long findLastStep(Schedule schedule, long time) {
-    return LiveFolder.findNextStep(schedule, time) - 1;
+    return LiveAggregator.findNextStep(schedule, time) - 1;
   }
 }

@@ -6,8 +6,8 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
-import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.TestSegments;
@@ -29,10 +29,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares streams with batch, bit for bit, while streams over other keys and lookbacks join and
- * leave their folder at any moment of a step. {@code -Dfenceline.firstSeed} and {@code
+ * leave their aggregator at any moment of a step. {@code -Dfenceline.firstSeed} and {@code
  * -Dfenceline.seedCount} select a longer campaign.
  */
-class SharedFolderTest {
+class SharedAggregatorTest {
   private static final int FIRST_SEED = Integer.getInteger("fenceline.firstSeed", 0);
   private static final int SEED_COUNT = Integer.getInteger("fenceline.seedCount", 60);
   private static final int ACTION_COUNT = 60;
@@ -61,7 +61,7 @@ class SharedFolderTest {
     private final RandomTicks ticks;
     private final SplittableRandom random;
     private final TestSegments segments;
-    private final LiveFolder folder;
+    private final LiveAggregator aggregator;
     private final List<String> flows;
     private final Schedule schedule;
     private final List<CheckedStream> streams = new ArrayList<>();
@@ -70,12 +70,13 @@ class SharedFolderTest {
       this.ticks = ticks;
       random = ticks.random;
       segments = TestSegments.partitionRandomly(ticks.catalog, random);
-      folder =
-          new LiveFolder(
+      aggregator =
+          new LiveAggregator(
               ticks.startTime + random.nextLong(ticks.duration / 2), segments, allocator);
       segments
           .getManifests()
-          .forEach((name, manifest) -> manifest.forEach(segment -> folder.append(name, segment)));
+          .forEach(
+              (name, manifest) -> manifest.forEach(segment -> aggregator.append(name, segment)));
       flows = List.of(ticks.generateFlow(), ticks.generateFlow());
       schedule = ticks.catalog.compileFlow(flows.getFirst()).getSchedule();
     }
@@ -85,31 +86,31 @@ class SharedFolderTest {
         List<CompletableFuture<CheckedStream>> joins =
             Stream.generate(() -> startJoin(joinExecutor)).limit(random.nextInt(1, 3)).toList();
         for (int count = random.nextInt(8); count > 0; count--) {
-          advanceFolder();
+          advanceAggregator();
         }
         joins.forEach(join -> streams.add(join.join()));
       } else if (random.nextInt(6) == 0) {
-        folder.unsubscribe(streams.remove(random.nextInt(streams.size())).source);
+        aggregator.unsubscribe(streams.remove(random.nextInt(streams.size())).source);
       }
     }
 
     int advanceAndCheck() {
-      advanceFolder();
-      return streams.stream().mapToInt(stream -> stream.checkWindows(folder.getTime())).sum();
+      advanceAggregator();
+      return streams.stream().mapToInt(stream -> stream.checkWindows(aggregator.getTime())).sum();
     }
 
     private CompletableFuture<CheckedStream> startJoin(Executor executor) {
       String flow = generateVariant(flows.get(random.nextInt(5) / 4));
       Plan plan = ticks.catalog.compileFlow(flow);
       Schedule own = plan.getSchedule();
-      long step = LiveFolder.findNextStep(own, folder.getTime()) + random.nextInt(-8, 3);
+      long step = LiveAggregator.findNextStep(own, aggregator.getTime()) + random.nextInt(-8, 3);
       long window = Math.clamp(step, own.getFirstWindow(), own.getLastWindow());
       var hasStarted = new CompletableFuture<Boolean>();
       CompletableFuture<CheckedStream> join =
           CompletableFuture.supplyAsync(
               () -> {
                 hasStarted.complete(true);
-                return new CheckedStream(flow, plan, window, folder, segments);
+                return new CheckedStream(flow, plan, window, aggregator, segments);
               },
               executor);
       hasStarted.join();
@@ -117,12 +118,12 @@ class SharedFolderTest {
     }
 
     /** Often stops shortly before an as-of time, when scans have worked ahead. */
-    private void advanceFolder() {
-      long time = folder.getTime();
-      long step = Math.min(LiveFolder.findNextStep(schedule, time), schedule.getLastBar());
+    private void advanceAggregator() {
+      long time = aggregator.getTime();
+      long step = Math.min(LiveAggregator.findNextStep(schedule, time), schedule.getLastBar());
       long remaining = Math.max(0, schedule.getBarEnd(step) + schedule.getDelay() - time);
       double[] fractions = {0.5, 0.85, 0.95, 0.95, 1, 1.5};
-      folder.advanceTo(time + (long) (remaining * fractions[random.nextInt(fractions.length)]));
+      aggregator.advanceTo(time + (long) (remaining * fractions[random.nextInt(fractions.length)]));
     }
 
     /** Keeps most aggregates, and draws new lookbacks and new keys for each input. */
@@ -162,12 +163,16 @@ class SharedFolderTest {
     private long nextWindow;
 
     CheckedStream(
-        String flow, Plan plan, long firstWindow, LiveFolder folder, TestSegments segments) {
+        String flow,
+        Plan plan,
+        long firstWindow,
+        LiveAggregator aggregator,
+        TestSegments segments) {
       this.flow = flow;
       schedule = plan.getSchedule();
       nextWindow = firstWindow;
       lastWindow = Math.min(firstWindow + 2 * ACTION_COUNT, schedule.getLastWindow());
-      source = folder.subscribe(plan, firstWindow, segments.getManifests());
+      source = aggregator.subscribe(plan, firstWindow, segments.getManifests());
       actual = new StepEvaluator(plan, source, _ -> {});
       expected =
           new Evaluator(

@@ -1,7 +1,7 @@
 package io.fenceline.engine.bars.fold;
 
 /** Computes one aggregate's cells and their revisions for the key that the readers have loaded. */
-interface AggregateFolder {
+interface Aggregator {
   /** Returns false, having emitted nothing, if the result needs earlier rows than were loaded. */
   boolean tryFoldKey(int slot, BarRange range);
 

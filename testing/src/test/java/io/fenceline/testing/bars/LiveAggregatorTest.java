@@ -1,10 +1,10 @@
 package io.fenceline.testing.bars;
 
 import static io.fenceline.core.Times.SECOND;
-import static io.fenceline.testing.bars.FolderFixture.PLAN;
-import static io.fenceline.testing.bars.FolderFixture.SCHEMA;
-import static io.fenceline.testing.bars.FolderFixture.compileOutput;
-import static io.fenceline.testing.bars.FolderFixture.createTrade;
+import static io.fenceline.testing.bars.AggregatorFixture.PLAN;
+import static io.fenceline.testing.bars.AggregatorFixture.SCHEMA;
+import static io.fenceline.testing.bars.AggregatorFixture.compileOutput;
+import static io.fenceline.testing.bars.AggregatorFixture.createTrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,8 +14,8 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
-import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.bars.BarFollower.Cell;
 import java.lang.foreign.MemorySegment;
@@ -27,10 +27,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class LiveFolderTest {
+class LiveAggregatorTest {
   private int allocationCount;
-  private final FolderFixture fixture = new FolderFixture(this::allocate);
-  private final LiveFolder folder = fixture.folder;
+  private final AggregatorFixture fixture = new AggregatorFixture(this::allocate);
+  private final LiveAggregator aggregator = fixture.aggregator;
 
   @Test
   void reusesTheMemoryOfRowsThatLeaveTheLookback() {
@@ -73,14 +73,14 @@ class LiveFolderTest {
         () -> {
           fixture.appendRows(createTrade(2, 2, 7).setDouble(1, 20), 2);
           fixture.appendRows(createPadding(paddingRowCount, 3), 3);
-          LiveBarSource lateSource = folder.subscribe(PLAN, 3, Map.of());
+          LiveBarSource lateSource = aggregator.subscribe(PLAN, 3, Map.of());
           assertThat(fixture.readCells(3))
               .isEqualTo(Map.of(new Cell("A", 1), 12.0))
-              .isEqualTo(FolderFixture.readCells(PLAN, lateSource, 3));
+              .isEqualTo(AggregatorFixture.readCells(PLAN, lateSource, 3));
         };
 
     LiveBarSource source =
-        folder.subscribe(
+        aggregator.subscribe(
             plan,
             1,
             _ -> {
@@ -92,8 +92,10 @@ class LiveFolderTest {
             });
 
     assertThat(manifestCount).hasValue(expectedManifestCount);
-    assertThat(FolderFixture.readCells(plan, source, 1)).isEqualTo(Map.of(new Cell("A", 1), 10.0));
-    assertThat(FolderFixture.readCells(plan, source, 3)).isEqualTo(Map.of(new Cell("A", 1), 30.0));
+    assertThat(AggregatorFixture.readCells(plan, source, 1))
+        .isEqualTo(Map.of(new Cell("A", 1), 10.0));
+    assertThat(AggregatorFixture.readCells(plan, source, 3))
+        .isEqualTo(Map.of(new Cell("A", 1), 30.0));
   }
 
   @Test
@@ -101,7 +103,7 @@ class LiveFolderTest {
     fixture.appendRows(createTrade(1, 1, 5), 1);
 
     assertThatThrownBy(() ->
-            folder.subscribe(
+            aggregator.subscribe(
                 compileOutput("last(trades.price)"),
                 1,
                 _ -> {
@@ -116,15 +118,15 @@ class LiveFolderTest {
   @Test
   void revisesBarsAfterMoreChangesThanItTracks() {
     Plan plan = compileOutput("lag(latest(trades.size, 10d), 1)");
-    LiveBarSource source = folder.subscribe(plan, 2, Map.of());
-    folder.advanceTo(SECOND);
+    LiveBarSource source = aggregator.subscribe(plan, 2, Map.of());
+    aggregator.advanceTo(SECOND);
     var rows = new RecordBatchBuilder(SCHEMA);
     for (int age = 1; age <= 600_000; age++) {
       rows.addRow("A", -age * SECOND, 0, 2 * SECOND, false).setLong(0, age);
     }
     fixture.appendRows(rows.addRow("B", 1, 0, 2 * SECOND, false).setLong(0, 7), 2);
 
-    assertThat(FolderFixture.readCells(plan, source, 2))
+    assertThat(AggregatorFixture.readCells(plan, source, 2))
         .containsEntry(new Cell("A", 1), 1.0)
         .containsEntry(new Cell("B", 1), 7.0);
   }
@@ -151,7 +153,7 @@ class LiveFolderTest {
     }
     fixture.appendRows(rows, 1);
 
-    folder.subscribe(compileOutput("last(trades.price)"), 2, fixture.segments.getManifests());
+    aggregator.subscribe(compileOutput("last(trades.price)"), 2, fixture.segments.getManifests());
     fixture.appendRows(new RecordBatchBuilder(SCHEMA).addRow("A", 500, 0, 2 * SECOND, true), 2);
 
     assertThat(fixture.readCells(2)).isEqualTo(Map.of(new Cell("A", 1), 999.0));
@@ -162,9 +164,9 @@ class LiveFolderTest {
     fixture.appendRows(createTrade(1, 1, 5), 1);
     fixture.appendRows(createTrade(1, 3, 7), 3);
 
-    assertThat(folder.hasLookback(PLAN, 2)).isTrue();
-    assertThat(folder.hasLookback(compileOutput("last(trades.price)"), 2)).isFalse();
-    LiveBarSource lateSource = folder.subscribe(PLAN, 2, Map.of());
+    assertThat(aggregator.hasLookback(PLAN, 2)).isTrue();
+    assertThat(aggregator.hasLookback(compileOutput("last(trades.price)"), 2)).isFalse();
+    LiveBarSource lateSource = aggregator.subscribe(PLAN, 2, Map.of());
     lateSource.acceptSteps();
 
     var follower = new BarFollower(PLAN, lateSource);
@@ -186,11 +188,11 @@ class LiveFolderTest {
         () -> {
           throw new IllegalStateException("damaged");
         };
-    folder.append(
+    aggregator.append(
         "trades",
         Segment.open(MemorySegment.ofArray(encoded.bytes()), encoded.statistics(), verifier));
 
-    assertThatThrownBy(() -> folder.advanceTo(SECOND)).hasMessageContaining("damaged");
+    assertThatThrownBy(() -> aggregator.advanceTo(SECOND)).hasMessageContaining("damaged");
     assertThatThrownBy(() -> fixture.readCells(1)).hasMessageContaining("not yet accepted");
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A long {@code max_age} rarely needs more than the last few records. So few earlier rows are
  * loaded at first, and more only when an aggregate finds that its result could depend on them.
  */
-public final class KeyFolder {
+public final class KeyAggregator {
   private static final int INITIAL_EARLIER_ROW_COUNT = 4;
   private static final int EARLIER_ROW_GROWTH_FACTOR = 8;
 
@@ -36,7 +36,7 @@ public final class KeyFolder {
   private final BufferBudget budget;
   private final RecordReader[] readers;
   private final long[] reaches;
-  private final AggregateFolder[] folders;
+  private final Aggregator[] aggregators;
   private final List<LatestTimeline> timelines = new ArrayList<>();
   private final long maxReach;
   private @Nullable BarRange currentRange;
@@ -44,7 +44,7 @@ public final class KeyFolder {
   /** Whether the key was reloaded after an aggregate had evaluated its timelines on fewer rows. */
   private boolean hasStaleTimelines;
 
-  /** Whether the loaded tables are too large for the buffers of {@link #folders}. */
+  /** Whether the loaded tables are too large for the buffers of {@link #aggregators}. */
   private boolean isOversized;
 
   /**
@@ -53,7 +53,7 @@ public final class KeyFolder {
    * @param sinks one for each aggregate
    * @param interner returns the code that the readers give to a string
    */
-  public KeyFolder(
+  public KeyAggregator(
       List<Node.Aggregate> aggregates,
       List<? extends CellSink> sinks,
       Schedule schedule,
@@ -76,22 +76,22 @@ public final class KeyFolder {
             schedule.getCalendar(),
             interner,
             timelines);
-    folders = new AggregateFolder[aggregates.size()];
-    for (int index = 0; index < folders.length; index++) {
-      folders[index] = createFolder(context, aggregates.get(index), sinks.get(index));
+    aggregators = new Aggregator[aggregates.size()];
+    for (int index = 0; index < aggregators.length; index++) {
+      aggregators[index] = createAggregator(context, aggregates.get(index), sinks.get(index));
     }
     if (!timelines.isEmpty()) {
       Arrays.stream(readers).forEach(RecordReader::requireEventTimes);
     }
   }
 
-  private static AggregateFolder createFolder(
+  private static Aggregator createAggregator(
       RecordValues.Context context, Node.Aggregate aggregate, CellSink sink) {
     var values = new RecordValues(context, aggregate.input(), aggregate.value(), aggregate.where());
     return switch (aggregate.operator().createKernel(Options.NONE, AggregateKernel.class)) {
-      case AggregateKernel.Fold kernel -> new CellFolder(values, kernel, sink);
+      case AggregateKernel.Fold kernel -> new CellAggregator(values, kernel, sink);
       case AggregateKernel.Latest kernel ->
-          new LatestFolder(context.addTimeline(values, aggregate.maxAge()), kernel, sink);
+          new LatestAggregator(context.addTimeline(values, aggregate.maxAge()), kernel, sink);
     };
   }
 
@@ -106,7 +106,7 @@ public final class KeyFolder {
     for (int slot = slots.nextSetBit(0); slot >= 0; ) {
       int lastSlot = readers[0].loadBatch(slot, range);
       checkTableSize();
-      for (int index = 0; index < folders.length; index++) {
+      for (int index = 0; index < aggregators.length; index++) {
         tryFoldAggregate(index, slot, range);
       }
       slot = slots.nextSetBit(lastSlot + 1);
@@ -121,7 +121,7 @@ public final class KeyFolder {
     if (!loadKey(slot, range, earlierRowCount)) {
       return;
     }
-    for (int index = 0; index < folders.length; index++) {
+    for (int index = 0; index < aggregators.length; index++) {
       while (!tryFoldAggregate(index, slot, range)) {
         hasStaleTimelines |= index > 0;
         earlierRowCount = Math.multiplyExact(earlierRowCount, EARLIER_ROW_GROWTH_FACTOR);
@@ -141,15 +141,15 @@ public final class KeyFolder {
     List<FoldSummary> summaries = new ArrayList<>();
     long firstTime = Long.MIN_VALUE;
     long lastTime = Long.MAX_VALUE;
-    for (AggregateFolder each : folders) {
-      var folder = (CellFolder) each;
-      FoldSummary summary = folder.summarizeCell();
+    for (Aggregator each : aggregators) {
+      var aggregator = (CellAggregator) each;
+      FoldSummary summary = aggregator.summarizeCell();
       if (summary == null) {
         return null;
       }
       summaries.add(summary);
-      firstTime = Math.max(firstTime, folder.findEdgeTime(true));
-      lastTime = Math.min(lastTime, folder.findEdgeTime(false));
+      firstTime = Math.max(firstTime, aggregator.findEdgeTime(true));
+      lastTime = Math.min(lastTime, aggregator.findEdgeTime(false));
     }
     return new CellSummary(firstTime, lastTime, List.copyOf(summaries));
   }
@@ -157,8 +157,9 @@ public final class KeyFolder {
   /** Adds the key's records at {@code eventTime} to {@code summary}, or subtracts them. */
   public void updateSummary(CellSummary summary, int slot, long eventTime, boolean isAdded) {
     if (loadKey(slot, BarRange.ofInstant(schedule, eventTime), 0)) {
-      for (int index = 0; index < folders.length; index++) {
-        ((CellFolder) folders[index]).updateSummary(summary.aggregates().get(index), isAdded);
+      for (int index = 0; index < aggregators.length; index++) {
+        ((CellAggregator) aggregators[index])
+            .updateSummary(summary.aggregates().get(index), isAdded);
       }
     }
   }
@@ -218,7 +219,7 @@ public final class KeyFolder {
 
   private boolean tryFoldAggregate(int index, int slot, BarRange range) {
     if (!isOversized) {
-      return folders[index].tryFoldKey(slot, range);
+      return aggregators[index].tryFoldKey(slot, range);
     }
     Node.Aggregate aggregate = aggregates.get(index);
     return BufferBudget.callWithinBudget(
@@ -226,7 +227,7 @@ public final class KeyFolder {
         findMaxRowCount(),
         () -> {
           boolean isFolded =
-              createFolder(context.withOwnTimelines(), aggregate, sinks.get(index))
+              createAggregator(context.withOwnTimelines(), aggregate, sinks.get(index))
                   .tryFoldKey(slot, range);
           for (RecordReader reader : readers) {
             reader.trimColumns(BufferBudget.MAX_REUSED_BYTE_COUNT / readers.length);

@@ -36,11 +36,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The dataset's only segment fits a folder's memory limit for one key, but not for all keys. */
+/**
+ * The dataset's only segment fits an aggregator's memory limit for one key, but not for all keys.
+ */
 @Timeout(60)
-class FolderLimitTest {
+class AggregatorLimitTest {
   private static final int KEY_COUNT = 20_000;
-  private static final long MAX_FOLDER_BYTE_COUNT = 12 << 20;
+  private static final long MAX_AGGREGATOR_BYTE_COUNT = 12 << 20;
   private static final Schema SCHEMA = Schema.of(new Schema.Column("size", ColumnType.INT64));
   private static final Plan ONE_KEY_PLAN = compileFlow("input trades keys [\"K7\"]");
   private static final Plan ALL_KEYS_PLAN = compileFlow("input trades");
@@ -61,52 +63,52 @@ class FolderLimitTest {
 
   @Test
   void endsRunningStreamsWithARetryableErrorWhenAnAdvanceExceedsTheLimit() {
-    SharedFolder folder = createFolder(createManifest(0, List.of()));
-    Subscription oneKey = Futures.await(folder.subscribe(ONE_KEY_PLAN, WINDOW));
-    Subscription allKeys = Futures.await(folder.subscribe(ALL_KEYS_PLAN, WINDOW));
+    SharedAggregator aggregator = createAggregator(createManifest(0, List.of()));
+    Subscription oneKey = Futures.await(aggregator.subscribe(ONE_KEY_PLAN, WINDOW));
+    Subscription allKeys = Futures.await(aggregator.subscribe(ALL_KEYS_PLAN, WINDOW));
 
-    folder.submitAdvance(createManifest(SECOND, segmentRefs), List.of());
+    aggregator.submitAdvance(createManifest(SECOND, segmentRefs), List.of());
 
     assertFailure(oneKey.awaitStep(WINDOW), ErrorCode.OVERLOADED);
     assertFailure(allKeys.awaitStep(WINDOW), ErrorCode.OVERLOADED);
-    assertThat(folder.isClosed()).isTrue();
+    assertThat(aggregator.isClosed()).isTrue();
   }
 
   @Test
   void keepsAStreamRunningWhenALaterJoinExceedsTheLimit() {
-    SharedFolder folder = createFolder(createManifest(SECOND, segmentRefs));
-    Subscription oneKey = Futures.await(folder.subscribe(ONE_KEY_PLAN, WINDOW));
+    SharedAggregator aggregator = createAggregator(createManifest(SECOND, segmentRefs));
+    Subscription oneKey = Futures.await(aggregator.subscribe(ONE_KEY_PLAN, WINDOW));
 
-    assertFailure(folder.subscribe(ALL_KEYS_PLAN, WINDOW), ErrorCode.LIMIT_EXCEEDED);
+    assertFailure(aggregator.subscribe(ALL_KEYS_PLAN, WINDOW), ErrorCode.LIMIT_EXCEEDED);
 
-    assertStreamContinues(folder, oneKey);
+    assertStreamContinues(aggregator, oneKey);
   }
 
   @Test
   void admitsAStreamAfterAJoinHasExceededTheLimit() {
-    SharedFolder folder = createFolder(createManifest(SECOND, segmentRefs));
+    SharedAggregator aggregator = createAggregator(createManifest(SECOND, segmentRefs));
 
-    assertFailure(folder.subscribe(ALL_KEYS_PLAN, WINDOW), ErrorCode.LIMIT_EXCEEDED);
+    assertFailure(aggregator.subscribe(ALL_KEYS_PLAN, WINDOW), ErrorCode.LIMIT_EXCEEDED);
 
-    assertStreamContinues(folder, Futures.await(folder.subscribe(ONE_KEY_PLAN, WINDOW)));
+    assertStreamContinues(aggregator, Futures.await(aggregator.subscribe(ONE_KEY_PLAN, WINDOW)));
   }
 
   @Test
   void failsOnlyTheStreamThatCannotFitWhenBothRejoinConcurrently() {
-    SharedFolder folder = createFolder(createManifest(SECOND, segmentRefs));
+    SharedAggregator aggregator = createAggregator(createManifest(SECOND, segmentRefs));
 
-    CompletableFuture<Subscription> allKeys = folder.subscribe(ALL_KEYS_PLAN, WINDOW);
-    CompletableFuture<Subscription> oneKey = folder.subscribe(ONE_KEY_PLAN, WINDOW);
+    CompletableFuture<Subscription> allKeys = aggregator.subscribe(ALL_KEYS_PLAN, WINDOW);
+    CompletableFuture<Subscription> oneKey = aggregator.subscribe(ONE_KEY_PLAN, WINDOW);
 
     assertFailure(allKeys, ErrorCode.LIMIT_EXCEEDED);
-    assertStreamContinues(folder, Futures.await(oneKey));
+    assertStreamContinues(aggregator, Futures.await(oneKey));
   }
 
-  private static void assertStreamContinues(SharedFolder folder, Subscription oneKey) {
+  private static void assertStreamContinues(SharedAggregator aggregator, Subscription oneKey) {
     var evaluator =
         new StepEvaluator(
             ONE_KEY_PLAN, oneKey.getSource(), step -> Futures.await(oneKey.awaitStep(step)));
-    folder.submitAdvance(createManifest(2 * SECOND, List.of()), List.of());
+    aggregator.submitAdvance(createManifest(2 * SECOND, List.of()), List.of());
     for (long window = WINDOW; window <= WINDOW + 1; window++) {
       WindowResult result = evaluator.evaluateWindow(window);
       assertThat(result.keys().toList()).containsExactly("K7");
@@ -119,11 +121,11 @@ class FolderLimitTest {
         .hasFieldOrPropertyWithValue("errorCode", expected);
   }
 
-  private SharedFolder createFolder(Manifest manifest) {
-    return new SharedFolder(
+  private SharedAggregator createAggregator(Manifest manifest) {
+    return new SharedAggregator(
         _ -> Segment.open(segment.bytes(), segment.statistics()),
         (_, _) -> Map.of("trades", manifest.segments()),
-        new ViewMemory(new ScratchMemory(directory), Long.MAX_VALUE, MAX_FOLDER_BYTE_COUNT),
+        new ViewMemory(new ScratchMemory(directory), Long.MAX_VALUE, MAX_AGGREGATOR_BYTE_COUNT),
         List.of(manifest));
   }
 

@@ -7,12 +7,12 @@ import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 
 /** Computes an aggregate of the last record at or before each bar end. Not thread-safe. */
-final class LatestFolder implements AggregateFolder {
+final class LatestAggregator implements Aggregator {
   private final LatestTimeline timeline;
   private final AggregateKernel.Latest kernel;
   private final CellSink sink;
 
-  LatestFolder(LatestTimeline timeline, AggregateKernel.Latest kernel, CellSink sink) {
+  LatestAggregator(LatestTimeline timeline, AggregateKernel.Latest kernel, CellSink sink) {
     this.timeline = timeline;
     this.kernel = kernel;
     this.sink = sink;
@@ -47,7 +47,7 @@ final class LatestFolder implements AggregateFolder {
     }
     for (int interval = 0; timeline.getEndStep(interval) < NEVER; interval++) {
       double value = computeValue(interval + 1, barEnd);
-      if (!AggregateFolder.isSameValue(value, previousValue)) {
+      if (!Aggregator.isSameValue(value, previousValue)) {
         sink.addRevision(slot, bar, timeline.getEndStep(interval), value);
         previousValue = value;
       }

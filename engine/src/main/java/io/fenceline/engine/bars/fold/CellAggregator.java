@@ -1,7 +1,7 @@
 package io.fenceline.engine.bars.fold;
 
 import static io.fenceline.core.result.WindowResult.canonicalizeValue;
-import static io.fenceline.engine.bars.fold.AggregateFolder.isSameValue;
+import static io.fenceline.engine.bars.fold.Aggregator.isSameValue;
 
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 import io.fenceline.flow.kernel.aggregate.FoldSummary;
@@ -10,7 +10,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Computes an aggregate over each bar's own records. Not thread-safe. */
-final class CellFolder implements AggregateFolder {
+final class CellAggregator implements Aggregator {
   private final RecordValues source;
   private final RecordTable table;
   private final AggregateKernel.Fold kernel;
@@ -19,7 +19,7 @@ final class CellFolder implements AggregateFolder {
 
   private double[] results = {};
 
-  CellFolder(RecordValues source, AggregateKernel.Fold kernel, CellSink sink) {
+  CellAggregator(RecordValues source, AggregateKernel.Fold kernel, CellSink sink) {
     this.source = source;
     this.table = source.getTable();
     this.kernel = kernel;

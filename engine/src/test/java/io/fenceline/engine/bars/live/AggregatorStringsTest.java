@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.core.ErrorCode;
 import org.junit.jupiter.api.Test;
 
-class FolderStringsTest {
+class AggregatorStringsTest {
   @Test
   void refusesOnlyNewStringsBeyondItsLimit() {
-    var strings = new FolderStrings(1500);
+    var strings = new AggregatorStrings(1500);
     String first = "a".repeat(1000);
     strings.internString(first);
 

@@ -4,8 +4,10 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.StringDictionary;
 
-/** Assigns a folder's codes to the values of string columns, and never frees one. Thread-safe. */
-final class FolderStrings {
+/**
+ * Assigns an aggregator's codes to the values of string columns, and never frees one. Thread-safe.
+ */
+final class AggregatorStrings {
   /** The headers of a string, and its entries in the dictionary and in {@link #snapshot}. */
   private static final int OVERHEAD_BYTES_PER_STRING = 72;
 
@@ -14,7 +16,7 @@ final class FolderStrings {
   private String[] snapshot = {};
   private long byteCount;
 
-  FolderStrings(long maxByteCount) {
+  AggregatorStrings(long maxByteCount) {
     this.maxByteCount = maxByteCount;
   }
 

@@ -8,11 +8,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Guards the views and scans of a {@link LiveFolder}. A join divides its work into short slices. At
- * most one slice competes for the lock, so an advance waits for at most one, however many streams
- * join. Thread-safe.
+ * Guards the views and scans of a {@link LiveAggregator}. A join divides its work into short
+ * slices. At most one slice competes for the lock, so an advance waits for at most one, however
+ * many streams join. Thread-safe.
  */
-final class FolderLock {
+final class AggregatorLock {
   /** The keys that one slice visits. */
   static final int SLICE_KEY_COUNT = 64;
 
@@ -43,7 +43,7 @@ final class FolderLock {
                   if (updateFailure != null) {
                     throw new FencelineException(
                         ErrorCode.UNAVAILABLE,
-                        "The live folder has failed: " + updateFailure,
+                        "The live aggregator has failed: " + updateFailure,
                         updateFailure);
                   }
                   return slice.get();

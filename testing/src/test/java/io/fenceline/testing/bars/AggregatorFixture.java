@@ -8,8 +8,8 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
-import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.bars.BarFollower.Cell;
 import io.fenceline.testing.generator.TestSegments;
@@ -20,9 +20,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A folder over the dataset "trades" with bars of one second, to which {@link #PLAN} subscribes.
+ * An aggregator over the dataset "trades" with bars of one second, to which {@link #PLAN}
+ * subscribes.
  */
-final class FolderFixture {
+final class AggregatorFixture {
   static final Schema SCHEMA =
       Schema.of(
           new Schema.Column("size", ColumnType.INT64),
@@ -30,12 +31,12 @@ final class FolderFixture {
   static final Plan PLAN = compileOutput("lag(sum(trades.size), 2)");
 
   final TestSegments segments = new TestSegments();
-  final LiveFolder folder;
+  final LiveAggregator aggregator;
   private final LiveBarSource source;
 
-  FolderFixture(SegmentAllocator allocator) {
-    folder = new LiveFolder(-3 * SECOND, segments, allocator);
-    source = folder.subscribe(PLAN, 0, Map.of());
+  AggregatorFixture(SegmentAllocator allocator) {
+    aggregator = new LiveAggregator(-3 * SECOND, segments, allocator);
+    source = aggregator.subscribe(PLAN, 0, Map.of());
   }
 
   static Plan compileOutput(String expression) {
@@ -64,12 +65,13 @@ final class FolderFixture {
   }
 
   /**
-   * Adds a segment to the manifest and the folder, and advances the folder through {@code step}.
+   * Adds a segment to the manifest and the aggregator, and advances the aggregator through {@code
+   * step}.
    */
   void appendRows(RecordBatchBuilder rows, long step) {
     EncodedSegment encoded = SegmentWriter.write(rows.build());
     segments.addSegment("trades", encoded);
-    folder.append("trades", Segment.open(encoded.bytes(), encoded.statistics()));
-    folder.advanceTo(step * SECOND);
+    aggregator.append("trades", Segment.open(encoded.bytes(), encoded.statistics()));
+    aggregator.advanceTo(step * SECOND);
   }
 }

@@ -11,8 +11,8 @@ import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
-import io.fenceline.engine.bars.live.LiveFolder;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.ingest.market.MarketDataset;
 import io.fenceline.ingest.market.MarketGenerator;
@@ -27,12 +27,12 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Times the live folder over a recording of 150,000 trades a second in batches of 10 ms, and checks
- * the last lookback against blocks. Arguments: the recording's length in seconds, the bar duration,
- * then one or more {@link AggregateSet}s. {@code -Dfenceline.mappedDirectory} keeps the records in
- * mapped files there.
+ * Times the live aggregator over a recording of 150,000 trades a second in batches of 10 ms, and
+ * checks the last lookback against blocks. Arguments: the recording's length in seconds, the bar
+ * duration, then one or more {@link AggregateSet}s. {@code -Dfenceline.mappedDirectory} keeps the
+ * records in mapped files there.
  */
-public final class LiveFolderBenchmark {
+public final class LiveAggregatorBenchmark {
   private static final long BATCH_INTERVAL = 10 * Times.MILLISECOND;
   private static final String DATASET = AggregateSet.TRADES.name();
 
@@ -40,7 +40,7 @@ public final class LiveFolderBenchmark {
   private final TestSegments segments = new TestSegments();
   private long allocatedBytes;
 
-  private LiveFolderBenchmark(long duration) {
+  private LiveAggregatorBenchmark(long duration) {
     endTime = START_TIME + duration;
     var market = new MarketGenerator(new MarketOptions(1, 8000, 150_000, 0, START_TIME, duration));
     long rowCount = 0;
@@ -56,7 +56,7 @@ public final class LiveFolderBenchmark {
   }
 
   public static void main(String[] arguments) {
-    var benchmark = new LiveFolderBenchmark(Long.parseLong(arguments[0]) * Times.SECOND);
+    var benchmark = new LiveAggregatorBenchmark(Long.parseLong(arguments[0]) * Times.SECOND);
     for (int index = 2; index < arguments.length; index++) {
       System.out.print(arguments[index] + ": ");
       benchmark.replay(AggregateSet.valueOf(arguments[index]).compileFlow(arguments[1]));
@@ -67,21 +67,21 @@ public final class LiveFolderBenchmark {
     long firstStep = plan.getSchedule().findBar(START_TIME) + 1;
     long lastStep = plan.getSchedule().findWindowAtOrBefore(endTime);
     allocatedBytes = 0;
-    var folder =
-        new LiveFolder(
-            LiveFolder.findStartTime(plan.getSchedule(), firstStep), segments, this::allocate);
-    LiveBarSource source = folder.subscribe(plan, firstStep, Map.of());
+    var aggregator =
+        new LiveAggregator(
+            LiveAggregator.findStartTime(plan.getSchedule(), firstStep), segments, this::allocate);
+    LiveBarSource source = aggregator.subscribe(plan, firstStep, Map.of());
     requireNonNull(segments.getManifests().get(DATASET))
-        .forEach(each -> folder.append(DATASET, each));
+        .forEach(each -> aggregator.append(DATASET, each));
     double[] closeMillis = new double[(int) (lastStep - firstStep + 1)];
     long start = System.nanoTime();
     for (long step = firstStep; step <= lastStep; step++) {
       long asOfTime = plan.getSchedule().getAsOfTime(step);
-      while (folder.getTime() < asOfTime - BATCH_INTERVAL) {
-        folder.advanceTo(Math.max(START_TIME, folder.getTime() + BATCH_INTERVAL));
+      while (aggregator.getTime() < asOfTime - BATCH_INTERVAL) {
+        aggregator.advanceTo(Math.max(START_TIME, aggregator.getTime() + BATCH_INTERVAL));
       }
       long closeStart = System.nanoTime();
-      folder.advanceTo(asOfTime);
+      aggregator.advanceTo(asOfTime);
       source.acceptSteps();
       closeMillis[(int) (step - firstStep)] = (System.nanoTime() - closeStart) / 1e6;
       source.releaseSteps(step - LOOKBACK_BARS - 1);
@@ -95,9 +95,9 @@ public final class LiveFolderBenchmark {
         closeMillis[closeMillis.length - 1],
         allocatedBytes / 1_000_000);
     long joinStart = System.nanoTime();
-    LiveBarSource joined = folder.subscribe(plan, lastStep, Map.of());
+    LiveBarSource joined = aggregator.subscribe(plan, lastStep, Map.of());
     joined.acceptSteps();
-    System.out.printf("Joining the folder: %.0f ms%n", (System.nanoTime() - joinStart) / 1e6);
+    System.out.printf("Joining the aggregator: %.0f ms%n", (System.nanoTime() - joinStart) / 1e6);
     var blocks =
         BlockBarSource.compute(plan, segments.getManifests(), segments, lastStep, lastStep);
     Map<Cell, Double> expected = listCells(plan, blocks, lastStep);
