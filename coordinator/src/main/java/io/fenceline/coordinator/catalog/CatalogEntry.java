@@ -5,29 +5,37 @@ import io.fenceline.core.Polymorphic;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.codec.TypeTag;
 import io.fenceline.rpc.lease.RenewLeases;
 
 /** The commands in the catalog's log. */
 @Polymorphic
 public sealed interface CatalogEntry {
   /** A gateway's request. */
+  @TypeTag(1)
   record Command(CatalogCommand command) implements CatalogEntry {}
 
   /** A renewal of import and compaction leases. */
+  @TypeTag(2)
   record Renewal(RenewLeases request) implements CatalogEntry {}
 
   /** The start of a store. */
+  @TypeTag(3)
   record StoreStart(RaiseStoreEpoch request) implements CatalogEntry {}
 
   /** Only carries time, which advances live frontiers and expires leases. */
+  @TypeTag(4)
   record ClockTick() implements CatalogEntry {}
 
   /** Records a node's new process. */
+  @TypeTag(5)
   record RegisterNode(NodeInfo node) implements CatalogEntry {}
 
   /** Starts or cancels the draining of a node. */
+  @TypeTag(6)
   record SetDraining(NodeId nodeId, boolean isDraining) implements CatalogEntry {}
 
   /** Forgets a node. */
+  @TypeTag(7)
   record UnregisterNode(NodeId nodeId) implements CatalogEntry {}
 }

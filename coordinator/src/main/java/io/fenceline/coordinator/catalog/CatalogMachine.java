@@ -47,6 +47,7 @@ import java.util.List;
  * was readable. The group serializes all calls.
  */
 public final class CatalogMachine implements StateMachine<CatalogEntry> {
+  private final ReceiptPolicy receiptPolicy;
   private final LeaseTable leases;
   private final BlobLedger blobs;
   private final DatasetTable datasets;
@@ -57,6 +58,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final NodeTable nodes;
 
   public CatalogMachine(KeyValueStore store, ReceiptPolicy receiptPolicy) {
+    this.receiptPolicy = receiptPolicy;
     var records = new RecordStore(store);
     leases = new LeaseTable(GroupId.CATALOG, store);
     blobs = new BlobLedger(store, leases, receiptPolicy);
@@ -66,6 +68,14 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     snapshots = new SnapshotTable(records, datasets);
     registry = new Registry(records);
     nodes = new NodeTable(records);
+  }
+
+  @Override
+  public CatalogEntry prepareCommand(CatalogEntry entry) {
+    if (entry instanceof CatalogEntry.Command(CatalogCommand command)) {
+      receiptPolicy.verifyCommand(command);
+    }
+    return entry;
   }
 
   @Override
@@ -163,7 +173,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case OpenProducer request -> producers.openProducer(request, time);
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
-      case PutEntry request -> registry.putEntry(request);
+      case PutEntry request -> registry.putEntry(request, time.policy().catalog());
       case DeleteEntry request -> registry.deleteEntry(request.namespace(), request.key());
     };
   }

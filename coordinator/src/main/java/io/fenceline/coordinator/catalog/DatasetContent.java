@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -22,7 +23,6 @@ record DatasetContent(
   static final DatasetContent EMPTY =
       new DatasetContent(Schema.of(), ContentHash.ZERO, DatasetStatistics.EMPTY, null);
 
-  private static final int MAX_COLUMN_COUNT = 4_096;
   private static final Set<ColumnType> NUMBER_TYPES = Set.of(ColumnType.INT64, ColumnType.FLOAT64);
 
   /** Extends the hash chain with a stamped segment. */
@@ -48,7 +48,7 @@ record DatasetContent(
   }
 
   /** Adds new columns and widens integers, or fails with {@code SCHEMA_MISMATCH}. */
-  DatasetContent mergeSchema(Schema addedSchema) {
+  DatasetContent mergeSchema(Schema addedSchema, LogTime time) {
     if (addedSchema.equals(schema)) {
       return this;
     }
@@ -57,11 +57,12 @@ record DatasetContent(
     addedSchema
         .columns()
         .forEach(column -> columns.merge(column.name(), column, DatasetContent::mergeColumn));
-    if (columns.size() > MAX_COLUMN_COUNT) {
+    int maxColumnCount = time.policy().catalog().maxColumnCount();
+    if (columns.size() > maxColumnCount) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
           "The dataset would have %d columns; the limit is %d"
-              .formatted(columns.size(), MAX_COLUMN_COUNT));
+              .formatted(columns.size(), maxColumnCount));
     }
     return new DatasetContent(
         new Schema(List.copyOf(columns.values())), chainHead, statistics, assumedKnownDelayNanos);

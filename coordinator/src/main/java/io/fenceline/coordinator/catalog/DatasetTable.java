@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -22,7 +23,6 @@ import java.util.TreeMap;
  * segment's greatest ordinal identifies it. Confined to its state machine.
  */
 final class DatasetTable {
-  private static final int MAX_DATASET_COUNT = 10_000;
 
   /** {@code isInherited} means that an earlier generation references the blob too. */
   record SegmentEntry(SegmentRef segment, boolean isInherited) {}
@@ -75,16 +75,16 @@ final class DatasetTable {
   }
 
   /** Returns the current generation, or an empty dataset that is not yet saved. */
-  Dataset getOrCreateDataset(String name) {
+  Dataset getOrCreateDataset(String name, LogTime time) {
     if (datasetsByName.containsKey(name)) {
       return getDataset(name);
     }
     CatalogKeys.checkName("dataset name", name);
-    if (datasetsByName.size() >= MAX_DATASET_COUNT) {
+    int maxDatasetCount = time.policy().catalog().maxDatasetCount();
+    if (datasetsByName.size() >= maxDatasetCount) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
-          "Cannot create dataset '%s': the limit is %d datasets"
-              .formatted(name, MAX_DATASET_COUNT));
+          "Cannot create dataset '%s': the limit is %d datasets".formatted(name, maxDatasetCount));
     }
     return Dataset.create(name, now);
   }

@@ -3,6 +3,7 @@ package io.fenceline.coordinator.catalog;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.LogPolicy;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ErrorCode;
@@ -32,9 +33,9 @@ import java.util.Optional;
  * together with its checkpoint. Confined to its state machine.
  */
 final class ProducerTable {
-  private static final int RETAINED_RESULT_COUNT = 256;
   private static final long SILENCE_NANOS = 5 * Times.SECOND;
-  private static final long MAX_REPORTED_SILENCE_NANOS = Times.DAY;
+  private static final long MAX_REPORTED_SILENCE_NANOS =
+      LogPolicy.CURRENT.catalog().producerTimeoutNanos();
   private static final int MAX_REPORTED_PRODUCER_COUNT = 16;
 
   private record Activity(String producerId, long time) {}
@@ -66,7 +67,8 @@ final class ProducerTable {
             new FencelineException(
                 ErrorCode.NOT_FOUND,
                 "sequence=%d is not among the last %d batches of producer '%s'"
-                    .formatted(sequence, RETAINED_RESULT_COUNT, producerId)));
+                    .formatted(
+                        sequence, LogPolicy.CURRENT.catalog().retainedBatchCount(), producerId)));
   }
 
   List<String> listSilentProducerIds(String datasetName) {
@@ -82,8 +84,8 @@ final class ProducerTable {
 
   ProducerInfo openProducer(OpenProducer request, LogTime time) {
     CatalogKeys.checkName("producer id", request.producerId());
-    Dataset dataset = datasets.getOrCreateDataset(request.datasetName());
-    DatasetContent content = dataset.content().mergeSchema(request.schema());
+    Dataset dataset = datasets.getOrCreateDataset(request.datasetName(), time);
+    DatasetContent content = dataset.content().mergeSchema(request.schema(), time);
     ProducerInfo previous =
         findProducer(dataset.name(), request.producerId()).orElseGet(() -> createProducer(request));
     boolean isSameSession = previous.sessionId().equals(request.sessionId());
@@ -97,7 +99,7 @@ final class ProducerTable {
     if (!isSameSession || !leases.isCurrent(lease, time)) {
       leases.endLease(lease.fenceToken());
       lease = leases.grantLease(lease.resource(), lease.holder(), time);
-      closeAbandonedProducers(dataset.name());
+      closeAbandonedProducers(dataset.name(), time);
     }
     datasets.saveDataset(dataset.withContent(content).withFrontier(time.wallNanos(), true));
     var producer =
@@ -130,7 +132,9 @@ final class ProducerTable {
     records.put(createResultKey(batch.datasetName(), batch.producerId(), batch.sequence()), result);
     records.delete(
         createResultKey(
-            batch.datasetName(), batch.producerId(), batch.sequence() - RETAINED_RESULT_COUNT));
+            batch.datasetName(),
+            batch.producerId(),
+            batch.sequence() - time.policy().catalog().retainedBatchCount()));
     String checkpoint = batch.checkpoint() == null ? producer.checkpoint() : batch.checkpoint();
     recordActivity(
         batch.datasetName(),
@@ -157,7 +161,7 @@ final class ProducerTable {
 
   private AppendResult appendSegment(AppendBatch batch, Lease lease, LogTime time) {
     Dataset dataset = datasets.getDataset(batch.datasetName());
-    DatasetContent content = dataset.content().mergeSchema(batch.schema());
+    DatasetContent content = dataset.content().mergeSchema(batch.schema(), time);
     StagedSegment staged = batch.segment();
     SegmentTotals.of(List.of(staged.statistics())).checkOrdinals();
     blobs.commitBlobs(lease, List.of(staged.blob()), time);
@@ -194,9 +198,9 @@ final class ProducerTable {
         new Activity(producer.producerId(), time.wallNanos()));
   }
 
-  private void closeAbandonedProducers(String datasetName) {
+  private void closeAbandonedProducers(String datasetName, LogTime time) {
     for (Activity activity : listOpenProducers(datasetName)) {
-      if (getSilence(activity) >= MAX_REPORTED_SILENCE_NANOS) {
+      if (getSilence(activity) >= time.policy().catalog().producerTimeoutNanos()) {
         records.delete(CatalogKeys.OPEN_PRODUCERS.add(datasetName).add(activity.producerId()));
       }
     }

@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.LogPolicy.CatalogLimits;
 import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -14,7 +15,6 @@ import java.util.Optional;
 
 /** Small named values with compare-and-set. Confined to its state machine. */
 final class Registry {
-  private static final int RETAINED_REQUEST_COUNT = 16;
 
   /** Values can be large, so a page grows in small steps. It divides the page size. */
   private static final int ENTRIES_PER_READ = 4;
@@ -54,8 +54,8 @@ final class Registry {
     }
   }
 
-  RegistryEntry putEntry(PutEntry request) {
-    checkLimits(request);
+  RegistryEntry putEntry(PutEntry request, CatalogLimits limits) {
+    checkLimits(request, limits);
     Key key = createKey(request.namespace(), request.key());
     Optional<StoredEntry> stored = records.find(key, StoredEntry.class);
     List<Long> requestIds = new ArrayList<>(stored.map(StoredEntry::requestIds).orElse(List.of()));
@@ -72,7 +72,7 @@ final class Registry {
     }
     var entry = new RegistryEntry(request.key(), version + 1, request.value());
     requestIds.add(request.requestId());
-    if (requestIds.size() > RETAINED_REQUEST_COUNT) {
+    while (requestIds.size() > limits.retainedRequestCount()) {
       requestIds.removeFirst();
     }
     records.put(key, new StoredEntry(entry, requestIds));
@@ -84,15 +84,14 @@ final class Registry {
     return Ack.INSTANCE;
   }
 
-  private static void checkLimits(PutEntry request) {
+  private static void checkLimits(PutEntry request, CatalogLimits limits) {
     CatalogKeys.checkName("namespace", request.namespace());
     CatalogKeys.checkName("name", request.key());
-    if (request.value().length > RegistryEntry.MAX_VALUE_BYTE_COUNT) {
+    if (request.value().length > limits.maxEntryByteCount()) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
           "Entry '%s' has %d bytes; the limit is %d"
-              .formatted(
-                  request.key(), request.value().length, RegistryEntry.MAX_VALUE_BYTE_COUNT));
+              .formatted(request.key(), request.value().length, limits.maxEntryByteCount()));
     }
   }
 

@@ -68,7 +68,7 @@ final class SegmentCommits {
   }
 
   private ImportResult applyImport(CommitImport commit, LogTime time) {
-    Dataset dataset = datasets.getOrCreateDataset(commit.datasetName());
+    Dataset dataset = datasets.getOrCreateDataset(commit.datasetName(), time);
     int repeatedFileCount = findImportedFiles(dataset.name(), commit.fileHashes()).size();
     if (repeatedFileCount > 0 && repeatedFileCount == commit.fileHashes().size()) {
       return new ImportResult(dataset.toInfo(datasets.getTime()), true);
@@ -81,10 +81,12 @@ final class SegmentCommits {
           "Dataset '%s' changed during the import; import again".formatted(dataset.name()));
     }
     DatasetContent content =
-        dataset.content().mergeSchema(commit.schema()).assumeKnownDelay(commit.knownDelayNanos());
+        dataset
+            .content()
+            .mergeSchema(commit.schema(), time)
+            .assumeKnownDelay(commit.knownDelayNanos());
     boolean needsGeneration = checkFrontier(commit, dataset);
-    blobs.commitBlobs(
-        commit.lease(), commit.segments().stream().map(StagedSegment::blob).toList(), time);
+    blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
 
     for (ContentHash fileHash : commit.fileHashes()) {
       records.put(CatalogKeys.IMPORTED_FILES.add(dataset.name()).add(fileHash), Ack.INSTANCE);
@@ -137,8 +139,7 @@ final class SegmentCommits {
           "The compaction of '%s' would replace %s with %s"
               .formatted(dataset.name(), before, after));
     }
-    blobs.commitBlobs(
-        commit.lease(), commit.segments().stream().map(StagedSegment::blob).toList(), time);
+    blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
 
     for (DatasetTable.SegmentEntry entry : replacedEntries) {
       datasets.deleteSegment(dataset, entry.segment());

@@ -22,13 +22,6 @@ import java.util.Optional;
  * task has made progress.
  */
 final class AttemptCommands {
-  /** Leaves 5 of the promised 60 seconds for an election and for logging the failure. */
-  static final long RECOVERY_TIMEOUT_NANOS = 55 * Times.SECOND;
-
-  static final int MAX_ERROR_COUNT = 3;
-
-  /** Stops a task that crashes its workers from crashing all of them. */
-  static final int MAX_LOST_LEASE_COUNT = 10;
 
   private final GateState state;
   private final TaskTransitions transitions;
@@ -113,7 +106,7 @@ final class AttemptCommands {
         task = findTaskPastDeadline(time)) {
       String problem =
           "were not published within %d s of an interruption"
-              .formatted(RECOVERY_TIMEOUT_NANOS / Times.SECOND);
+              .formatted(time.policy().recovery().timeoutNanos() / Times.SECOND);
       failTask(
           task.get(), describeFailure(ErrorCode.TASK_DEADLINE_EXCEEDED, task.get(), problem), time);
     }
@@ -140,8 +133,8 @@ final class AttemptCommands {
     Task task = leasedTask.withAttempt(null, recovery);
     if (cause.isPermanent()) {
       failTask(task, cause, time);
-    } else if (recovery.errorCount() >= MAX_ERROR_COUNT
-        || recovery.lostLeaseCount() >= MAX_LOST_LEASE_COUNT) {
+    } else if (recovery.errorCount() >= time.policy().recovery().maxErrorCount()
+        || recovery.lostLeaseCount() >= time.policy().recovery().maxLostLeaseCount()) {
       String problem = "failed in %d consecutive attempts".formatted(recovery.attemptCount());
       failTask(task, describeFailure(cause.errorCode(), task, problem), time);
     }
@@ -161,7 +154,8 @@ final class AttemptCommands {
         .tasks
         .findOldestRecoveringTask()
         .filter(task ->
-            requireNonNull(task.recovery()).getDurationNanos(time) >= RECOVERY_TIMEOUT_NANOS);
+            requireNonNull(task.recovery()).getDurationNanos(time)
+                >= time.policy().recovery().timeoutNanos());
   }
 
   private static RunFailure describeFailure(ErrorCode errorCode, Task task, String problem) {

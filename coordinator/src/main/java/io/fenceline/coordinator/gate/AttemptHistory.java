@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The most recent attempt events of a shard, in a ring buffer in its store. */
 final class AttemptHistory {
+  /** Part of the format: an event's key is its sequence modulo this number. */
   static final int CAPACITY = 32_768;
-  private static final int FENCED_ATTEMPT_CAPACITY = 4_096;
 
   private final RecordStore records;
   private final GateCounters counters;
@@ -61,7 +61,7 @@ final class AttemptHistory {
             detail);
     appendEvent(event);
     if (type == AttemptEvent.Type.EXPIRED || type == AttemptEvent.Type.REVOKED) {
-      rememberFencedAttempt(event);
+      rememberFencedAttempt(event, time);
     }
   }
 
@@ -119,10 +119,10 @@ final class AttemptHistory {
     lastSequence = Math.max(lastSequence, event.sequence());
   }
 
-  private void rememberFencedAttempt(AttemptEvent event) {
+  private void rememberFencedAttempt(AttemptEvent event, LogTime time) {
     fencingEventsByToken.put(event.fenceToken(), event);
     records.put(GateKeys.FENCED_ATTEMPTS.add(event.sequence()), event);
-    if (fencingEventsByToken.size() > FENCED_ATTEMPT_CAPACITY) {
+    while (fencingEventsByToken.size() > time.policy().gate().retainedFencedAttemptCount()) {
       records.delete(
           GateKeys.FENCED_ATTEMPTS.add(
               requireNonNull(fencingEventsByToken.pollFirstEntry()).getValue().sequence()));

@@ -16,7 +16,6 @@ import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,8 +24,6 @@ import java.util.Optional;
  * task and completes runs. A rejected commit changes nothing but the history.
  */
 final class CommitCommands {
-  /** Overlaps with more publications than this are left to the worker without comparing blobs. */
-  private static final int MAX_COMPARED_PUBLICATION_COUNT = 4;
 
   /**
    * An attempt's latest write that overlapped published windows, kept to answer its repeat. The
@@ -56,8 +53,7 @@ final class CommitCommands {
   /** {@code isVerified} tells that the leader has checked the signatures of the receipts. */
   CommitResult commitOutput(CommitOutput commit, boolean isVerified, LogTime time) {
     WindowRange windows = joinWindows(commit.parts());
-    List<StagedBlob> blobs = new ArrayList<>(commit.parts().size());
-    commit.parts().forEach(part -> blobs.add(part.blob()));
+    List<StagedBlob> blobs = commit.listBlobs();
     Task task;
     try {
       task = requireNextWindows(commit.lease(), windows, time);
@@ -73,7 +69,7 @@ final class CommitCommands {
     Run run = state.runs.requireRun(task.runId());
     boolean hasOverlap = state.runs.getFlow(run).publishedWindows().countWindows(windows) > 0;
     var unverifiedWindows = new WindowSet();
-    rollUpCommands.scheduleRollUp(run, windows.start());
+    rollUpCommands.scheduleRollUp(run, windows.start(), time.policy().rollUps());
     for (OutputPart part : commit.parts()) {
       publishPart(run, commit.lease(), part, time).forEach(unverifiedWindows::add);
     }
@@ -160,18 +156,18 @@ final class CommitCommands {
       rollUpCommands.addToBacklog(run, part);
     }
     List<WindowRange> overlaps = WindowSet.of(gaps).listGaps(part.windows());
-    if (overlaps.isEmpty() || !isPublishedFromEqualBlob(flow, part)) {
+    if (overlaps.isEmpty() || !isPublishedFromEqualBlob(flow, part, time)) {
       return overlaps;
     }
     state.counters.verifiedWindowCount += WindowSet.of(overlaps).countWindows(part.windows());
     return List.of();
   }
 
-  private boolean isPublishedFromEqualBlob(ActiveFlow flow, OutputPart part) {
+  private boolean isPublishedFromEqualBlob(ActiveFlow flow, OutputPart part, LogTime time) {
+    int maxCount = time.policy().gate().maxComparedPublicationCount();
     List<Publication> publications =
-        state.publications.listPublications(
-            flow.flowId(), part.windows(), MAX_COMPARED_PUBLICATION_COUNT + 1);
-    return publications.size() <= MAX_COMPARED_PUBLICATION_COUNT
+        state.publications.listPublications(flow.flowId(), part.windows(), maxCount + 1);
+    return publications.size() <= maxCount
         && publications.stream()
             .allMatch(
                 publication -> publication.blob().contentHash().equals(part.blob().contentHash()));

@@ -4,6 +4,7 @@ import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.rpc.codec.TypeTag;
 import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.GateCommand.CommitOutput;
 import io.fenceline.rpc.lease.RenewLeases;
@@ -13,23 +14,30 @@ import java.util.List;
 @Polymorphic
 public sealed interface GateEntry {
   /** A command from a gateway or a worker. */
+  @TypeTag(1)
   record Command(GateCommand command) implements GateEntry {}
 
   /** A commit whose receipt signatures the leader has verified, and then removed. */
+  @TypeTag(2)
   record VerifiedCommit(CommitOutput commit) implements GateEntry {}
 
   /** A worker's renewal of its leases. */
+  @TypeTag(3)
   record Renewal(RenewLeases request) implements GateEntry {}
 
   /** A store's start. */
+  @TypeTag(4)
   record StoreStart(RaiseStoreEpoch request) implements GateEntry {}
 
   /** The scheduler's decisions. */
+  @TypeTag(5)
   record Dispatch(List<Grant> grants, List<Revocation> revocations) implements GateEntry {}
 
   /** Adds to the history the tokens that failed a store's check, which is only a read. */
+  @TypeTag(6)
   record StageRejections(List<Long> fenceTokens) implements GateEntry {}
 
   /** Only advances time, which expires leases and enforces recovery deadlines. */
+  @TypeTag(7)
   record Tick() implements GateEntry {}
 }

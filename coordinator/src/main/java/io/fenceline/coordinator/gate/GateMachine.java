@@ -38,6 +38,7 @@ import java.util.List;
 public final class GateMachine implements StateMachine<GateEntry> {
   private static final long MAX_ENTRY_INTERVAL_NANOS = 500 * Times.MILLISECOND;
 
+  private final ReceiptPolicy receiptPolicy;
   private final GateState state;
   private final RunCommands runCommands;
   private final AttemptCommands attemptCommands;
@@ -48,12 +49,24 @@ public final class GateMachine implements StateMachine<GateEntry> {
   private long lastEntryNanos;
 
   public GateMachine(GroupId groupId, KeyValueStore store, ReceiptPolicy receiptPolicy) {
+    this.receiptPolicy = receiptPolicy;
     state = new GateState(groupId, store, receiptPolicy);
     var transitions = new TaskTransitions(state);
     runCommands = new RunCommands(state, transitions);
     attemptCommands = new AttemptCommands(state, transitions, runCommands);
     rollUpCommands = new RollUpCommands(state, transitions);
     commitCommands = new CommitCommands(state, transitions, runCommands, rollUpCommands);
+  }
+
+  @Override
+  public GateEntry prepareCommand(GateEntry entry) {
+    if (!(entry instanceof GateEntry.Command(GateCommand command))) {
+      return entry;
+    }
+    receiptPolicy.verifyCommand(command);
+    return command instanceof CommitOutput commit
+        ? new GateEntry.VerifiedCommit(commit.withoutSignatures())
+        : entry;
   }
 
   @Override

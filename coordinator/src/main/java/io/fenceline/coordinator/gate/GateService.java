@@ -9,7 +9,6 @@ import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.GateQuery;
-import io.fenceline.rpc.transport.ClusterSecret;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,9 +34,7 @@ public final class GateService implements AutoCloseable {
   /** Starts serving {@code groups}, which are in shard order. */
   public static GateService start(
       NodeContext context, List<? extends ReplicatedGroup<GateEntry, GateMachine>> groups) {
-    ClusterSecret secret = context.getCredentials().secret();
-    var service =
-        new GateService(groups.stream().map(group -> new GateShard(group, secret)).toList());
+    var service = new GateService(groups.stream().map(GateShard::new).toList());
     for (Class<?> requestType :
         List.of(GateCommand.class, GateQuery.class, WatchWork.class, DispatchWork.class)) {
       context

@@ -12,18 +12,13 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
 import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
-import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.cluster.GroupRequest;
 import io.fenceline.rpc.gate.GateCommand;
-import io.fenceline.rpc.gate.GateCommand.CommitOutput;
 import io.fenceline.rpc.gate.GateCommand.FailAttempt;
 import io.fenceline.rpc.gate.GateQuery;
-import io.fenceline.rpc.gate.OutputPart;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.lease.RenewLeases;
-import io.fenceline.rpc.transport.ClusterSecret;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,22 +34,19 @@ public final class GateShard implements FencedGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(GateShard.class);
 
   private final ReplicatedGroup<GateEntry, GateMachine> group;
-  private final ClusterSecret secret;
   private final AtomicBoolean isTickInFlight = new AtomicBoolean();
 
   /** Non-null while this replica leads. Guarded by the group's lock. */
   private @Nullable LongPolls longPolls;
 
-  public GateShard(ReplicatedGroup<GateEntry, GateMachine> group, ClusterSecret secret) {
+  public GateShard(ReplicatedGroup<GateEntry, GateMachine> group) {
     this.group = group;
-    this.secret = secret;
     group.addListener(new LeadershipListener());
   }
 
   /** Answers any request to this shard. A rejection can also be thrown. */
   public CompletableFuture<?> handleRequest(GroupRequest<?> request) {
     return switch (request) {
-      case CommitOutput commit -> group.propose(createCommitEntry(commit));
       case GateCommand command -> applyCommand(command);
       case GateQuery query -> answerQuery(query);
       case WatchWork watch -> watchWork(watch);
@@ -67,21 +59,6 @@ public final class GateShard implements FencedGroup {
           throw new IllegalArgumentException(
               "A gate shard does not answer " + request.getClass().getSimpleName());
     };
-  }
-
-  /**
-   * Signatures do not depend on the state, so only the leader verifies them. A commit with a wrong
-   * one is logged as it is, and every replica verifies and rejects it.
-   */
-  private GateEntry createCommitEntry(CommitOutput commit) {
-    List<OutputPart> parts = new ArrayList<>(commit.parts().size());
-    for (OutputPart part : commit.parts()) {
-      if (Receipt.findInvalidReceipt(part.blob(), secret).isPresent()) {
-        return new GateEntry.Command(commit);
-      }
-      parts.add(new OutputPart(part.windows(), part.blob().withoutSignatures(), part.inputs()));
-    }
-    return new GateEntry.VerifiedCommit(new CommitOutput(commit.lease(), parts));
   }
 
   private CompletableFuture<Object> applyCommand(GateCommand command) {

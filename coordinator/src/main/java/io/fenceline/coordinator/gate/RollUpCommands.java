@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.gate;
 
+import io.fenceline.coordinator.state.LogPolicy;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -16,18 +17,9 @@ import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.transport.Ack;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Creates the tasks that merge a stream's small publications, and commits their results. */
 final class RollUpCommands {
-  static final int MAX_BACKLOG_PART_COUNT = 128;
-  private static final long MAX_BACKLOG_BYTE_COUNT = 16 << 20;
-
-  /** Fewer parts than this are large enough already, and are not rewritten. */
-  private static final int MIN_PART_COUNT = 8;
-
-  /** Bounds the tasks of a stream whose roll-ups find no worker; later backlogs are skipped. */
-  private static final int MAX_TASK_COUNT = 16;
 
   private final GateState state;
   private final TaskTransitions transitions;
@@ -54,27 +46,24 @@ final class RollUpCommands {
    * Creates a task for a full backlog, which ends before {@code commitStart}. A stream's latest
    * commit is never rolled up, because its blobs identify its repeat.
    */
-  void scheduleRollUp(Run run, long commitStart) {
+  void scheduleRollUp(Run run, long commitStart, LogPolicy.RollUps policy) {
     Run.RollUpBacklog backlog = run.rollUpBacklog;
     if (backlog == null
         || backlog.start() >= commitStart
-        || (backlog.partCount() < MAX_BACKLOG_PART_COUNT
-            && backlog.byteCount() < MAX_BACKLOG_BYTE_COUNT)) {
+        || (backlog.partCount() < policy.maxBacklogPartCount()
+            && backlog.byteCount() < policy.maxBacklogByteCount())) {
       return;
     }
     run.rollUpBacklog = null;
-    if (backlog.partCount() >= MIN_PART_COUNT
-        && state.tasks.listTasks(run.spec.runId()).size() < MAX_TASK_COUNT) {
+    if (backlog.partCount() >= policy.minPartCount()
+        && state.tasks.listTasks(run.spec.runId()).size() < policy.maxTaskCount()) {
       transitions.addWaitingTask(
           run, TaskKind.ROLL_UP, new WindowRange(backlog.start(), commitStart));
     }
   }
 
   Ack commitRollUps(CommitRollUps commit, LogTime time) {
-    List<StagedBlob> blobs =
-        commit.rollUps().stream()
-            .flatMap(rollUp -> Stream.of(rollUp.blob(), rollUp.provenanceBlob()))
-            .toList();
+    List<StagedBlob> blobs = commit.listBlobs();
     if (state.blobs.areCommitted(commit.lease(), blobs)) {
       return Ack.INSTANCE;
     }

@@ -2,6 +2,7 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.coordinator.gate.WorkEvent.RunEnded;
 import io.fenceline.coordinator.gate.WorkEvent.RunStarted;
+import io.fenceline.coordinator.state.LogPolicy.GateLimits;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and ends runs. Invariant: only a running run has tasks. */
 final class RunCommands {
-  static final int MAX_RUNNING_RUN_COUNT = 10_000;
-  private static final long MAX_OPAQUE_BYTE_COUNT = 32 << 20;
 
   private final GateState state;
   private final TaskTransitions transitions;
@@ -42,7 +41,7 @@ final class RunCommands {
           ErrorCode.INVALID_ARGUMENT,
           "Windows %s are outside %s".formatted(spec.windows(), WindowRange.ALL));
     }
-    requireCapacity(spec);
+    requireCapacity(spec, time.policy().gate());
     return startRun(state.runs.insertRun(spec, time), time);
   }
 
@@ -51,7 +50,7 @@ final class RunCommands {
     if (run.state != RunState.FAILED && run.state != RunState.CANCELLED) {
       return run.toStatus();
     }
-    requireCapacity(run.spec);
+    requireCapacity(run.spec, time.policy().gate());
     state.runs.markRunning(run);
     return startRun(run, time);
   }
@@ -117,10 +116,10 @@ final class RunCommands {
     state.observer.onFlowChanged(run.getFlowId());
   }
 
-  private void requireCapacity(RunSpec spec) {
+  private void requireCapacity(RunSpec spec, GateLimits limits) {
     long byteCount = state.runs.getOpaqueByteCount() + RunTable.countOpaqueBytes(spec);
-    if (state.runs.getRunningCount() >= MAX_RUNNING_RUN_COUNT
-        || byteCount > MAX_OPAQUE_BYTE_COUNT) {
+    if (state.runs.getRunningCount() >= limits.maxRunningRunCount()
+        || byteCount > limits.maxOpaqueByteCount()) {
       throw new FencelineException(
           ErrorCode.QUOTA_EXCEEDED,
           "Shard %s would have %d running runs with %d bytes of definitions; the limits are %d and %d"
@@ -128,8 +127,8 @@ final class RunCommands {
                   spec.runId().getGroupId(),
                   state.runs.getRunningCount() + 1,
                   byteCount,
-                  MAX_RUNNING_RUN_COUNT,
-                  MAX_OPAQUE_BYTE_COUNT));
+                  limits.maxRunningRunCount(),
+                  limits.maxOpaqueByteCount()));
     }
   }
 

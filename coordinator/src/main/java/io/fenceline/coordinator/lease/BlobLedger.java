@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.lease;
 
+import io.fenceline.coordinator.state.FeatureLevel;
 import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.KeyValueStore;
 import io.fenceline.coordinator.state.LogTime;
@@ -33,11 +34,15 @@ public final class BlobLedger {
   private final LeaseTable leases;
   private final StoreEpochs storeEpochs;
 
+  /** Only for the commands of release 0.3.0 and earlier, which were logged without its checks. */
+  private final ReceiptPolicy policy;
+
   public BlobLedger(KeyValueStore store, LeaseTable leases, ReceiptPolicy policy) {
     this.store = store;
     this.leases = leases;
     records = new RecordStore(store);
-    storeEpochs = new StoreEpochs(store, policy);
+    storeEpochs = new StoreEpochs(store);
+    this.policy = policy;
   }
 
   public StoreEpoch raiseStoreEpoch(RaiseStoreEpoch request) {
@@ -46,12 +51,15 @@ public final class BlobLedger {
 
   /**
    * The fenced write: checks that {@code lease} is current, and that each blob was staged under it,
-   * is a part after all committed ones, and has valid receipts for its content hash. Then records
-   * the blobs as referenced. A rejection changes nothing, so call this after all other checks.
+   * is a part after all committed ones, and has receipts of the stores' current epochs. Then
+   * records the blobs as referenced. A rejection changes nothing, so call this after all other
+   * checks.
    */
   public void commitBlobs(Lease lease, List<StagedBlob> blobs, LogTime time) {
     leases.requireCurrent(lease, time);
-    blobs.forEach(storeEpochs::verifySignatures);
+    if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+      blobs.forEach(policy::verifySignatures);
+    }
     commitVerifiedBlobs(lease, blobs, time);
   }
 
@@ -65,7 +73,10 @@ public final class BlobLedger {
     sortedBlobs.sort(Comparator.comparingLong(blob -> blob.blobId().part()));
     for (StagedBlob blob : sortedBlobs) {
       verifyBlobId(lease, blob.blobId(), nextPart);
-      storeEpochs.verifyCopies(blob);
+      storeEpochs.verifyEpochs(blob);
+      if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+        policy.verifyCopyCount(blob);
+      }
       nextPart = blob.blobId().part() + 1;
     }
     leases.setNextPart(lease.fenceToken(), nextPart);

@@ -217,7 +217,7 @@ public final class LeaseTable {
 
   private void extendLease(Lease lease, LogTime time) {
     long nextPart = isHeld(lease.fenceToken()) ? getNextPart(lease.fenceToken()) : 0;
-    indexEntry(new Entry(lease, time.elapsedNanos() + Lease.DURATION.toNanos(), nextPart));
+    indexEntry(new Entry(lease, time.elapsedNanos() + time.policy().leaseNanos(), nextPart));
   }
 
   private void indexEntry(Entry entry) {

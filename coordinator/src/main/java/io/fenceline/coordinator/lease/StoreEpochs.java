@@ -10,9 +10,7 @@ import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
 import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.blob.StagedBlob;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The current epoch of each store in one group, in table tag 3, and the check of receipts against
@@ -26,12 +24,10 @@ final class StoreEpochs {
   private record Entry(NodeId storeId, StoreEpoch epoch) {}
 
   private final RecordStore records;
-  private final ReceiptPolicy policy;
   private final Map<NodeId, StoreEpoch> epochs = new HashMap<>();
 
-  StoreEpochs(KeyValueStore store, ReceiptPolicy policy) {
+  StoreEpochs(KeyValueStore store) {
     records = new RecordStore(store);
-    this.policy = policy;
     records
         .listPrefix(EPOCHS, Entry.class)
         .forEach(entry -> epochs.put(entry.storeId(), entry.epoch()));
@@ -45,30 +41,8 @@ final class StoreEpochs {
     return getEpoch(storeId);
   }
 
-  /** Checks all of the receipts but their signatures. */
-  void verifyCopies(StagedBlob blob) {
-    Set<String> failureDomains = new HashSet<>();
-    for (Receipt receipt : blob.receipts()) {
-      verifyEpoch(blob, receipt);
-      failureDomains.add(receipt.failureDomain());
-    }
-    if (failureDomains.size() < policy.minCopyCount()) {
-      throw new FencelineException(
-          ErrorCode.INVALID_RECEIPT,
-          "Blob %s has receipts from %d failure domains; the minimum is %d"
-              .formatted(blob.blobId(), failureDomains.size(), policy.minCopyCount()));
-    }
-  }
-
-  void verifySignatures(StagedBlob blob) {
-    Receipt invalidReceipt = Receipt.findInvalidReceipt(blob, policy.secret()).orElse(null);
-    if (invalidReceipt != null) {
-      throw new FencelineException(
-          ErrorCode.INVALID_RECEIPT,
-          "The receipt of %s does not match blob %s with contentHash=%s and byteCount=%d"
-              .formatted(
-                  invalidReceipt.storeId(), blob.blobId(), blob.contentHash(), blob.byteCount()));
-    }
+  void verifyEpochs(StagedBlob blob) {
+    blob.receipts().forEach(receipt -> verifyEpoch(blob, receipt));
   }
 
   private void verifyEpoch(StagedBlob blob, Receipt receipt) {

@@ -2,7 +2,6 @@ package io.fenceline.coordinator.raft;
 
 import com.alipay.sofa.jraft.entity.Task;
 import io.fenceline.coordinator.state.GroupListener;
-import io.fenceline.coordinator.state.LoggedCommand;
 import io.fenceline.coordinator.state.Replica;
 import io.fenceline.coordinator.state.ReplicatedGroup;
 import io.fenceline.coordinator.state.StateMachine;
@@ -96,8 +95,8 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
   }
 
   private CompletableFuture<Object> logCommand(@Nullable C command) {
-    return proposals.addCommand(
-        new LoggedCommand<>(replica.getCurrentTime(), command).encode(), applier.getLeaderTerm());
+    return replica.proposeCommand(
+        command, bytes -> proposals.addCommand(bytes, applier.getLeaderTerm()));
   }
 
   private void appendEntry(Task task) {

@@ -1,17 +1,20 @@
 package io.fenceline.coordinator.state;
 
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a group's replica that is independent of the consensus protocol: its state machine,
  * logged clocks and listeners. Raft and the simulation drive it alike.
  *
  * <p>Invariant: every replica keeps the elapsed clock running on its own monotonic clock, so an
- * election neither resets nor extends a lease. Only {@link #isLeader} and the methods that read or
- * set the time are thread-safe.
+ * election neither resets nor extends a lease. Only {@link #isLeader}, {@link #proposeCommand} and
+ * the methods that read or set the time are thread-safe.
  */
 public final class Replica<C, M extends StateMachine<C>> {
   private static final Key TIME_KEY = Key.of(0).add("time");
@@ -20,7 +23,7 @@ public final class Replica<C, M extends StateMachine<C>> {
   private final TimeSource timeSource;
   private final List<GroupListener<M>> listeners = new ArrayList<>();
   private RecordStore records;
-  private M machine;
+  private volatile M machine;
   private volatile LogTime appliedTime;
   private volatile long elapsedOffsetNanos;
   private volatile boolean isLeader;
@@ -46,6 +49,23 @@ public final class Replica<C, M extends StateMachine<C>> {
     return appliedTime.advanceTo(
         new LogTime(
             timeSource.getMonotonicNanos() + elapsedOffsetNanos, timeSource.getWallNanos()));
+  }
+
+  /**
+   * Gives {@code appender} the bytes to log for {@code command}, and returns its reply, or the
+   * refusal of {@link StateMachine#prepareCommand}.
+   *
+   * @param command null for the start of a token epoch
+   */
+  public CompletableFuture<Object> proposeCommand(
+      @Nullable C command, Function<byte[], CompletableFuture<Object>> appender) {
+    C prepared;
+    try {
+      prepared = command == null ? null : machine.prepareCommand(command);
+    } catch (FencelineException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    return appender.apply(new LoggedCommand<>(getCurrentTime(), prepared).encode());
   }
 
   /** Applies a committed entry, and returns its reply or throws its rejection. */

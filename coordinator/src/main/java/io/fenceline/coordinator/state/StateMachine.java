@@ -11,6 +11,16 @@ package io.fenceline.coordinator.state;
  */
 public interface StateMachine<C> {
   /**
+   * Runs on the leader before {@code command} is logged, and returns the form to log. Every check
+   * that depends on the node's configuration belongs here. Thread-safe: it reads no state.
+   *
+   * @throws io.fenceline.core.FencelineException to refuse the command without logging it
+   */
+  default C prepareCommand(C command) {
+    return command;
+  }
+
+  /**
    * Applies one committed command and returns its reply. A {@code FencelineException} is a
    * rejection, which goes to the proposer; changes made before it are kept. Any other exception is
    * a violated invariant and stops the process.

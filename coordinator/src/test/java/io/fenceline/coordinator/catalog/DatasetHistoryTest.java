@@ -4,6 +4,7 @@ import static io.fenceline.coordinator.catalog.CatalogFixture.assertRejected;
 import static io.fenceline.coordinator.catalog.CatalogFixture.createImport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
@@ -70,15 +71,17 @@ class DatasetHistoryTest {
 
   @Test
   void widensNumbersAndAddsColumnsButRefusesOtherTypeChanges() {
-    DatasetContent content = DatasetContent.EMPTY.mergeSchema(CatalogFixture.SCHEMA);
+    DatasetContent content = DatasetContent.EMPTY.mergeSchema(CatalogFixture.SCHEMA, LogTime.ZERO);
     var price = new Schema.Column("price", ColumnType.FLOAT64);
     var venue = new Schema.Column("venue", ColumnType.STRING);
 
-    assertThat(content.mergeSchema(Schema.of(venue, price)).schema())
+    assertThat(content.mergeSchema(Schema.of(venue, price), LogTime.ZERO).schema())
         .isEqualTo(Schema.of(price, venue));
     assertRejected(
         ErrorCode.SCHEMA_MISMATCH,
-        () -> content.mergeSchema(Schema.of(new Schema.Column("price", ColumnType.STRING))));
+        () ->
+            content.mergeSchema(
+                Schema.of(new Schema.Column("price", ColumnType.STRING)), LogTime.ZERO));
   }
 
   @Test

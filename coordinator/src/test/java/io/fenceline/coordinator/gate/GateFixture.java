@@ -77,7 +77,7 @@ public final class GateFixture implements TimeSource {
             GateEntry.class,
             store -> new GateMachine(groupId, store, new ReceiptPolicy(SECRET, 2)),
             this);
-    shard = new GateShard(group, SECRET);
+    shard = new GateShard(group);
   }
 
   @Override

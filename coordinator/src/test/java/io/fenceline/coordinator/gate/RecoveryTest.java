@@ -6,6 +6,7 @@ import static io.fenceline.coordinator.gate.GateFixture.WORKER_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.coordinator.state.GroupListener;
+import io.fenceline.coordinator.state.LogPolicy;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
@@ -146,7 +147,7 @@ class RecoveryTest {
   void retriesTransientErrorsButLimitsInternalOnes() {
     gate.revokeLease(lease);
     failAttempts(20, ErrorCode.UNAVAILABLE);
-    failAttempts(AttemptCommands.MAX_ERROR_COUNT - 1, ErrorCode.INTERNAL);
+    failAttempts(LogPolicy.CURRENT.recovery().maxErrorCount() - 1, ErrorCode.INTERNAL);
     assertThat(gate.getRun(runId).state()).isEqualTo(RunState.RUNNING);
 
     failAttempts(1, ErrorCode.INTERNAL);
@@ -157,7 +158,7 @@ class RecoveryTest {
   @Test
   void failsTaskThatKeepsCrashingWorkers() {
     gate.revokeLease(lease);
-    for (int count = 1; count < AttemptCommands.MAX_LOST_LEASE_COUNT; count++) {
+    for (int count = 1; count < LogPolicy.CURRENT.recovery().maxLostLeaseCount(); count++) {
       gate.revokeLease(gate.grantWaitingTask(WORKER_B));
     }
 

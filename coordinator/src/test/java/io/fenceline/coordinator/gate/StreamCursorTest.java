@@ -7,6 +7,7 @@ import static io.fenceline.coordinator.gate.GateFixture.createCommit;
 import static io.fenceline.coordinator.gate.GateFixture.stageBlob;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.coordinator.state.LogPolicy;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
@@ -32,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class StreamCursorTest {
-  private static final int BACKLOG_END = RollUpCommands.MAX_BACKLOG_PART_COUNT;
+  private static final int BACKLOG_END = LogPolicy.CURRENT.rollUps().maxBacklogPartCount();
 
   private final GateFixture gate = new GateFixture();
   private final RunId runId = gate.submitRun(RunMode.LIVE, 0, WindowRange.UNBOUNDED_END);
@@ -120,7 +121,7 @@ class StreamCursorTest {
   @Test
   void rollUpReplacesPublicationsAndRetiresTheirBlobs() {
     Lease rollUpLease = fillBacklog();
-    CommitRollUps commit = createRollUp(rollUpLease, new WindowRange(0, 2 * BACKLOG_END));
+    CommitRollUps commit = createRollUp(rollUpLease, new WindowRange(0, 2L * BACKLOG_END));
 
     gate.call(commit);
     gate.call(commit);
@@ -129,7 +130,7 @@ class StreamCursorTest {
         .extracting(publication -> publication.provenanceBlob() != null)
         .containsExactly(true, false);
     assertThat(gate.getVerdict(lease.getBlobId(0))).isEqualTo(Verdict.DEAD);
-    assertThat(gate.getVerdict(lease.getBlobId(2 * BACKLOG_END))).isEqualTo(Verdict.COMMITTED);
+    assertThat(gate.getVerdict(lease.getBlobId(2L * BACKLOG_END))).isEqualTo(Verdict.COMMITTED);
     assertThat(gate.getVerdict(rollUpLease.getBlobId(1))).isEqualTo(Verdict.COMMITTED);
     assertThat(gate.listTasks()).extracting(Task::kind).containsExactly(TaskKind.STREAM);
   }

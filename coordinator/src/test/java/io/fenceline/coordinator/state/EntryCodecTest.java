@@ -29,9 +29,9 @@ class EntryCodecTest {
   @Test
   void refusesUnknownFormatVersion() {
     byte[] entry = new LoggedCommand<>(LogTime.ZERO, "a").encode();
-    entry[0] = 4;
+    entry[0] = 5;
 
     assertThatThrownBy(() -> EntryCodec.decodeEntry(ByteBuffer.wrap(entry), String.class))
-        .hasMessageContaining("format_version=4");
+        .hasMessageContaining("format_version=5");
   }
 }

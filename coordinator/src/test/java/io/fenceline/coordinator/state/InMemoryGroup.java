@@ -54,7 +54,10 @@ public final class InMemoryGroup<C, M extends StateMachine<C>> implements Replic
 
   @Override
   public CompletableFuture<Object> propose(C command) {
-    byte[] entry = new LoggedCommand<>(replica.getCurrentTime(), command).encode();
+    return replica.proposeCommand(command, this::appendEntry);
+  }
+
+  private CompletableFuture<Object> appendEntry(byte[] entry) {
     var reply = new CompletableFuture<Object>();
     runExclusively(() -> proposals.add(new Proposal(entry, reply)));
     return reply;

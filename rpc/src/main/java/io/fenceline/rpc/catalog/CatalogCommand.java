@@ -5,6 +5,9 @@ import io.fenceline.core.NodeId;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.rpc.blob.BlobCommit;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.codec.TypeTag;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
 import java.util.List;
@@ -14,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 @Polymorphic
 public sealed interface CatalogCommand {
   /** Grants a lease with a new token, or fails with {@code LEASE_HELD} if another node holds it. */
+  @TypeTag(1)
   record AcquireCatalogLease(String resource, NodeId holder)
       implements CatalogCommand, CatalogRequest<Lease> {}
 
   /** Ends a lease if it is still current, which makes its uncommitted blobs garbage. */
+  @TypeTag(2)
   record ReleaseCatalogLease(Lease lease) implements CatalogCommand, CatalogRequest<Ack> {}
 
   /**
@@ -32,6 +37,7 @@ public sealed interface CatalogCommand {
    * @param fileHashes if the dataset has all of them already, nothing changes
    * @param isBackfill starts a new generation if a version is at or before the frontier
    */
+  @TypeTag(3)
   record CommitImport(
       Lease lease,
       String datasetName,
@@ -41,7 +47,12 @@ public sealed interface CatalogCommand {
       boolean isBackfill,
       @Nullable Long knownDelayNanos,
       @Nullable Long expectedRowCount)
-      implements CatalogCommand, CatalogRequest<ImportResult> {}
+      implements CatalogCommand, CatalogRequest<ImportResult>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return segments.stream().map(StagedSegment::blob).toList();
+    }
+  }
 
   /** The dataset after an import. {@code isRepeat} means that it already had all the files. */
   record ImportResult(DatasetInfo dataset, boolean isRepeat) {}
@@ -50,22 +61,30 @@ public sealed interface CatalogCommand {
    * Replaces segments of the current generation with others that hold the same versions with the
    * same ordinals, and ends the lease.
    */
+  @TypeTag(4)
   record CommitCompaction(
       Lease lease,
       ContentHash datasetId,
       List<SegmentRef> replacedSegments,
       List<StagedSegment> segments)
-      implements CatalogCommand, CatalogRequest<Ack> {}
+      implements CatalogCommand, CatalogRequest<Ack>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return segments.stream().map(StagedSegment::blob).toList();
+    }
+  }
 
   /**
    * Seals the named datasets, or all if the list is empty. A frontier never moves back.
    *
    * @param frontier null for each dataset's greatest known time
    */
+  @TypeTag(5)
   record SealSnapshot(List<String> datasetNames, @Nullable Long frontier)
       implements CatalogCommand, CatalogRequest<Snapshot> {}
 
   /** Makes an existing dataset live. */
+  @TypeTag(6)
   record OpenDataset(String datasetName) implements CatalogCommand, CatalogRequest<DatasetInfo> {}
 
   /**
@@ -75,6 +94,7 @@ public sealed interface CatalogCommand {
    *
    * @param isResume fail with {@code STALE_FENCE_TOKEN} instead of fencing another session
    */
+  @TypeTag(7)
   record OpenProducer(
       String datasetName, Schema schema, String producerId, String sessionId, boolean isResume)
       implements CatalogCommand, CatalogRequest<ProducerInfo> {}
@@ -88,6 +108,7 @@ public sealed interface CatalogCommand {
    *
    * @param checkpoint replaces the producer's checkpoint unless it is null
    */
+  @TypeTag(8)
   record AppendBatch(
       String datasetName,
       String producerId,
@@ -96,12 +117,18 @@ public sealed interface CatalogCommand {
       Schema schema,
       StagedSegment segment,
       @Nullable String checkpoint)
-      implements CatalogCommand, CatalogRequest<AppendResult> {}
+      implements CatalogCommand, CatalogRequest<AppendResult>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return List.of(segment.blob());
+    }
+  }
 
   /** A committed batch. */
   record AppendResult(long knownTime, int rowCount, ContentHash contentHash) {}
 
   /** Ends the session that holds {@code fenceToken}. A closed producer is not reported silent. */
+  @TypeTag(9)
   record CloseProducer(String datasetName, String producerId, long fenceToken)
       implements CatalogCommand, CatalogRequest<Ack> {}
 
@@ -111,9 +138,11 @@ public sealed interface CatalogCommand {
    *
    * @param requestId a random number by which a repeat is recognized
    */
+  @TypeTag(10)
   record PutEntry(String namespace, String key, byte[] value, long expectedVersion, long requestId)
       implements CatalogCommand, CatalogRequest<RegistryEntry> {}
 
   /** Deletes a registry entry if it exists. */
+  @TypeTag(11)
   record DeleteEntry(String namespace, String key) implements CatalogCommand, CatalogRequest<Ack> {}
 }

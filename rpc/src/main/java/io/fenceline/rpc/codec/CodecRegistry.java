@@ -39,7 +39,7 @@ final class CodecRegistry {
 
     @Override
     public Object readValue(CompactReader reader) {
-      return reader.readNamedValue(constantsByName);
+      return reader.getValue(constantsByName, reader.readString());
     }
   }
 

@@ -58,12 +58,20 @@ public final class CompactReader {
     return new String(bytes, position - byteCount, byteCount, StandardCharsets.UTF_8);
   }
 
-  /** Reads a name, which must be a key of {@code valuesByName}. */
-  <T> T readNamedValue(Map<String, T> valuesByName) {
-    String name = readString();
-    T value = valuesByName.get(name);
+  /** Consumes the next byte if it is zero, and returns whether it was. */
+  boolean skipZeroByte() {
+    boolean isZero = position < bytes.length && bytes[position] == 0;
+    position += isZero ? 1 : 0;
+    return isZero;
+  }
+
+  /**
+   * Returns the value of a {@code key} that has just been read, which must be in {@code values}.
+   */
+  <K, V> V getValue(Map<K, V> values, K key) {
+    V value = values.get(key);
     if (value == null) {
-      throw describeError("'%s' in place of one of %s".formatted(name, valuesByName.keySet()));
+      throw describeError("'%s' in place of one of %s".formatted(key, values.keySet()));
     }
     return value;
   }

@@ -1,15 +1,19 @@
 package io.fenceline.rpc.gate;
 
 import io.fenceline.core.Polymorphic;
+import io.fenceline.rpc.blob.BlobCommit;
 import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.codec.TypeTag;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The requests that change a gate shard. Each is applied atomically, and is idempotent. */
 @Polymorphic
 public sealed interface GateCommand {
   /** Creates a run, or returns the run that an earlier submission created with the same id. */
+  @TypeTag(1)
   record SubmitRun(RunSpec spec) implements GateCommand, RunRequest<RunStatus> {
     @Override
     public RunId runId() {
@@ -18,20 +22,33 @@ public sealed interface GateCommand {
   }
 
   /** Cancels a running run. Its published windows stay. */
+  @TypeTag(2)
   record CancelRun(RunId runId) implements GateCommand, RunRequest<RunStatus> {}
 
   /** Ends a running stream at its cursor, as a success. */
+  @TypeTag(3)
   record StopStream(RunId runId) implements GateCommand, RunRequest<RunStatus> {}
 
   /** Resumes a failed or cancelled run with its unfinished windows. */
+  @TypeTag(4)
   record RetryRun(RunId runId) implements GateCommand, RunRequest<RunStatus> {}
 
   /**
    * Publishes contiguous parts that start at the task's first unfinished window. The task completes
    * with its last window. An attempt sends its next commit only after this one's reply.
    */
+  @TypeTag(5)
   record CommitOutput(Lease lease, List<OutputPart> parts)
-      implements GateCommand, AttemptRequest<CommitResult> {}
+      implements GateCommand, AttemptRequest<CommitResult>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return parts.stream().map(OutputPart::blob).toList();
+    }
+
+    public CommitOutput withoutSignatures() {
+      return new CommitOutput(lease, parts.stream().map(OutputPart::withoutSignatures).toList());
+    }
+  }
 
   /**
    * The reply to a commit, which has published every window that had no version.
@@ -42,18 +59,29 @@ public sealed interface GateCommand {
   record CommitResult(List<WindowRange> overlaps) {}
 
   /** Advances a task over published windows whose hashes equal those that the worker computed. */
+  @TypeTag(6)
   record ConfirmWindows(Lease lease, WindowRange windows)
       implements GateCommand, AttemptRequest<Ack> {}
 
   /** Ends a stream's recovery without a commit: its state is rebuilt and no window is due. */
+  @TypeTag(7)
   record ConfirmCaughtUp(Lease lease) implements GateCommand, AttemptRequest<Ack> {}
 
   /** Ends an attempt. A permanent failure fails the run; any other is retried. */
+  @TypeTag(8)
   record FailAttempt(Lease lease, RunFailure failure) implements GateCommand, AttemptRequest<Ack> {}
 
   /** Replaces publications by their roll-ups, and completes a {@link TaskKind#ROLL_UP} task. */
+  @TypeTag(9)
   record CommitRollUps(Lease lease, List<RollUp> rollUps)
-      implements GateCommand, AttemptRequest<Ack> {}
+      implements GateCommand, AttemptRequest<Ack>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return rollUps.stream()
+          .flatMap(rollUp -> Stream.of(rollUp.blob(), rollUp.provenanceBlob()))
+          .toList();
+    }
+  }
 
   /** The merged result and provenance of the publications that exactly cover {@code windows}. */
   record RollUp(WindowRange windows, StagedBlob blob, StagedBlob provenanceBlob) {}

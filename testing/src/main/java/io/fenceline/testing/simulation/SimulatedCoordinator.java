@@ -78,7 +78,7 @@ final class SimulatedCoordinator implements GroupListener<GateMachine> {
     for (SimulatedGroup<GateEntry, GateMachine> group : cluster.gateGroups) {
       ReplicatedGroup<GateEntry, GateMachine> member = group.startMember(process);
       members.add(member);
-      shards.add(new GateShard(member, SimulatedStores.POLICY.secret()));
+      shards.add(new GateShard(member));
       if (member.getGroupId().equals(SchedulerRequest.HOST_GROUP)) {
         member.addListener(this);
       }

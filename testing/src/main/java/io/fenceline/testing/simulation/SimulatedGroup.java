@@ -155,16 +155,16 @@ final class SimulatedGroup<C, M extends StateMachine<C>> {
 
     @Override
     public CompletableFuture<Object> propose(C command) {
-      if (!isLeader()) {
-        return CompletableFuture.failedFuture(NOT_LEADER);
-      }
+      return isLeader()
+          ? replica.proposeCommand(command, this::appendEntry)
+          : CompletableFuture.failedFuture(NOT_LEADER);
+    }
+
+    private CompletableFuture<Object> appendEntry(byte[] entry) {
       if (proposals.isEmpty()) {
         process.schedule(loop.drawDuration(1, 30), this::commitProposals);
       }
-      proposals.add(
-          new Proposal(
-              new LoggedCommand<>(replica.getCurrentTime(), command).encode(),
-              new CompletableFuture<>()));
+      proposals.add(new Proposal(entry, new CompletableFuture<>()));
       return proposals.getLast().reply();
     }
 
