@@ -4,7 +4,7 @@ The cluster and Polars are pinned to the same cores and run alternately. A run i
 HTTP submission until its last window is durably published. Each timed run has a flow id of its
 own, so it reuses no published window. Only the command line and the HTTP API are used.
 
-Needs polars, pyarrow and numpy, and the peers' directory (--bench-directory).
+The data generator and the peers are in comparison/.
 """
 
 import argparse
@@ -26,6 +26,7 @@ from pathlib import Path
 from typing import Any
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
+COMPARISON_DIRECTORY = ROOT_DIRECTORY / "benchmarks/comparison"
 FLOW_NAMES = ["intraday", "daily"]
 TINY_FLOW = "flow tiny\ninput tiny\nbar 1d\nparam n = 1\noutput x = last(tiny.price) * n\n"
 TINY_RUN_COUNT = 200
@@ -106,21 +107,23 @@ class FlowBenchmark:
     input_path: Path
 
     def __post_init__(self) -> None:
-        from run_peers import create_peer
+        # Polars reads these variables on import: threads, huge pages, no page release.
+        os.environ["POLARS_MAX_THREADS"] = str(self.options.cores)
+        os.environ.setdefault("POLARS_THP", "1")
+        os.environ.setdefault("_RJEM_MALLOC_CONF", "dirty_decay_ms:-1,muzzy_decay_ms:-1")
+        from peers.polars_peer import PolarsPeer
 
         self.output_directory = self.cluster.config_path.parent
         self.run_numbers = itertools.count()
         self.last_runs: dict[int, tuple[str, str]] = {}
-        self.peer = create_peer(
-            "polars", self.input_path, self.options.cores, self.output_directory
-        )
+        self.peer = PolarsPeer(self.input_path)
         self.peer.preload()
 
     def run_polars(self, query: Any) -> None:
         self.peer.run_query(query, True, self.output_directory / "expected.parquet")
 
     def run_fenceline(self, query: Any) -> None:
-        text = (self.options.bench_directory / "flows" / f"{self.flow_name}.flow").read_text()
+        text = (COMPARISON_DIRECTORY / "flows" / f"{self.flow_name}.flow").read_text()
         head, _, tail = text.rpartition("output ")
         prefix = f"run{next(self.run_numbers)}_"
         bounds = {
@@ -151,7 +154,7 @@ class FlowBenchmark:
         frame = polars.read_parquet(download_path)
         frame.rename(lambda name: name.removeprefix(prefix)).write_parquet(actual_path)
         self.run_polars(query)
-        script_path = self.options.bench_directory / "compare_outputs.py"
+        script_path = COMPARISON_DIRECTORY / "compare_outputs.py"
         expected_path = self.output_directory / "expected.parquet"
         print(run_command(sys.executable, script_path, expected_path, actual_path), flush=True)
 
@@ -176,7 +179,7 @@ def prepare_input(options: argparse.Namespace, flow_name: str) -> Path:
     if not input_path.exists():
         input_path.parent.mkdir(parents=True, exist_ok=True)
         partial_path = input_path.with_suffix(".partial")
-        script_path = options.bench_directory / "generate_ticks.py"
+        script_path = COMPARISON_DIRECTORY / "generate_ticks.py"
         run_command(sys.executable, script_path, flow_name, partial_path, "--rows", options.rows)
         partial_path.rename(input_path)
     return input_path
@@ -233,7 +236,6 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=7)
     parser.add_argument("--warm-ups", type=int, default=8, help="untimed rounds")
     parser.add_argument("--executable", type=Path, default=ROOT_DIRECTORY / "bin/fenceline")
-    parser.add_argument("--bench-directory", type=Path, default=ROOT_DIRECTORY / "../shared/bench")
     parser.add_argument(
         "--data-directory", type=Path, default=ROOT_DIRECTORY / "target/benchmark-data"
     )
@@ -245,7 +247,7 @@ def main() -> None:
     cores = sorted(os.sched_getaffinity(0))[: options.cores]
     options.cores = len(cores)
     os.sched_setaffinity(0, cores)
-    sys.path.insert(0, str(options.bench_directory))
+    sys.path.insert(0, str(COMPARISON_DIRECTORY))
     timings: Timings = defaultdict(list)
     for case in options.cases:
         if case in FLOW_NAMES:
