@@ -1,7 +1,7 @@
 """Write this directory's binary fixtures with other libraries' writers."""
 
 from collections.abc import Callable
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from pathlib import Path
 
@@ -120,6 +120,37 @@ def write_type_fixtures() -> None:
     frame.write_ipc(DIRECTORY / "types.arrow")
 
 
+def write_unusual_type_fixtures() -> None:
+    """The last column is `ratio`, whose buffers a reader must find behind the unsupported ones."""
+    table = build_table("us", TIMES).select(["symbol", "event_time", "known_time"])
+    table = table.append_column("time", pa.array([time(9, 30, 0, 250_000), None], pa.time32("ms")))
+    table = table.append_column("fine_time", pa.array([time(0, 0, 0, 1), None], pa.time64("us")))
+    pq.write_table(table, DIRECTORY / "brotli.parquet", compression="brotli")
+    amounts = [Decimal("1.5"), None]
+    unsupported_columns = {
+        "decimal32": pa.array(amounts, pa.decimal32(5, 2)),
+        "decimal64": pa.array(amounts, pa.decimal64(12, 2)),
+        "decimal_list": pa.array([amounts, None], pa.list_(pa.decimal32(5, 2))),
+        "duration": pa.array([1, None], pa.duration("ms")),
+        "interval": pa.array([(1, 2, 3), None], pa.month_day_nano_interval()),
+        "list_view": pa.array([[1], None], pa.list_view(pa.int8())),
+        "large_list_view": pa.array([[1], None], pa.large_list_view(pa.int8())),
+        "fixed_list": pa.array([[1], None], pa.list_(pa.int8(), 1)),
+        "map": pa.array([[("a", 1)], None], pa.map_(pa.string(), pa.int8())),
+        "struct": pa.array([{"a": "b"}, None], pa.struct({"a": pa.string_view()})),
+        "run_end": pa.RunEndEncodedArray.from_arrays([2], [7]),
+        "union": pa.UnionArray.from_sparse(pa.array([0, 0], pa.int8()), [pa.array([1, 2])]),
+        "dense_union": pa.UnionArray.from_dense(
+            pa.array([0, 0], pa.int8()), pa.array([0, 1], pa.int32()), [pa.array([1, 2])]
+        ),
+    }
+    for name, column in unsupported_columns.items():
+        table = table.append_column(name, column)
+    table = table.append_column("ratio", pa.array([None, 0.5]))
+    with pa.ipc.new_file(DIRECTORY / "unusual.arrow", table.schema) as writer:
+        writer.write_table(table)
+
+
 def write_legacy_stream_fixture() -> None:
     table = build_table("us", TIMES)
     options = pa.ipc.IpcWriteOptions(use_legacy_format=True)
@@ -132,6 +163,7 @@ def main() -> None:
     write_decimal_fixtures()
     write_delta_fixture()
     write_type_fixtures()
+    write_unusual_type_fixtures()
     write_legacy_stream_fixture()
     for unit, codec in [("ms", "gzip"), ("us", "lz4"), ("ns", "snappy")]:
         pq.write_table(build_table(unit, TIMES), DIRECTORY / f"{unit}.parquet", compression=codec)

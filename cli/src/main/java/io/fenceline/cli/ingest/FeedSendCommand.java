@@ -100,7 +100,7 @@ public final class FeedSendCommand extends ClientCommand {
             options.format(), TableReader.identifyFormat(input.readNBytes(MAGIC_BYTE_COUNT)));
     input.reset();
     if (format == InputFormat.CSV || format == InputFormat.JSONL) {
-      var blocks = new TextBlockReader(STDIN_NAME, input, format, options.getCharset());
+      var blocks = new TextBlockReader(STDIN_NAME, input, format, options);
       for (SourceFile block = blocks.readBlock(); block != null; block = blocks.readBlock()) {
         consumer.accept(block);
       }

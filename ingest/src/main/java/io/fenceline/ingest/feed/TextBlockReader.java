@@ -1,6 +1,7 @@
 package io.fenceline.ingest.feed;
 
 import io.fenceline.client.ingest.InputFormat;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.table.SourceFile;
@@ -21,23 +22,26 @@ public final class TextBlockReader {
   private final String name;
   private final BufferedReader lines;
   private final Charset charset;
-  private final boolean hasHeader;
+  private final boolean isDelimited;
+  private int missingHeaderRowCount;
   private String header = "";
   private long headerLineCount;
   private long lineCount;
 
-  /** A CSV stream's first non-blank line is its header, which starts every block. */
-  public TextBlockReader(String name, InputStream input, InputFormat format, Charset charset) {
+  /** A CSV stream's first non-blank rows are its header, which starts every block. */
+  public TextBlockReader(String name, InputStream input, InputFormat format, ReadOptions options) {
     this.name = name;
-    this.charset = charset;
+    charset = options.getCharset();
     lines = new BufferedReader(new InputStreamReader(input, charset));
-    hasHeader = format == InputFormat.CSV;
+    isDelimited = format == InputFormat.CSV;
+    missingHeaderRowCount = isDelimited ? options.getHeaderRowCount() : 0;
   }
 
   /** Blocks until a row is complete. Returns null at the end of the stream. */
   public @Nullable SourceFile readBlock() throws IOException {
     var block = new StringBuilder();
-    while (hasHeader && header.isBlank() && appendRow(block)) {
+    while (missingHeaderRowCount > 0 && appendRow(block)) {
+      missingHeaderRowCount -= block.substring(header.length()).isBlank() ? 0 : 1;
       header = block.toString();
       headerLineCount = lineCount;
     }
@@ -70,7 +74,7 @@ public final class TextBlockReader {
             "%s, line %d: the bytes are not %s text".formatted(name, lineCount, charset));
       }
       block.append(line).append('\n');
-      quoteCount += hasHeader ? line.chars().filter(character -> character == '"').count() : 0;
+      quoteCount += isDelimited ? line.chars().filter(character -> character == '"').count() : 0;
       if (quoteCount % 2 == 0) {
         break;
       }

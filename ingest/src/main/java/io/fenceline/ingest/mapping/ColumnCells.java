@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
 import java.util.function.IntToLongFunction;
@@ -37,6 +38,15 @@ record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
       throw createMissingValueError();
     }
     return text;
+  }
+
+  /** Returns the cell without the padding that fixed-width sources give their keys. */
+  String getKeyPart(int row) {
+    String part = ColumnNames.trimText(getRequiredText(row));
+    if (part.isEmpty()) {
+      throw createMissingValueError();
+    }
+    return part;
   }
 
   static CellException createMissingValueError() {

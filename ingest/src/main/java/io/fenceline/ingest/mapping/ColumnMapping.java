@@ -56,7 +56,7 @@ public record ColumnMapping(
 
   /** Returns the name without its directory and format extension: BRK.B for daily/BRK.B.csv. */
   public static String getFileKey(String fileName) {
-    return DIRECTORY_AND_EXTENSION.matcher(fileName).replaceAll("");
+    return ColumnNames.trimText(DIRECTORY_AND_EXTENSION.matcher(fileName).replaceAll(""));
   }
 
   /** Returns the indexes of all columns that have a role. */

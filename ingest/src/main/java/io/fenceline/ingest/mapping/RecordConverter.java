@@ -11,6 +11,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.record.ValueColumn;
+import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
 import java.util.Arrays;
@@ -115,7 +116,7 @@ public final class RecordConverter {
     var dictionary = new StringDictionary();
     long[] codes =
         cells.convertCells(row -> {
-          String part = cells.getRequiredText(row);
+          String part = cells.getKeyPart(row);
           if (!isLastPart && part.contains(keySeparator)) {
             throw new CellException(
                 "contains '%s', which joins the key's parts. Choose another --key-separator"
@@ -128,7 +129,9 @@ public final class RecordConverter {
   }
 
   private static boolean isValidKey(String key) {
-    return !key.isEmpty() && ValueConverter.isValidString(key, MAX_KEY_LENGTH);
+    return !key.isEmpty()
+        && ColumnNames.trimText(key).equals(key)
+        && ValueConverter.isValidString(key, MAX_KEY_LENGTH);
   }
 
   private static int findNull(ValueColumn column, int rowCount) {
@@ -205,7 +208,8 @@ public final class RecordConverter {
   private ValueColumn convertValues(SourceChunk chunk, Schema.Column column) {
     Integer index = valueIndexesByName.get(column.name());
     if (index != null) {
-      return valueConverter.convertValues(ColumnCells.decode(mapping, chunk, index), column.type());
+      return valueConverter.convertValueColumn(
+          ColumnCells.decode(mapping, chunk, index), column.type());
     }
     boolean[] nulls = new boolean[chunk.rowCount()];
     Arrays.fill(nulls, true);

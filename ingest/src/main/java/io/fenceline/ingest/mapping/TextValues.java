@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.record.ColumnType;
+import io.fenceline.ingest.table.ColumnNames;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -20,14 +22,18 @@ final class TextValues {
   private static final Set<String> FALSE_WORDS = Set.of("false", "f", "no", "n", "0", "0.0");
   private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
   private static final int MAX_NUMBER_LENGTH = 400;
+  private static final String OTHER_FIXES =
+      "Correct it, declare it null with --null-value, or make a new column text with --type COLUMN=string";
 
   private final Set<String> extraNullValues;
+  private final List<String> declaredTypeNames;
   private final boolean hasDecimalComma;
   private final String thousandsSeparator;
   private final @Nullable Pattern groupedNumber;
 
   TextValues(ReadOptions options) {
     extraNullValues = Set.copyOf(options.nullValues());
+    declaredTypeNames = List.copyOf(options.types().keySet());
     hasDecimalComma = options.decimalComma();
     thousandsSeparator = requireNonNullElse(options.thousandsSeparator(), "");
     groupedNumber =
@@ -36,6 +42,10 @@ final class TextValues {
             : Pattern.compile(
                 "[+-]?\\d{1,3}(?:%s\\d{3})++(?:[%s]\\d*)?"
                     .formatted(Pattern.quote(thousandsSeparator), hasDecimalComma ? "," : "."));
+  }
+
+  boolean hasDeclaredType(String columnName) {
+    return !ColumnNames.findMatches(declaredTypeNames, columnName).isEmpty();
   }
 
   char getDecimalPoint() {
@@ -79,7 +89,11 @@ final class TextValues {
 
   double parseDouble(String text) {
     try {
-      return Double.parseDouble(normalizeNumber(text));
+      double value = Double.parseDouble(normalizeNumber(text));
+      if (Double.isInfinite(value)) {
+        throw new CellException("exceeds the float64 range. " + OTHER_FIXES);
+      }
+      return value;
     } catch (NumberFormatException e) {
       if (INFINITY.matcher(text).matches()) {
         return text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
@@ -111,6 +125,10 @@ final class TextValues {
   /** Returns the text in Java's syntax, refusing what only Java reads as a number, like "1d". */
   private String normalizeNumber(String text) {
     String number = text.strip().replace('\u2212', '-');
+    if (number.startsWith("(") && number.endsWith(")")) {
+      // The accounting format of spreadsheets.
+      number = "-" + number.substring(1, number.length() - 1);
+    }
     if (groupedNumber != null && groupedNumber.matcher(number).matches()) {
       number = number.replace(thousandsSeparator, "");
     }
@@ -126,9 +144,8 @@ final class TextValues {
   }
 
   private static String suggestFix(String text) {
-    return text.matches("[+-]?\\d[\\d.,' \\u00A0\\u202F]*")
+    return text.matches("[+(-]?\\d[\\d.,'\\u2019\\h]*+\\)?")
         ? "Name its separators with --decimal-comma or --thousands-separator"
-        : "Correct it, declare it null with --null-value, or make a new column text with --type"
-            + " COLUMN=string";
+        : OTHER_FIXES;
   }
 }

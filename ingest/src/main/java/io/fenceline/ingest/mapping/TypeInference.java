@@ -4,6 +4,7 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.table.SourceColumn;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -14,12 +15,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A text column that mostly resembles numbers is numeric, so that a typo or an unexpected number
  * format is reported and does not silently turn prices into strings. Numbers are FLOAT64, because
- * later rows may have fractions; only integers that a double would round are INT64.
+ * later rows may have fractions; only integers that a double would round are INT64. One {@link
+ * Identifiers identifier} that no number type keeps makes the column STRING.
  */
 final class TypeInference {
   private static final Pattern NUMBER_LIKE =
       Pattern.compile(
-          "[(+\\-\\u2212]?\\p{Sc}?\\h?-?[.,]?\\d[\\d.,'\\h]*+([eE][+-]?\\d+)?[%\\p{Sc})-]?"
+          "[(+\\-\\u2212]?\\p{Sc}?\\h?[-(]?[.,]?\\d[\\d.,'\\u2019\\h]*+([eE][+-]?\\d+)?[%\\p{Sc}]?[)-]?"
               + "|[+-]?(?i:inf(inity)?)");
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d{1,19}");
 
@@ -31,10 +33,18 @@ final class TypeInference {
   static @Nullable ColumnType inferType(SourceColumn column, int rowCount, TextValues spelling) {
     return switch (column) {
       case SourceColumn.Typed typed -> typed.column().type();
-      case SourceColumn.Decimals _ -> ColumnType.FLOAT64;
+      case SourceColumn.Decimals decimals -> inferDecimalType(decimals);
       case SourceColumn.Timestamps _ -> ColumnType.STRING;
       case SourceColumn.Text text -> inferTextType(text, rowCount, spelling);
     };
+  }
+
+  /** Databases export their integer ids as decimals of scale 0. */
+  private static ColumnType inferDecimalType(SourceColumn.Decimals column) {
+    return Arrays.stream(column.cells())
+            .anyMatch(cell -> cell != null && Identifiers.isInexactInteger(cell))
+        ? ColumnType.INT64
+        : ColumnType.FLOAT64;
   }
 
   private static @Nullable ColumnType inferTextType(
@@ -50,7 +60,7 @@ final class TypeInference {
       } else if (column.isLiteral()[row]) {
         literalCount++;
       } else {
-        samples.add(text);
+        samples.add(text.strip());
       }
     }
     if (literalCount > samples.size() || (samples.isEmpty() && hasLiteralNull)) {
@@ -67,16 +77,18 @@ final class TypeInference {
     if (!isMajority(samples, NUMBER_LIKE.asMatchPredicate())) {
       return ColumnType.STRING;
     }
-    if (!samples.stream().allMatch(INTEGER.asMatchPredicate())) {
-      return ColumnType.FLOAT64;
-    }
-    if (samples.stream().anyMatch(text -> text.length() > 1 && text.startsWith("0"))) {
+    if (samples.stream().anyMatch(Identifiers::isCode)) {
       return ColumnType.STRING;
     }
-    int bitCount =
-        samples.stream().mapToInt(text -> new BigInteger(text).bitLength()).max().orElse(0);
-    return bitCount > Double.PRECISION && bitCount < Long.SIZE
-        ? ColumnType.INT64
+    if (samples.stream().allMatch(INTEGER.asMatchPredicate())) {
+      int bitCount =
+          samples.stream().mapToInt(text -> new BigInteger(text).bitLength()).max().orElse(0);
+      if (bitCount > Double.PRECISION && bitCount < Long.SIZE) {
+        return ColumnType.INT64;
+      }
+    }
+    return samples.stream().anyMatch(Identifiers::isInexactInteger)
+        ? ColumnType.STRING
         : ColumnType.FLOAT64;
   }
 

@@ -10,16 +10,40 @@ import io.fenceline.ingest.table.SourceColumn;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a file's column to a dataset's type, or refuses its first unfit cell. Thread-safe. */
 final class ValueConverter {
   private static final int MAX_STRING_LENGTH = 1 << 16;
 
+  /** A currency symbol that is not between digits, with the text before and after it. */
+  private static final Pattern CURRENCY_AMOUNT =
+      Pattern.compile("(\\D{0,2}?|.{1,60}?\\d(?=\\D*$))\\h?(\\p{Sc})\\h*+(.*)");
+
   private final TextValues spelling;
+  private final Map<String, String> currenciesByColumn = new ConcurrentHashMap<>();
 
   ValueConverter(TextValues spelling) {
     this.spelling = spelling;
+  }
+
+  /** Converts a value column. Only its {@code --type} lets an identifier become a number. */
+  ValueColumn convertValueColumn(ColumnCells cells, ColumnType type) {
+    ValueColumn column = convertValues(cells, type);
+    boolean isUnchanged =
+        cells.column() instanceof SourceColumn.Typed(ValueColumn source) && source.type() == type;
+    if (isNumeric(type) && !isUnchanged && !spelling.hasDeclaredType(cells.name())) {
+      Identifiers.refuseIdentifiers(cells, column);
+    }
+    return column;
+  }
+
+  private static boolean isNumeric(ColumnType type) {
+    return type == ColumnType.FLOAT64 || type == ColumnType.INT64;
   }
 
   ValueColumn convertValues(ColumnCells cells, ColumnType type) {
@@ -32,8 +56,7 @@ final class ValueConverter {
               parseCells(spellDecimalsAsFloats(cells), type);
           default -> parseCells(cells, type);
         };
-    boolean isNumeric = type == ColumnType.FLOAT64 || type == ColumnType.INT64;
-    return isNumeric && !(cells.column() instanceof SourceColumn.Text)
+    return isNumeric(type) && !(cells.column() instanceof SourceColumn.Text)
         ? markNulls(column, spelling.listNullNumbers(type))
         : column;
   }
@@ -48,7 +71,7 @@ final class ValueConverter {
     }
     for (int row = 0; row < decimals.cells().length; row++) {
       BigDecimal decimal = decimals.cells()[row];
-      if (decimal != null && !isExactAsDouble(decimal)) {
+      if (decimal != null && !Identifiers.isExactAsDouble(decimal)) {
         throw cells.createError(
             ErrorCode.INVALID_INPUT,
             row,
@@ -57,11 +80,6 @@ final class ValueConverter {
     }
     return new ColumnCells(
         cells.name(), new SourceColumn.Typed(roundDecimals(decimals.cells())), cells.chunk());
-  }
-
-  private static boolean isExactAsDouble(BigDecimal decimal) {
-    double value = decimal.doubleValue();
-    return Double.isFinite(value) && BigDecimal.valueOf(value).compareTo(decimal) == 0;
   }
 
   private ValueColumn convertTyped(ColumnCells cells, ValueColumn source, ColumnType type) {
@@ -169,13 +187,40 @@ final class ValueConverter {
             return 0;
           }
           return switch (type) {
-            case FLOAT64 -> Double.doubleToRawLongBits(spelling.parseDouble(text));
-            case INT64 -> spelling.parseLong(text);
+            case FLOAT64 ->
+                Double.doubleToRawLongBits(
+                    spelling.parseDouble(removeCurrency(cells.name(), text)));
+            case INT64 -> spelling.parseLong(removeCurrency(cells.name(), text));
             case BOOLEAN -> TextValues.parseBoolean(text) ? 1 : 0;
             case STRING -> dictionary.intern(requireValidString(text, MAX_STRING_LENGTH));
           };
         });
     return new ValueColumn(type, values, nulls, dictionary.toArray());
+  }
+
+  /** A column loses its currency symbol, so amounts in two currencies would be confused. */
+  private String removeCurrency(String columnName, String text) {
+    Matcher amount = hasCurrencySymbol(text) ? CURRENCY_AMOUNT.matcher(text) : null;
+    if (amount == null || !amount.matches()) {
+      return text;
+    }
+    String symbol = amount.group(2);
+    String expectedSymbol = currenciesByColumn.computeIfAbsent(columnName, _ -> symbol);
+    if (!symbol.equals(expectedSymbol)) {
+      throw new CellException(
+          "has another currency symbol than the column's '%s'. Put the currency in its own column"
+              .formatted(expectedSymbol));
+    }
+    return amount.group(1) + amount.group(3);
+  }
+
+  private static boolean hasCurrencySymbol(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.getType(text.charAt(index)) == Character.CURRENCY_SYMBOL) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long parsePlainNumber(SourceColumn.Text column, int row, ColumnType type) {

@@ -20,6 +20,7 @@ import org.apache.arrow.vector.FloatingPointVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VariableWidthFieldVector;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 
@@ -86,6 +87,8 @@ record ArrowColumn(
       case ArrowType.Date _ ->
           new SourceColumn.Timestamps(
               encoder.collectValues(this::getEpochDay), encoder.nulls(), ChronoUnit.DAYS, true);
+      case ArrowType.Time time ->
+          encoder.encodeTimesOfDay(this::getTimeCount, getUnit(time.getUnit()));
       case ArrowType.Null _ -> SourceColumn.Text.ofNulls(encoder.rowCount());
       case ArrowType _ when values instanceof VariableWidthFieldVector strings ->
           decodeStrings(strings);
@@ -113,7 +116,17 @@ record ArrowColumn(
   private SourceColumn decodeTimestamps(ArrowType.Timestamp type) {
     boolean isLocal = type.getTimezone() == null || type.getTimezone().isEmpty();
     return new SourceColumn.Timestamps(
-        collectValues(((TimeStampVector) values)::get), encoder.nulls(), getUnit(type), isLocal);
+        collectValues(((TimeStampVector) values)::get),
+        encoder.nulls(),
+        getUnit(type.getUnit()),
+        isLocal);
+  }
+
+  private long getTimeCount(int row) {
+    long index = indexes.applyAsInt(row);
+    return ((BaseFixedWidthVector) values).getTypeWidth() == Long.BYTES
+        ? values.getDataBuffer().getLong(Long.BYTES * index)
+        : values.getDataBuffer().getInt(Integer.BYTES * index);
   }
 
   private long getEpochDay(int row) {
@@ -135,8 +148,8 @@ record ArrowColumn(
         });
   }
 
-  private static ChronoUnit getUnit(ArrowType.Timestamp type) {
-    return switch (type.getUnit()) {
+  private static ChronoUnit getUnit(TimeUnit unit) {
+    return switch (unit) {
       case SECOND -> ChronoUnit.SECONDS;
       case MILLISECOND -> ChronoUnit.MILLIS;
       case MICROSECOND -> ChronoUnit.MICROS;

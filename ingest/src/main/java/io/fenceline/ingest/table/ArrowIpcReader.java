@@ -66,7 +66,7 @@ final class ArrowIpcReader implements FormatReader {
       if (!reader.loadNextBatch()) {
         return null;
       }
-      ValueVectorUtility.validate(batch);
+      columnIndexes.forEach(this::validateColumn);
     }
     int rowCount = Math.min(maxRowCount, batch.getRowCount() - batchOffset);
     long firstRowIndex = nextRowIndex;
@@ -80,6 +80,22 @@ final class ArrowIpcReader implements FormatReader {
     batchOffset += rowCount;
     nextRowIndex += rowCount;
     return new SourceChunk(rowCount, index -> requireNonNull(columns.get(index)), locator);
+  }
+
+  /** Only the selected columns are checked, because the others may have unsupported types. */
+  private void validateColumn(int index) {
+    FieldVector vector = batch.getVector(index);
+    if (ArrowSchemas.isNarrowDecimal(vector.getField().getType())) {
+      throw FormatReader.createTypeError(file, vector.getName(), "decimal of 32 or 64 bits");
+    }
+    if (vector.getValueCount() != batch.getRowCount()) {
+      throw file.createError(
+          "column '%s' has %d values in a batch of %d rows"
+              .formatted(vector.getName(), vector.getValueCount(), batch.getRowCount()));
+    }
+    if (!vector.getField().getType().isComplex()) {
+      ValueVectorUtility.validate(vector);
+    }
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.util.List;
 import org.apache.arrow.compression.CommonsCompressionFactory;
+import org.apache.arrow.flatbuf.Footer;
+import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.compression.CompressionCodec;
@@ -20,11 +22,13 @@ import org.apache.arrow.vector.ipc.ArrowFileReader;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.ipc.ReadChannel;
+import org.apache.arrow.vector.ipc.SeekableReadChannel;
 import org.apache.arrow.vector.ipc.message.ArrowDictionaryBatch;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.ipc.message.MessageChannelReader;
-import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.ipc.message.MessageResult;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens Arrow readers that check the lengths which the library would allocate on the heap
@@ -50,7 +54,7 @@ final class BoundedArrowReaders {
   private BoundedArrowReaders() {}
 
   static ArrowReader openFile(SeekableByteChannel channel) {
-    return new ArrowFileReader(channel, ALLOCATOR, CODECS) {
+    return new ArrowFileReader(new FooterPreparingChannel(channel), ALLOCATOR, CODECS) {
       private int loadedDictionaryCount;
 
       // The library loads one batch for each dictionary, and omits the deltas that follow.
@@ -76,9 +80,7 @@ final class BoundedArrowReaders {
   }
 
   static ArrowReader openStream(InputStream input) {
-    var messages =
-        new MessageChannelReader(new PrefixCheckingChannel(Channels.newChannel(input)), ALLOCATOR);
-    return new ArrowStreamReader(messages, ALLOCATOR, CODECS) {
+    return new ArrowStreamReader(new SchemaPreparingReader(input), ALLOCATOR, CODECS) {
       @Override
       public boolean loadNextBatch() throws IOException {
         boolean hasBatch = super.loadNextBatch();
@@ -101,8 +103,9 @@ final class BoundedArrowReaders {
   }
 
   static Schema readSchema(InputStream input) throws IOException {
-    return MessageSerializer.deserializeSchema(
-        new PrefixCheckingChannel(Channels.newChannel(input)));
+    try (ArrowReader reader = openStream(input)) {
+      return reader.getVectorSchemaRoot().getSchema();
+    }
   }
 
   private static ArrowDictionaryBatch requireValidDictionary(ArrowDictionaryBatch batch) {
@@ -117,6 +120,44 @@ final class BoundedArrowReaders {
       throw new IllegalArgumentException("a batch has the invalid buffer counts " + counts);
     }
     return batch;
+  }
+
+  private static final class SchemaPreparingReader extends MessageChannelReader {
+    SchemaPreparingReader(InputStream input) {
+      super(new PrefixCheckingChannel(Channels.newChannel(input)), ALLOCATOR);
+    }
+
+    @Override
+    public @Nullable MessageResult readNext() throws IOException {
+      MessageResult result = super.readNext();
+      if (result != null && result.getMessage().headerType() == MessageHeader.Schema) {
+        var schema = new org.apache.arrow.flatbuf.Schema();
+        result.getMessage().header(schema);
+        ArrowSchemas.prepareSchema(schema);
+      }
+      return result;
+    }
+  }
+
+  private static final class FooterPreparingChannel extends SeekableReadChannel {
+    /** The footer's length and the magic. */
+    private static final int TRAILER_BYTE_COUNT = 10;
+
+    private final SeekableByteChannel channel;
+
+    FooterPreparingChannel(SeekableByteChannel channel) {
+      super(channel);
+      this.channel = channel;
+    }
+
+    @Override
+    public int readFully(ByteBuffer buffer) throws IOException {
+      int byteCount = super.readFully(buffer);
+      if (channel.position() == channel.size() - TRAILER_BYTE_COUNT) {
+        ArrowSchemas.prepareSchema(Footer.getRootAsFooter(buffer.duplicate().flip()).schema());
+      }
+      return byteCount;
+    }
   }
 
   /** Checks the 4-byte length that precedes each message's metadata. */

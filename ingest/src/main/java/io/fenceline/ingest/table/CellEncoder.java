@@ -3,8 +3,13 @@ package io.fenceline.ingest.table;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.record.ValueColumn;
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -58,6 +63,19 @@ record CellEncoder(
       }
     }
     return new SourceColumn.Decimals(cells);
+  }
+
+  /** Builds ISO text, such as 09:30:00.25, from counts of {@code unit} since midnight. */
+  SourceColumn encodeTimesOfDay(IntToLongFunction getCount, ChronoUnit unit) {
+    var dictionary = new StringDictionary();
+    long[] codes =
+        collectValues(row -> {
+          long nanos = Duration.of(getCount.applyAsLong(row), unit).toNanos();
+          return dictionary.intern(
+              LocalTime.ofNanoOfDay(nanos).format(DateTimeFormatter.ISO_LOCAL_TIME));
+        });
+    return new SourceColumn.Typed(
+        new ValueColumn(ColumnType.STRING, codes, nulls, dictionary.toArray()));
   }
 
   SourceColumn encodeIntegers(long[] values, boolean isUnsigned) {

@@ -10,7 +10,28 @@ public final class ColumnNames {
   private ColumnNames() {}
 
   public static String normalizeName(String name) {
-    return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
+    return trimText(name).toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
+  }
+
+  /** Removes the spaces at both ends, including no-break spaces and byte order marks. */
+  public static String trimText(String text) {
+    int start = 0;
+    int end = text.length();
+    while (start < end && isPadding(text.charAt(start))) {
+      start++;
+    }
+    while (start < end && isPadding(text.charAt(end - 1))) {
+      end--;
+    }
+    return text.substring(start, end);
+  }
+
+  private static boolean isPadding(char character) {
+    return character <= ' '
+        || (character > '~'
+            && (Character.isSpaceChar(character)
+                || character == '\u200B'
+                || character == '\uFEFF'));
   }
 
   /** Returns the indexes of the exact matches, or without any, of the normalized matches. */

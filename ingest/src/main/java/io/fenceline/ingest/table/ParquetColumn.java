@@ -45,6 +45,7 @@ final class ParquetColumn {
           LogicalType.IntType _,
           LogicalType.DecimalType _,
           LogicalType.DateType _,
+          LogicalType.TimeType _,
           LogicalType.TimestampType _ ->
           true;
       default -> false;
@@ -93,6 +94,8 @@ final class ParquetColumn {
               encoder.nulls(),
               ChronoUnit.valueOf(type.unit().name()),
               !type.isAdjustedToUTC());
+      case LogicalType.TimeType type ->
+          encoder.encodeTimesOfDay(row -> values[row], ChronoUnit.valueOf(type.unit().name()));
       case LogicalType.NullType _ -> SourceColumn.Text.ofNulls(values.length);
       case null, default -> encoder.encodeIntegers(values, isUnsigned());
     };

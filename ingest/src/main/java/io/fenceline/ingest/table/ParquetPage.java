@@ -3,12 +3,14 @@ package io.fenceline.ingest.table;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.schema.ColumnSchema;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32;
+import org.brotli.dec.BrotliInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A page of a flat column, which is read when its values are needed. Thread-safe. */
@@ -122,8 +124,24 @@ final class ParquetPage {
 
   /** The result is valid until this thread decompresses again. */
   private ByteBuffer decompressBytes(ByteBuffer input, int byteCount) throws IOException {
-    return HardwoodInternals.decompressBytes(source.codec(), input, byteCount)
-        .order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer output =
+        source.codec() == CompressionCodec.BROTLI
+            ? decompressBrotli(input, byteCount)
+            : HardwoodInternals.decompressBytes(source.codec(), input, byteCount);
+    return output.order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Hardwood's own Brotli support needs a native library for each platform. */
+  private static ByteBuffer decompressBrotli(ByteBuffer input, int byteCount) throws IOException {
+    byte[] compressed = new byte[input.remaining()];
+    input.get(compressed);
+    try (var stream = new BrotliInputStream(new ByteArrayInputStream(compressed))) {
+      byte[] bytes = stream.readNBytes(byteCount);
+      if (bytes.length < byteCount || stream.read() >= 0) {
+        throw new IOException("a page does not hold its declared %d bytes".formatted(byteCount));
+      }
+      return ByteBuffer.wrap(bytes);
+    }
   }
 
   private ParquetValues decodeRows(

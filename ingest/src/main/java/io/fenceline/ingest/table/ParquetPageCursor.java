@@ -78,9 +78,9 @@ final class ParquetPageCursor {
   private void openRowGroup(RowGroup group) {
     ColumnChunk chunk = group.columns().get(column.columnIndex());
     CompressionCodec codec = chunk.metaData().codec();
-    if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
+    if (codec == CompressionCodec.LZO) {
       throw file.createError(
-          "the compression %s is not supported. Write the file with snappy, zstd, lz4 or gzip"
+          "the compression %s is not supported. Write the file with snappy, zstd, lz4, brotli or gzip"
               .formatted(codec));
     }
     source = new ParquetPage.Source(file, column, codec);

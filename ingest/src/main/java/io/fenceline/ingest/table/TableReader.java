@@ -58,7 +58,7 @@ public final class TableReader implements AutoCloseable {
       FormatReader reader =
           switch (format) {
             case CSV -> new DelimitedReader(file, options);
-            case JSONL -> new JsonLinesReader(file, options.getCharset(), knownNames);
+            case JSONL -> new JsonLinesReader(file, options, knownNames);
             case PARQUET -> new ParquetReader(file);
             case ARROW -> ArrowIpcReader.open(file);
             case NATIVE -> new NativeBatchReader(file);

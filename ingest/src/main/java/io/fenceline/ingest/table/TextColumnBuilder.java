@@ -41,6 +41,10 @@ final class TextColumnBuilder {
     System.arraycopy(text, start, characters, starts[row], end - start);
   }
 
+  boolean hasCell(int row) {
+    return row < ends.length && (ends[row] > starts[row] || literalFlags[row]);
+  }
+
   SourceColumn.Text build(int rowCount) {
     reserveRows(rowCount);
     return new SourceColumn.Text(characters, starts, ends, literalFlags);

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.feed;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -65,7 +64,10 @@ class FeedDecoderTest {
     String text = "\nsymbol,event_time,note\n" + "A,1,\"two\nlines\"\n".repeat(100_000) + "A,x,y\n";
     var blocks =
         new TextBlockReader(
-            "stdin", new ByteArrayInputStream(text.getBytes(UTF_8)), InputFormat.CSV, UTF_8);
+            "stdin",
+            new ByteArrayInputStream(text.getBytes(UTF_8)),
+            InputFormat.CSV,
+            EPOCH_SECONDS);
     var decoder = new FeedDecoder(Schema.of(), EPOCH_SECONDS);
     List<RecordBatch> batches = new ArrayList<>();
 
@@ -85,7 +87,11 @@ class FeedDecoderTest {
   void refusesStreamBytesThatItsEncodingLacks() {
     byte[] bytes = "symbol,event_time\nNestlé,1\n".getBytes(UTF_8);
     var blocks =
-        new TextBlockReader("stdin", new ByteArrayInputStream(bytes), InputFormat.CSV, US_ASCII);
+        new TextBlockReader(
+            "stdin",
+            new ByteArrayInputStream(bytes),
+            InputFormat.CSV,
+            ReadOptions.fromJson("{\"encoding\": \"US-ASCII\"}"));
 
     assertThatThrownBy(blocks::readBlock)
         .hasMessage("stdin, line 2: the bytes are not US-ASCII text");

@@ -133,7 +133,7 @@ class TextImportTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"1.5|abc", "1.5|1d", "|\"1,234\"", "|$12.50", "|3%", "true|2"})
+      value = {"1.5|abc", "1.5|1d", "|\"1,234\"", "|3%", "true|2"})
   void refusesAValueInsteadOfMakingItsColumnText(String firstCell, String badCell) {
     String text = formatColumn(requireNonNullElse(firstCell, ""), badCell);
 

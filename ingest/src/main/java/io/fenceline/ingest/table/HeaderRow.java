@@ -1,0 +1,66 @@
+package io.fenceline.ingest.table;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * One of the first rows of delimited text: a title, a header or data.
+ *
+ * @param cells all fields, trimmed
+ * @param width the number of fields up to the last non-empty one
+ * @param isQuoted whether all of those are quoted
+ */
+record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuoted) {
+  private static final Pattern VALUE_START = Pattern.compile("[+-]?\\p{Sc}?\\.?\\d");
+
+  /** Parses the last row of {@code block}. */
+  static HeaderRow parse(SourceFile file, DelimitedSplitter.Block block, char delimiter) {
+    var collector = new Collector();
+    DelimitedParser.parseBlock(file, block, delimiter, collector);
+    return collector.rows.getLast();
+  }
+
+  String getCell(int index) {
+    return index < cells.size() ? cells.get(index) : "";
+  }
+
+  List<String> getNames() {
+    return cells.subList(0, width);
+  }
+
+  /** Tells whether a cell starts like a number or a date. */
+  boolean hasValue(int index) {
+    return VALUE_START.matcher(getCell(index)).lookingAt();
+  }
+
+  List<Boolean> findValues() {
+    return IntStream.range(0, cells.size()).mapToObj(this::hasValue).toList();
+  }
+
+  private static final class Collector implements DelimitedParser.RowHandler {
+    private final List<HeaderRow> rows = new ArrayList<>();
+    private final List<String> cells = new ArrayList<>();
+    private int quotedPrefixCount;
+
+    @Override
+    public void addField(int index, char[] buffer, int start, int end, boolean isQuoted) {
+      if (index == 0) {
+        cells.clear();
+        quotedPrefixCount = 0;
+      }
+      // One more than the limit is enough for the error.
+      if (index <= TableReader.MAX_COLUMN_COUNT) {
+        cells.add(new String(buffer, start, end - start).strip());
+      }
+      quotedPrefixCount += isQuoted && quotedPrefixCount == index ? 1 : 0;
+    }
+
+    @Override
+    public void endRow(long lineNumber, int fieldCount, int nonEmptyWidth) {
+      int width = Math.min(nonEmptyWidth, cells.size());
+      rows.add(new HeaderRow(lineNumber, List.copyOf(cells), width, quotedPrefixCount >= width));
+    }
+  }
+}
