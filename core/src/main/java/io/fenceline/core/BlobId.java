@@ -2,10 +2,11 @@ package io.fenceline.core;
 
 /**
  * Names a blob by the attempt that staged it, so that a zombie's orphan and its successor's equal
- * bytes are different blobs. An attempt must never stage two contents under one id.
+ * bytes are different blobs. An id never names two contents.
  *
  * @param groupId the group that granted the lease and decides whether the blob is kept
- * @param resource the leased resource: a task, stream, import, producer or compaction
+ * @param resource the leased resource: a task, stream, import, producer or compaction. Where
+ *     several processes share the lease, the content's hash follows
  * @param part the blob's number within the attempt
  */
 public record BlobId(GroupId groupId, String resource, long fenceToken, long part) {

@@ -1,13 +1,15 @@
 package io.fenceline.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.BlobRef;
-import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogRequest;
@@ -17,7 +19,6 @@ import io.fenceline.rpc.lease.LeaseKeeper;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -33,12 +34,13 @@ public final class StagingSession implements AutoCloseable {
   private final IngestContext context;
   private final Lease lease;
   private final LeaseKeeper.Registration registration;
-  private final AtomicLong nextPart = new AtomicLong();
+  private final BlobWriter writer;
   private final Map<Long, StagedSegment> segmentsByPart = new ConcurrentSkipListMap<>();
 
   public StagingSession(IngestContext context, Lease lease) {
     this.context = context;
     this.lease = lease;
+    writer = BlobWriter.forLease(context.blobs(), lease);
     // A lost lease needs no action here: the next stage or commit is rejected.
     registration = context.leaseKeeper().keepLease(lease, () -> {});
   }
@@ -64,9 +66,8 @@ public final class StagingSession implements AutoCloseable {
   }
 
   public void stageSegment(EncodedSegment segment) {
-    long part = nextPart.getAndIncrement();
-    StagedBlob blob = context.blobs().stage(lease.getBlobId(part), segment.bytes());
-    segmentsByPart.put(part, new StagedSegment(blob, segment.statistics()));
+    StagedBlob blob = writer.stageBlob(segment.bytes());
+    segmentsByPart.put(blob.blobId().part(), new StagedSegment(blob, segment.statistics()));
   }
 
   /** Tells whether a staged segment's range of event times meets that of {@code other}. */
@@ -76,17 +77,14 @@ public final class StagingSession implements AutoCloseable {
         .anyMatch(own -> own.overlapsEventTimes(other.minEventTime() - 1, other.maxEventTime()));
   }
 
-  /** Sends the commit of all staged segments, with new receipts if a store has restarted. */
+  /** Sends the commit of all staged segments. */
   public <R> R commitSegments(Function<List<StagedSegment>, CatalogRequest<R>> createCommit) {
-    try {
-      return context.catalog().call(createCommit.apply(List.copyOf(segmentsByPart.values())));
-    } catch (FencelineException e) {
-      if (e.getErrorCode() != ErrorCode.STALE_STORE_EPOCH) {
-        throw e;
-      }
-    }
-    segmentsByPart.replaceAll((_, segment) -> renewReceipts(segment));
-    return context.catalog().call(createCommit.apply(List.copyOf(segmentsByPart.values())));
+    return writer.commitBlobs(
+        segmentsByPart.values().stream().map(StagedSegment::blob).toList(),
+        blobs ->
+            context
+                .catalog()
+                .call(createCommit.apply(blobs.stream().map(this::toSegment).toList())));
   }
 
   @Override
@@ -100,9 +98,8 @@ public final class StagingSession implements AutoCloseable {
     }
   }
 
-  private StagedSegment renewReceipts(StagedSegment segment) {
-    byte[] bytes = context.blobs().read(segment.blob().toBlobRef());
+  private StagedSegment toSegment(StagedBlob blob) {
     return new StagedSegment(
-        context.blobs().stage(segment.blob().blobId(), bytes), segment.statistics());
+        blob, requireNonNull(segmentsByPart.get(blob.blobId().part())).statistics());
   }
 }

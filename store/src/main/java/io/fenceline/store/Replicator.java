@@ -7,6 +7,7 @@ import io.fenceline.rpc.blob.BlobBatches;
 import io.fenceline.rpc.blob.BlobPlacement;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
+import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
@@ -38,9 +39,9 @@ import org.slf4j.LoggerFactory;
  * after its commit, and all blobs whenever a store joins, restarts, leaves or loses a copy.
  *
  * <p>Invariant: a store drops a surplus copy only after {@code copyCount} stores in distinct
- * failure domains have confirmed theirs. Either all of them rank above it, or one in its own domain
- * does. All stores agree on the ranking, so the best-ranked holders in the best {@code copyCount}
- * domains never drop theirs, however much their views of the membership differ.
+ * failure domains have confirmed equal ones. Either all of them rank above it, or one in its own
+ * domain does. All stores agree on the ranking, so the best-ranked holders in the best {@code
+ * copyCount} domains never drop theirs, however much their views of the membership differ.
  */
 final class Replicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
@@ -242,16 +243,25 @@ final class Replicator {
     return context.getTransport().send(target.address(), new CopyBlob(blobId, Payload.of(content)));
   }
 
-  /** Reports the blobs that {@code target} holds, and returns the others. */
+  /**
+   * Reports the blobs of which {@code target} holds an equal copy, and returns those that it lacks.
+   */
   private List<BlobId> findMissingBlobs(
       NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
-    List<Boolean> presence = context.getTransport().call(target.address(), new FindBlobs(blobIds));
+    List<Long> fingerprints = context.getTransport().call(target.address(), new FindBlobs(blobIds));
     List<BlobId> missingBlobIds = new ArrayList<>();
     for (int index = 0; index < blobIds.size(); index++) {
-      if (presence.get(index)) {
-        copyListener.accept(blobIds.get(index));
-      } else {
-        missingBlobIds.add(blobIds.get(index));
+      BlobId blobId = blobIds.get(index);
+      long fingerprint = fingerprints.get(index);
+      long ownFingerprint = disk.getReader().getFingerprint(blobId);
+      if (fingerprint == FindBlobs.NO_COPY) {
+        missingBlobIds.add(blobId);
+      } else if (fingerprint == ownFingerprint) {
+        copyListener.accept(blobId);
+      } else if (ownFingerprint != FindBlobs.NO_COPY) {
+        // The committed hash decides which of the two copies is wrong.
+        scrubber.verifyCommittedContent(blobId);
+        context.getTransport().call(target.address(), new ScrubBlob(blobId));
       }
     }
     return missingBlobIds;

@@ -1,12 +1,16 @@
 package io.fenceline.store;
 
 import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.rpc.blob.FencingProtocol.FindCommittedBlobs;
+import io.fenceline.rpc.cluster.GroupClient;
 import io.fenceline.rpc.cluster.NodeMetrics;
 import io.fenceline.store.disk.BlobDisk;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,13 +28,15 @@ final class Scrubber {
   private static final long CYCLE_INTERVAL_NANOS = Times.HOUR;
 
   private final BlobDisk disk;
+  private final GroupClient groupClient;
   private final TimeSource timeSource;
   private final LongAdder corruptBlobCount;
   private final Deque<BlobId> remainingBlobIds = new ArrayDeque<>();
   private long nextCycleNanos;
 
-  Scrubber(BlobDisk disk, TimeSource timeSource, NodeMetrics metrics) {
+  Scrubber(BlobDisk disk, GroupClient groupClient, TimeSource timeSource, NodeMetrics metrics) {
     this.disk = disk;
+    this.groupClient = groupClient;
     this.timeSource = timeSource;
     corruptBlobCount = metrics.getCounter(CORRUPT_BLOB_METRIC);
     nextCycleNanos = timeSource.getMonotonicNanos();
@@ -55,6 +61,21 @@ final class Scrubber {
     if (disk.getReader().detectDamage(blobId)) {
       LOGGER.error("The copy of blob {} is corrupt or unreadable", blobId);
       corruptBlobCount.increment();
+    }
+  }
+
+  /**
+   * Verifies one blob, and also compares it with the hash that its group has committed. A checksum
+   * cannot reveal an intact copy of other content. Thread-safe.
+   */
+  void verifyCommittedContent(BlobId blobId) {
+    scrubBlob(blobId);
+    for (BlobRef blob :
+        groupClient.call(new FindCommittedBlobs(blobId.groupId(), List.of(blobId)))) {
+      if (disk.getReader().discardOtherContent(blob)) {
+        LOGGER.error("The copy of blob {} does not have the committed hash", blobId);
+        corruptBlobCount.increment();
+      }
     }
   }
 }

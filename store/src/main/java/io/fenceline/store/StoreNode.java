@@ -60,7 +60,8 @@ public final class StoreNode implements AutoCloseable {
             diskExecutor,
             context.getTimeSource());
     inventory = new Inventory(disk, context.getTimeSource());
-    scrubber = new Scrubber(disk, context.getTimeSource(), context.getMetrics());
+    scrubber =
+        new Scrubber(disk, context.getGroupClient(), context.getTimeSource(), context.getMetrics());
     replicator = new Replicator(context, disk, inventory, scrubber);
     for (GroupId groupId : context.getConfig().listGroupIds()) {
       tokenCheckers.put(
@@ -108,7 +109,7 @@ public final class StoreNode implements AutoCloseable {
         ScrubBlob.class,
         diskExecutor,
         request -> {
-          scrubber.scrubBlob(request.blobId());
+          scrubber.verifyCommittedContent(request.blobId());
           return Ack.INSTANCE;
         });
   }
@@ -117,13 +118,13 @@ public final class StoreNode implements AutoCloseable {
    * Fails while the disk is stalled, because a peer's repair would wait for the copies that it
    * sends.
    */
-  private List<Boolean> findBlobs(List<BlobId> blobIds) {
+  private List<Long> findBlobs(List<BlobId> blobIds) {
     long stallMillis = getStallMillis();
     if (stallMillis >= MAX_REPAIR_STALL_MILLIS) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE, "The disk has been stalled for %d ms".formatted(stallMillis));
     }
-    return blobIds.stream().map(disk.getReader()::hasReadableCopy).toList();
+    return blobIds.stream().map(disk.getReader()::getFingerprint).toList();
   }
 
   private long getStallMillis() {

@@ -1,9 +1,11 @@
 package io.fenceline.store;
 
 import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
+import io.fenceline.rpc.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
@@ -34,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Real stores on loopback sockets, with a scripted coordinator. */
 final class StoreFixture implements AutoCloseable {
@@ -42,6 +45,7 @@ final class StoreFixture implements AutoCloseable {
   private record Store(NodeContext context, StoreNode node) {}
 
   final Map<BlobId, Verdict> verdicts = new ConcurrentHashMap<>();
+  final List<BlobRef> committedBlobs = new CopyOnWriteArrayList<>();
   final Set<String> drainingNames = ConcurrentHashMap.newKeySet();
   final NodeContext coordinator;
   private final Path directory;
@@ -84,6 +88,12 @@ final class StoreFixture implements AutoCloseable {
                 .map(blobId -> blobId.fenceToken() == CURRENT_TOKEN)
                 .toList());
     router.register(
+        FindCommittedBlobs.class,
+        request ->
+            committedBlobs.stream()
+                .filter(blob -> request.blobIds().contains(blob.blobId()))
+                .toList());
+    router.register(
         GetVerdicts.class,
         request ->
             request.blobIds().stream()
@@ -118,7 +128,8 @@ final class StoreFixture implements AutoCloseable {
 
   List<String> listHolders(BlobId blobId) {
     return stores.keySet().stream()
-        .filter(name -> callStore(name, new FindBlobs(List.of(blobId))).getFirst())
+        .filter(
+            name -> callStore(name, new FindBlobs(List.of(blobId))).getFirst() != FindBlobs.NO_COPY)
         .toList();
   }
 

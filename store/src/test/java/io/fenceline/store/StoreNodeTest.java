@@ -10,7 +10,9 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
 import io.fenceline.rpc.blob.BlobClient;
+import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.blob.StagedBlob;
@@ -20,6 +22,7 @@ import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
 import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.ClusterSecret;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.store.disk.PackDamage;
@@ -31,15 +34,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreNodeTest {
   private static final byte[] CONTENT = "published window".getBytes(StandardCharsets.UTF_8);
   private static final BlobId BLOB_ID = createId(StoreFixture.CURRENT_TOKEN, 0);
+  private static final Lease LEASE =
+      new Lease(GroupId.CATALOG, "import", new NodeId("gateway"), StoreFixture.CURRENT_TOKEN);
 
   private StoreFixture fixture;
   private BlobClient client;
@@ -149,7 +157,9 @@ class StoreNodeTest {
     fixture.stopStore("c");
     fixture.startStore("c", "c");
 
-    waitUntil(() -> assertThat(fixture.callStore("c", new FindBlobs(blobIds))).containsOnly(true));
+    waitUntil(() ->
+        assertThat(fixture.callStore("c", new FindBlobs(blobIds)))
+            .doesNotContain(FindBlobs.NO_COPY));
   }
 
   @Test
@@ -201,6 +211,68 @@ class StoreNodeTest {
             .extracting(
                 name -> fixture.callStore(name, new ReadBlob(BLOB_ID, CONTENT.length)).getBytes())
             .containsOnly(CONTENT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "a,b"})
+  void replacesIntactCopiesOfOtherContentWithoutARead(String wrongStoreNames) {
+    List<String> names = List.of("a", "b", "c");
+    for (String name : names) {
+      byte[] content = wrongStoreNames.contains(name) ? new byte[CONTENT.length] : CONTENT;
+      fixture.callStore(name, new CopyBlob(BLOB_ID, Payload.of(content)));
+    }
+
+    fixture.committedBlobs.add(
+        new BlobRef(BLOB_ID, ContentHash.of(CONTENT), CONTENT.length, List.of()));
+    fixture.verdicts.put(BLOB_ID, Verdict.COMMITTED);
+
+    waitUntil(() ->
+        assertThat(names)
+            .extracting(
+                name -> fixture.callStore(name, new ReadBlob(BLOB_ID, CONTENT.length)).getBytes())
+            .containsOnly(CONTENT));
+  }
+
+  @Test
+  void commitsTheSameBlobsWithNewReceiptsAfterAStoreRestarts() throws IOException {
+    fixture.stopStore("b");
+    BlobWriter writer = BlobWriter.forLease(client, LEASE);
+    List<StagedBlob> blobs = List.of(writer.stageBlob(CONTENT), writer.stageBlob(new byte[3]));
+    long voidEpoch = getEpochOfStoreC(blobs.getFirst());
+    fixture.stopStore("c");
+    fixture.startStore("c", "c");
+
+    List<StagedBlob> committed =
+        writer.commitBlobs(
+            blobs,
+            current -> {
+              if (current.stream().anyMatch(blob -> getEpochOfStoreC(blob) == voidEpoch)) {
+                throw new FencelineException(ErrorCode.STALE_STORE_EPOCH, "The store restarted");
+              }
+              return current;
+            });
+
+    assertThat(committed)
+        .extracting(StagedBlob::blobId)
+        .containsExactly(LEASE.getBlobId(0), LEASE.getBlobId(1));
+    assertThat(committed)
+        .extracting(blob -> client.read(blob.toBlobRef()))
+        .containsExactly(CONTENT, new byte[3]);
+  }
+
+  @Test
+  void givesEachContentOfASharedPartItsOwnId() {
+    List<StagedBlob> blobs =
+        Stream.of(CONTENT, new byte[3], CONTENT)
+            .map(content -> BlobWriter.forSharedPart(client, LEASE, 7).stageBlob(content))
+            .toList();
+
+    assertThat(blobs.getFirst().blobId())
+        .isNotEqualTo(blobs.get(1).blobId())
+        .isEqualTo(blobs.getLast().blobId());
+    assertThat(blobs)
+        .extracting(blob -> client.read(blob.toBlobRef()))
+        .containsExactly(CONTENT, new byte[3], CONTENT);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.fenceline.coordinator.state.ReplicatedGroup;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
+import io.fenceline.rpc.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.rpc.catalog.CatalogCommand;
@@ -73,6 +74,12 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
   @Override
   public CompletableFuture<?> getVerdicts(GetVerdicts request) {
     return group.read((machine, _) -> machine.getBlobLedger().getVerdicts(request.blobIds()));
+  }
+
+  @Override
+  public CompletableFuture<?> findCommittedBlobs(FindCommittedBlobs request) {
+    return group.read(
+        (machine, _) -> machine.getBlobLedger().findCommittedBlobs(request.blobIds()));
   }
 
   @Override

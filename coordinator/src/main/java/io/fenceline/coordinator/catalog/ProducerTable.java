@@ -173,19 +173,17 @@ final class ProducerTable {
     datasets.appendSegments(
         dataset.withContent(content),
         List.of(new SegmentRef(staged.blob().toBlobRef(), statistics)));
-    return new AppendResult(time.wallNanos(), statistics.rowCount(), staged.blob().contentHash());
+    return new AppendResult(
+        time.wallNanos(), statistics.rowCount(), staged.blob().contentHash(), batch.requestHash());
   }
 
   private AppendResult getFirstResult(AppendBatch batch) {
-    AppendResult result =
-        getAppendResult(batch.datasetName(), batch.producerId(), batch.sequence());
-    if (!result.contentHash().equals(batch.segment().blob().contentHash())) {
-      throw new FencelineException(
-          ErrorCode.SEQUENCE_CONFLICT,
-          "Producer '%s' already committed sequence=%d with other rows"
-              .formatted(batch.producerId(), batch.sequence()));
-    }
-    return result;
+    return getAppendResult(batch.datasetName(), batch.producerId(), batch.sequence())
+        .requireSameBatch(
+            batch.producerId(),
+            batch.sequence(),
+            batch.segment().blob().contentHash(),
+            batch.requestHash());
   }
 
   private void recordActivity(String datasetName, ProducerInfo producer, LogTime time) {

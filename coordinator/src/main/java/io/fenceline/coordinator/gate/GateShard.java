@@ -10,6 +10,7 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
+import io.fenceline.rpc.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.rpc.cluster.GroupRequest;
@@ -122,6 +123,12 @@ public final class GateShard implements FencedGroup {
   @Override
   public CompletableFuture<?> getVerdicts(GetVerdicts request) {
     return group.read((machine, _) -> machine.getBlobLedger().getVerdicts(request.blobIds()));
+  }
+
+  @Override
+  public CompletableFuture<?> findCommittedBlobs(FindCommittedBlobs request) {
+    return group.read(
+        (machine, _) -> machine.getBlobLedger().findCommittedBlobs(request.blobIds()));
   }
 
   /** Ends expired long polls, and logs a tick if one is due. Call it periodically. */

@@ -17,19 +17,19 @@ import io.fenceline.rpc.lease.Lease;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The blobs that one group's state references, in table tag 4, and the verdicts that follow.
  *
  * <p>Invariant: a blob whose verdict was {@code DEAD} can never be committed. A blob dies when its
- * lease ends, when a later part of its lease is committed without it, or when it is retired.
- * Confined to its state machine.
+ * lease ends, when the same or a later part of its lease is committed without it, or when it is
+ * retired. Confined to its state machine.
  */
 public final class BlobLedger {
   private static final Key BLOBS = Key.of(4);
 
-  private final KeyValueStore store;
   private final RecordStore records;
   private final LeaseTable leases;
   private final StoreEpochs storeEpochs;
@@ -38,7 +38,6 @@ public final class BlobLedger {
   private final ReceiptPolicy policy;
 
   public BlobLedger(KeyValueStore store, LeaseTable leases, ReceiptPolicy policy) {
-    this.store = store;
     this.leases = leases;
     records = new RecordStore(store);
     storeEpochs = new StoreEpochs(store);
@@ -85,11 +84,8 @@ public final class BlobLedger {
 
   /** Returns whether {@code lease} has committed exactly this blob, and it is still referenced. */
   public boolean isCommitted(Lease lease, StagedBlob blob) {
-    return blob.blobId().equals(lease.getBlobId(blob.blobId().part()))
-        && records
-            .find(createKey(blob.blobId()), BlobRef.class)
-            .filter(blob.toBlobRef()::equals)
-            .isPresent();
+    return lease.ownsBlob(blob.blobId())
+        && findBlob(blob.blobId()).filter(blob.toBlobRef()::equals).isPresent();
   }
 
   /** Returns whether {@code blobs} are those of a successful commit, which has at least one. */
@@ -107,10 +103,22 @@ public final class BlobLedger {
     return blobIds.stream().map(this::getVerdict).toList();
   }
 
+  /** Returns the references to those of the blobs that are committed. */
+  public List<BlobRef> findCommittedBlobs(List<BlobId> blobIds) {
+    return blobIds.stream().flatMap(blobId -> findBlob(blobId).stream()).toList();
+  }
+
   /** Returns up to {@code maxCount} referenced blobs after {@code previous}, by token and part. */
   public List<BlobRef> listCommittedBlobs(@Nullable BlobId previous, int maxCount) {
     Key fromKey = previous == null ? BLOBS : createKey(previous).getPrefixEnd();
     return records.listRange(fromKey, BLOBS.getPrefixEnd(), maxCount, BlobRef.class);
+  }
+
+  /** The ids of a shared part differ only in their hashes, and the key has no hash. */
+  private Optional<BlobRef> findBlob(BlobId blobId) {
+    return records
+        .find(createKey(blobId), BlobRef.class)
+        .filter(blob -> blob.blobId().equals(blobId));
   }
 
   private Verdict getVerdict(BlobId blobId) {
@@ -118,14 +126,14 @@ public final class BlobLedger {
     if (leases.isHeld(fenceToken) && blobId.part() >= leases.getNextPart(fenceToken)) {
       return Verdict.PENDING;
     }
-    if (store.get(createKey(blobId).getBytes()) != null) {
+    if (findBlob(blobId).isPresent()) {
       return Verdict.COMMITTED;
     }
     return leases.wasIssued(fenceToken) ? Verdict.DEAD : Verdict.UNKNOWN;
   }
 
   private static void verifyBlobId(Lease lease, BlobId blobId, long nextPart) {
-    if (!blobId.equals(lease.getBlobId(blobId.part()))) {
+    if (!lease.ownsBlob(blobId)) {
       throw new FencelineException(
           ErrorCode.INVALID_RECEIPT, "Blob %s was not staged under %s".formatted(blobId, lease));
     }

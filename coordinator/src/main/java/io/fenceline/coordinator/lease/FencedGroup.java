@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.lease;
 
 import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
+import io.fenceline.rpc.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.rpc.cluster.GroupRequest;
@@ -20,12 +21,15 @@ public interface FencedGroup {
 
   CompletableFuture<?> getVerdicts(GetVerdicts request);
 
+  CompletableFuture<?> findCommittedBlobs(FindCommittedBlobs request);
+
   /** Routes each request to the element of {@code groups} at its group's index. */
   static void registerRoutes(RequestRouter router, List<? extends FencedGroup> groups) {
     registerRoute(router, groups, RenewLeases.class, FencedGroup::renewLeases);
     registerRoute(router, groups, RaiseStoreEpoch.class, FencedGroup::raiseStoreEpoch);
     registerRoute(router, groups, CheckTokens.class, FencedGroup::checkTokens);
     registerRoute(router, groups, GetVerdicts.class, FencedGroup::getVerdicts);
+    registerRoute(router, groups, FindCommittedBlobs.class, FencedGroup::findCommittedBlobs);
   }
 
   private static <Q extends GroupRequest<?>> void registerRoute(

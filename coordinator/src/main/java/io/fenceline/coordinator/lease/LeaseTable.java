@@ -169,7 +169,7 @@ public final class LeaseTable {
     return blobIds.stream()
         .map(blobId ->
             findCurrentLease(blobId.fenceToken(), time)
-                .filter(lease -> lease.getBlobId(blobId.part()).equals(blobId))
+                .filter(lease -> lease.ownsBlob(blobId))
                 .isPresent())
         .toList();
   }

@@ -142,6 +142,7 @@ final class CatalogFixture {
             sequence,
             SCHEMA,
             stageSegment(producer.lease(), sequence, rowCount, 0, 0),
-            "offset " + sequence));
+            "offset " + sequence,
+            null));
   }
 }

@@ -9,6 +9,8 @@ import io.fenceline.client.ingest.FeedApi.ProducerLease;
 import io.fenceline.client.ingest.FeedApi.ProducerState;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -24,7 +26,9 @@ import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.ProducerInfo;
 import java.io.IOException;
+import java.security.MessageDigest;
 import java.util.concurrent.Semaphore;
+import tools.jackson.databind.SerializationFeature;
 
 /** Serves {@link FeedApi}. */
 final class FeedRoutes implements RouteGroup {
@@ -97,15 +101,33 @@ final class FeedRoutes implements RouteGroup {
           ErrorCode.INVALID_ARGUMENT, "sequence=%d is negative".formatted(request.sequence()));
     }
     ReadOptions options = ReadOptions.orDefault(request.options());
+    var producer = new ProducerLease(request.dataset(), request.producerId(), request.fenceToken());
+    var result =
+        appender.appendRequest(
+            producer,
+            request.sequence(),
+            hashRequest(options, body),
+            () -> decodeBatch(request, options, body));
+    return new AppendResult(Times.toInstant(result.knownTime()), result.rowCount());
+  }
+
+  private RecordBatch decodeBatch(AppendRequest request, ReadOptions options, byte[] body) {
     // A native batch declares exact types, which the commit checks: that saves a catalog read.
     Schema datasetSchema =
         options.format() == InputFormat.NATIVE ? Schema.of() : context.getSchema(request.dataset());
-    RecordBatch batch =
-        new FeedDecoder(datasetSchema, options)
-            .decodeBatch(SourceFile.of("batch " + request.sequence(), body));
-    var producer = new ProducerLease(request.dataset(), request.producerId(), request.fenceToken());
-    var result = appender.appendBatch(producer, request.sequence(), batch, null);
-    return new AppendResult(Times.toInstant(result.knownTime()), result.rowCount());
+    return new FeedDecoder(datasetSchema, options)
+        .decodeBatch(SourceFile.of("batch " + request.sequence(), body));
+  }
+
+  /** Covers the options, because they give the same body other rows. Equal in every process. */
+  private static ContentHash hashRequest(ReadOptions options, byte[] body) {
+    MessageDigest digest = ContentHash.createDigest();
+    digest.update(
+        Codec.getJsonMapper()
+            .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+            .writeValueAsBytes(options));
+    digest.update(body);
+    return ContentHash.fromDigest(digest);
   }
 
   private static FencelineException createOverloadError() {

@@ -1,28 +1,32 @@
 package io.fenceline.ingest.feed;
 
 import io.fenceline.client.ingest.FeedApi.ProducerLease;
-import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.CatalogCommand.AppendBatch;
 import io.fenceline.rpc.catalog.CatalogCommand.AppendResult;
 import io.fenceline.rpc.catalog.CatalogQuery.GetAppendResult;
 import io.fenceline.rpc.catalog.StagedSegment;
+import io.fenceline.rpc.lease.Lease;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores and commits feed batches. It keeps no state about producers, and a batch always encodes to
- * the same bytes, so any gateway can take any attempt. Thread-safe.
+ * Stores and commits feed batches. It keeps no state about producers, so any gateway can take any
+ * attempt. Thread-safe.
  */
 public final class FeedAppender {
-  private static final int MAX_ATTEMPT_COUNT = 3;
 
   private final IngestContext context;
 
@@ -37,52 +41,75 @@ public final class FeedAppender {
    */
   public AppendResult appendBatch(
       ProducerLease producer, long sequence, RecordBatch batch, @Nullable String checkpoint) {
+    return appendSegment(producer, sequence, batch, checkpoint, null);
+  }
+
+  /**
+   * As {@link #appendBatch}, for a request that {@code decoder} reads against the dataset's current
+   * schema. Another producer can change that schema, so a repeat is recognized by {@code
+   * requestHash}, even if it now decodes to other bytes or not at all.
+   */
+  public AppendResult appendRequest(
+      ProducerLease producer,
+      long sequence,
+      ContentHash requestHash,
+      Supplier<RecordBatch> decoder) {
+    RecordBatch batch;
+    try {
+      batch = decoder.get();
+    } catch (FencelineException e) {
+      return findResult(producer, sequence, e)
+          .filter(result -> Objects.equals(requestHash, result.requestHash()))
+          .orElseThrow(() -> e);
+    }
+    return appendSegment(producer, sequence, batch, null, requestHash);
+  }
+
+  private AppendResult appendSegment(
+      ProducerLease producer,
+      long sequence,
+      RecordBatch batch,
+      @Nullable String checkpoint,
+      @Nullable ContentHash requestHash) {
     EncodedSegment segment = SegmentWriter.writeFeedBatch(batch);
-    BlobId blobId =
+    Lease lease =
         CatalogClient.getProducerLease(
-                producer.dataset(), producer.producerId(), producer.fenceToken())
-            .getBlobId(sequence);
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        StagedBlob blob = context.blobs().stage(blobId, segment.bytes());
-        var commit =
-            new AppendBatch(
-                producer.dataset(),
-                producer.producerId(),
-                producer.fenceToken(),
-                sequence,
-                batch.schema(),
-                new StagedSegment(blob, segment.statistics()),
-                checkpoint);
-        AppendResult result = context.catalog().call(commit);
-        context.addToCounter("feed_row_count", batch.rowCount());
-        return result;
-      } catch (FencelineException e) {
-        if (e.getErrorCode() != ErrorCode.STALE_STORE_EPOCH || attemptCount == MAX_ATTEMPT_COUNT) {
-          return recoverResult(producer, sequence, segment, e);
-        }
-      }
+            producer.dataset(), producer.producerId(), producer.fenceToken());
+    BlobWriter writer = BlobWriter.forSharedPart(context.blobs(), lease, sequence);
+    Function<List<StagedBlob>, AppendResult> commit =
+        blobs ->
+            context
+                .catalog()
+                .call(
+                    new AppendBatch(
+                        producer.dataset(),
+                        producer.producerId(),
+                        producer.fenceToken(),
+                        sequence,
+                        batch.schema(),
+                        new StagedSegment(blobs.getFirst(), segment.statistics()),
+                        checkpoint,
+                        requestHash));
+    try {
+      AppendResult result = writer.commitBlobs(List.of(writer.stageBlob(segment.bytes())), commit);
+      context.addToCounter("feed_row_count", batch.rowCount());
+      return result;
+    } catch (FencelineException e) {
+      // The stores can refuse a repeat, for its old token or retired blob, that was committed.
+      return findResult(producer, sequence, e)
+          .orElseThrow(() -> e)
+          .requireSameBatch(
+              producer.producerId(), sequence, ContentHash.of(segment.bytes()), requestHash);
     }
   }
 
-  /** The stores can refuse a repeat, for its old token or retired blob, that was committed. */
-  private AppendResult recoverResult(
-      ProducerLease producer, long sequence, EncodedSegment segment, FencelineException failure) {
-    if (failure.getErrorCode().isRetryable()) {
-      throw failure;
-    }
-    AppendResult result =
-        context
+  /** Returns the first result of {@code sequence}, unless the producer will retry anyway. */
+  private Optional<AppendResult> findResult(
+      ProducerLease producer, long sequence, FencelineException failure) {
+    return failure.getErrorCode().isRetryable()
+        ? Optional.empty()
+        : context
             .catalog()
-            .find(new GetAppendResult(producer.dataset(), producer.producerId(), sequence))
-            .orElseThrow(() -> failure);
-    if (result.contentHash().equals(ContentHash.of(segment.bytes()))) {
-      return result;
-    }
-    throw new FencelineException(
-        ErrorCode.SEQUENCE_CONFLICT,
-        "Producer '%s' has already committed other rows as sequence=%d"
-            .formatted(producer.producerId(), sequence),
-        failure);
+            .find(new GetAppendResult(producer.dataset(), producer.producerId(), sequence));
   }
 }

@@ -5,6 +5,7 @@ import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.rpc.cluster.ClusterConfig;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeDirectory;
@@ -39,7 +40,8 @@ public final class BlobClient {
   /**
    * Stores {@code content} durably in {@code copyCount} failure domains, or in 2 if no more are
    * reachable. Repeating a call is safe, and gives new receipts after {@code STALE_STORE_EPOCH}.
-   * The payload's source is read several times, concurrently.
+   * The payload's source is read several times, concurrently. Only {@link BlobWriter} may choose
+   * ids.
    *
    * @throws FencelineException {@code STALE_FENCE_TOKEN}, {@code DISK_FULL} or {@code UNAVAILABLE}
    */
@@ -51,7 +53,16 @@ public final class BlobClient {
               .formatted(blobId, content.getByteCount(), BlobRef.MAX_BYTE_COUNT));
     }
     var request = new StoreProtocol.StageBlob(blobId, content);
-    return callStores(stores -> new BlobStager(context, stallDetector, request).stageBlob(stores));
+    ClusterConfig config = context.getConfig();
+    var policy = new StagingPolicy(config.copyCount(), config.getMinCopyCount(), request.isBulk());
+    return callStores(stores ->
+        new BlobStager(
+                context.getTransport(),
+                stallDetector,
+                policy,
+                context.getCredentials().secret(),
+                request)
+            .stageBlob(stores));
   }
 
   /**

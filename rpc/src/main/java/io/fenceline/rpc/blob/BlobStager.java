@@ -3,23 +3,27 @@ package io.fenceline.rpc.blob;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.blob.StagingPolicy.Decision;
+import io.fenceline.rpc.blob.StagingPolicy.DeferredStores;
+import io.fenceline.rpc.blob.StagingPolicy.RequestState;
+import io.fenceline.rpc.blob.StagingPolicy.StoreState;
 import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
-import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.rpc.transport.Transport;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +34,23 @@ final class BlobStager {
 
   private record FirstReceipt(NodeInfo store, long elapsedNanos) {}
 
-  private final NodeContext context;
+  private final Transport transport;
   private final StallDetector stallDetector;
+  private final StagingPolicy policy;
+  private final ClusterSecret secret;
   private final StageBlob request;
   private final Map<String, Receipt> receiptsByDomain = new LinkedHashMap<>();
   private @Nullable FirstReceipt firstReceipt;
 
-  BlobStager(NodeContext context, StallDetector stallDetector, StageBlob request) {
-    this.context = context;
+  BlobStager(
+      Transport transport,
+      StallDetector stallDetector,
+      StagingPolicy policy,
+      ClusterSecret secret,
+      StageBlob request) {
+    this.transport = transport;
+    this.policy = policy;
+    this.secret = secret;
     this.stallDetector = stallDetector;
     this.request = request;
   }
@@ -47,16 +60,16 @@ final class BlobStager {
     List<NodeInfo> upStores =
         activeStores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
     List<NodeInfo> candidates = rankCandidates(activeStores, upStores);
-    try (var call = new HedgedCall<>(context.getTransport(), request, candidates, HEDGE_DELAY)) {
-      startAttempts(call);
+    try (var call = new HedgedCall<>(transport, request, candidates, HEDGE_DELAY)) {
+      boolean expectsReceipt = startAttempts(call, upStores);
       var expected =
           new StagedBlob(request.blobId(), computeHash(), request.byteCount(), List.of());
-      while (ensureExpectedReceipt(call, upStores)) {
+      while (expectsReceipt) {
         call.pollReply().ifPresent(reply -> recordReceipt(call, reply, expected));
         probeLateStores(call);
-        startAttempts(call);
+        expectsReceipt = startAttempts(call, upStores);
       }
-      if (!hasMinCopyCount()) {
+      if (receiptsByDomain.size() < policy.minCopyCount()) {
         throw new FencelineException(
             call.getErrorCodes().contains(ErrorCode.DISK_FULL)
                 ? ErrorCode.DISK_FULL
@@ -65,7 +78,7 @@ final class BlobStager {
                 .formatted(
                     request.blobId(),
                     receiptsByDomain.size(),
-                    context.getConfig().getMinCopyCount(),
+                    policy.minCopyCount(),
                     candidates.size(),
                     call.describeFailures()));
       }
@@ -86,47 +99,42 @@ final class BlobStager {
     return List.copyOf(ranked);
   }
 
-  private void startAttempts(HedgedCall<Receipt> call) {
-    boolean hasStarted;
-    do {
-      hasStarted = startAttempt(call);
-    } while (hasStarted);
-  }
-
-  private boolean startAttempt(HedgedCall<Receipt> call) {
-    int copyCount = context.getConfig().copyCount();
-    Set<String> coveredDomains = new HashSet<>(receiptsByDomain.keySet());
-    for (NodeInfo store : call.listHealthyPendingStores()) {
-      if (!stallDetector.isStalled(store)) {
-        coveredDomains.add(store.failureDomain());
-      }
-    }
-    if (coveredDomains.size() >= copyCount) {
+  /** Observes each store once, and returns whether another receipt is expected. */
+  private boolean startAttempts(HedgedCall<Receipt> call, List<NodeInfo> upStores) {
+    if (receiptsByDomain.size() >= policy.copyCount()) {
       return false;
     }
-    Predicate<NodeInfo> isUncovered = store -> !coveredDomains.contains(store.failureDomain());
-    if (call.startAttempt(isUncovered.and(store -> isHealthy(call, store)))
-        || (coveredDomains.size() < context.getConfig().getMinCopyCount()
-            && call.startAttempt(isUncovered))) {
-      return true;
+    List<StoreState> stores = new ArrayList<>();
+    for (NodeInfo store : call.listPendingStores()) {
+      RequestState state = call.isOverdue(store) ? RequestState.OVERDUE : RequestState.PENDING;
+      stores.add(observeStore(call, store, state));
     }
-    // A stalled store without a substitute still gets a small blob, which spares a repair. Large
-    // ones would accumulate in this process, because the store stops reading them.
-    call.listPendingStores().forEach(store -> coveredDomains.add(store.failureDomain()));
-    return !request.isBulk()
-        && coveredDomains.size() < copyCount
-        && call.startAttempt(isUncovered.and(call::isResponsive));
+    HedgedCall.UntriedStores untried = call.listUntriedStores();
+    untried
+        .candidates()
+        .forEach(store -> stores.add(observeStore(call, store, RequestState.UNSENT)));
+    Decision decision =
+        policy.decideStep(
+            receiptsByDomain.keySet(), stores, observeDeferred(call, untried.deferred(), upStores));
+    decision.targets().forEach(call::sendRequest);
+    return decision.expectsReceipt();
   }
 
-  /**
-   * A probe can find a store unhealthy at any moment, so a substitute is tried before giving up.
-   */
-  private boolean ensureExpectedReceipt(HedgedCall<Receipt> call, List<NodeInfo> upStores) {
-    if (isReceiptExpected(call, upStores)) {
-      return true;
+  private StoreState observeStore(HedgedCall<Receipt> call, NodeInfo store, RequestState state) {
+    return new StoreState(store, state, call.isResponsive(store), stallDetector.isStalled(store));
+  }
+
+  private DeferredStores observeDeferred(
+      HedgedCall<Receipt> call, List<NodeInfo> deferredStores, List<NodeInfo> upStores) {
+    // An overloaded writer briefly suspects every store, which must not cost it a copy.
+    boolean ignoresSuspicion = call.getElapsedNanos() < HEDGE_DELAY.toNanos();
+    for (NodeInfo store : deferredStores) {
+      if (upStores.contains(store)
+          && (ignoresSuspicion || !transport.isSuspected(store.address()))) {
+        return DeferredStores.HEALTHY;
+      }
     }
-    startAttempts(call);
-    return isReceiptExpected(call, upStores);
+    return deferredStores.isEmpty() ? DeferredStores.NONE : DeferredStores.UNHEALTHY;
   }
 
   private void probeLateStores(HedgedCall<Receipt> call) {
@@ -139,42 +147,10 @@ final class BlobStager {
     }
   }
 
-  /**
-   * Fewer than {@code copyCount} receipts suffice only if the stores of the other failure domains
-   * are unreachable or stalled.
-   */
-  private boolean isReceiptExpected(HedgedCall<Receipt> call, List<NodeInfo> upStores) {
-    if (receiptsByDomain.size() >= context.getConfig().copyCount()) {
-      return false;
-    }
-    if (!hasMinCopyCount()) {
-      return !call.listPendingStores().isEmpty() || !call.listDeferredStores().isEmpty();
-    }
-    return call.listPendingStores().stream()
-            .anyMatch(store ->
-                !receiptsByDomain.containsKey(store.failureDomain()) && isHealthy(call, store))
-        || call.listDeferredStores().stream()
-            .anyMatch(store -> upStores.contains(store) && isWorthAwaiting(call, store));
-  }
-
-  /** An overloaded writer briefly suspects every store, which must not cost it a copy. */
-  private boolean isWorthAwaiting(HedgedCall<Receipt> call, NodeInfo deferredStore) {
-    return call.getElapsedNanos() < HEDGE_DELAY.toNanos()
-        || !context.getTransport().isSuspected(deferredStore.address());
-  }
-
-  private boolean isHealthy(HedgedCall<Receipt> call, NodeInfo store) {
-    return call.isResponsive(store) && !stallDetector.isStalled(store);
-  }
-
-  private boolean hasMinCopyCount() {
-    return receiptsByDomain.size() >= context.getConfig().getMinCopyCount();
-  }
-
   private void recordReceipt(
       HedgedCall<Receipt> call, HedgedCall.Reply<Receipt> reply, StagedBlob expected) {
     Receipt receipt = reply.value();
-    if (receipt.isValidFor(expected, context.getCredentials().secret())) {
+    if (receipt.isValidFor(expected, secret)) {
       receiptsByDomain.putIfAbsent(receipt.failureDomain(), receipt);
       call.excludeStores(store -> store.failureDomain().equals(receipt.failureDomain()));
       if (firstReceipt == null) {

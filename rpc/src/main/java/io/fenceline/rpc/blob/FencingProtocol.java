@@ -1,6 +1,7 @@
 package io.fenceline.rpc.blob;
 
 import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.rpc.cluster.GroupRequest;
@@ -27,6 +28,10 @@ public final class FencingProtocol {
   /** Asks for each blob's verdict. */
   public record GetVerdicts(GroupId groupId, List<BlobId> blobIds)
       implements GroupRequest<List<Verdict>> {}
+
+  /** Asks for the references to those of the blobs that are committed. */
+  public record FindCommittedBlobs(GroupId groupId, List<BlobId> blobIds)
+      implements GroupRequest<List<BlobRef>> {}
 
   /** Whether a store must keep a blob. It deletes only the {@link #DEAD}. */
   public enum Verdict {

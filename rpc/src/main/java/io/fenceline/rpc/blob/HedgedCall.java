@@ -36,6 +36,9 @@ final class HedgedCall<R> implements AutoCloseable {
   /** A store's successful reply. */
   record Reply<R>(NodeInfo store, R value) {}
 
+  /** The stores that may get the request now, and those that become candidates later. */
+  record UntriedStores(List<NodeInfo> candidates, List<NodeInfo> deferred) {}
+
   private record Attempt<R>(NodeInfo store, CompletableFuture<R> reply, long startNanos) {}
 
   private final Transport transport;
@@ -59,19 +62,16 @@ final class HedgedCall<R> implements AutoCloseable {
 
   /** Sends to the first untried candidate that matches. Returns false if there is none. */
   boolean startAttempt(Predicate<NodeInfo> filter) {
-    Optional<NodeInfo> next =
-        untriedStores.stream()
-            .limit(untriedStores.size() - countDeferredStores())
-            .filter(filter)
-            .findFirst();
-    next.ifPresent(store -> {
-      untriedStores.remove(store);
-      var attempt =
-          new Attempt<>(store, transport.send(store.address(), request), System.nanoTime());
-      pendingAttempts.add(attempt);
-      attempt.reply().whenComplete((_, _) -> finishedAttempts.add(attempt));
-    });
+    Optional<NodeInfo> next = listUntriedStores().candidates().stream().filter(filter).findFirst();
+    next.ifPresent(this::sendRequest);
     return next.isPresent();
+  }
+
+  void sendRequest(NodeInfo store) {
+    untriedStores.remove(store);
+    var attempt = new Attempt<>(store, transport.send(store.address(), request), System.nanoTime());
+    pendingAttempts.add(attempt);
+    attempt.reply().whenComplete((_, _) -> finishedAttempts.add(attempt));
   }
 
   void extendHedgeDelay(long extraNanos) {
@@ -85,9 +85,11 @@ final class HedgedCall<R> implements AutoCloseable {
     storeCount = triedCount + untriedStores.size();
   }
 
-  /** Returns the last stores, which are not candidates yet. */
-  List<NodeInfo> listDeferredStores() {
-    return untriedStores.stream().skip(untriedStores.size() - countDeferredStores()).toList();
+  UntriedStores listUntriedStores() {
+    List<NodeInfo> stores = List.copyOf(untriedStores);
+    int candidateCount = (int) Math.max(0, stores.size() - countDeferredStores());
+    return new UntriedStores(
+        stores.subList(0, candidateCount), stores.subList(candidateCount, stores.size()));
   }
 
   /** Returns whether a poll has ended without a reply. */
@@ -117,11 +119,17 @@ final class HedgedCall<R> implements AutoCloseable {
 
   /** Returns the pending stores that are responsive and within the hedge delay. */
   List<NodeInfo> listHealthyPendingStores() {
-    return pendingAttempts.stream()
-        .filter(attempt -> System.nanoTime() - attempt.startNanos() < hedgeDelayNanos)
-        .map(Attempt::store)
-        .filter(this::isResponsive)
+    return listPendingStores().stream()
+        .filter(store -> !isOverdue(store) && isResponsive(store))
         .toList();
+  }
+
+  /** Returns whether the request to {@code store} has been pending beyond the hedge delay. */
+  boolean isOverdue(NodeInfo store) {
+    return pendingAttempts.stream()
+        .anyMatch(attempt ->
+            attempt.store().equals(store)
+                && System.nanoTime() - attempt.startNanos() >= hedgeDelayNanos);
   }
 
   /** Waits briefly for an attempt to finish. Returns empty if none did, or if it failed. */

@@ -61,9 +61,16 @@ public final class StoreProtocol {
   /** The current stall, and a decaying maximum of it and the earlier ones. */
   public record DiskStall(long currentNanos, long recentNanos) {}
 
-  /** Asks, for each blob, whether the store holds a durable, readable copy. */
-  public record FindBlobs(List<BlobId> blobIds) implements Request<List<Boolean>> {}
+  /**
+   * Asks, for each blob, for the fingerprint of the store's durable, readable copy: its size and
+   * checksum, or {@link #NO_COPY}.
+   */
+  public record FindBlobs(List<BlobId> blobIds) implements Request<List<Long>> {
+    public static final long NO_COPY = -1;
+  }
 
-  /** Makes the store check its copy now, and discard it if it is corrupt. */
+  /**
+   * Makes the store check its copy now, and discard it if it is corrupt or not the committed one.
+   */
   public record ScrubBlob(BlobId blobId) implements Request<Ack> {}
 }

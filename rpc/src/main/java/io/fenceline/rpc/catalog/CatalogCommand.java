@@ -1,6 +1,8 @@
 package io.fenceline.rpc.catalog;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.core.record.Schema;
@@ -11,6 +13,7 @@ import io.fenceline.rpc.codec.TypeTag;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that change the catalog. Each is logged as it is, and is safe to repeat. */
@@ -104,9 +107,11 @@ public sealed interface CatalogCommand {
    * lease.
    *
    * <p>A repeat of one of the last 256 sequences gets its first result under any token, or {@code
-   * SEQUENCE_CONFLICT} if its content hash differs. A gap fails with {@code OUT_OF_ORDER}.
+   * SEQUENCE_CONFLICT} unless its segment or request has the same hash. A gap fails with {@code
+   * OUT_OF_ORDER}.
    *
    * @param checkpoint replaces the producer's checkpoint unless it is null
+   * @param requestHash identifies the request that the segment was decoded from, if there was one
    */
   @TypeTag(8)
   record AppendBatch(
@@ -116,7 +121,8 @@ public sealed interface CatalogCommand {
       long sequence,
       Schema schema,
       StagedSegment segment,
-      @Nullable String checkpoint)
+      @Nullable String checkpoint,
+      @Nullable ContentHash requestHash)
       implements CatalogCommand, CatalogRequest<AppendResult>, BlobCommit {
     @Override
     public List<StagedBlob> listBlobs() {
@@ -125,7 +131,24 @@ public sealed interface CatalogCommand {
   }
 
   /** A committed batch. */
-  record AppendResult(long knownTime, int rowCount, ContentHash contentHash) {}
+  record AppendResult(
+      long knownTime, int rowCount, ContentHash contentHash, @Nullable ContentHash requestHash) {
+    /** Returns this result for a repeat that has either hash, and refuses any other batch. */
+    public AppendResult requireSameBatch(
+        String producerId,
+        long sequence,
+        ContentHash repeatContentHash,
+        @Nullable ContentHash repeatRequestHash) {
+      if (contentHash.equals(repeatContentHash)
+          || (requestHash != null && Objects.equals(requestHash, repeatRequestHash))) {
+        return this;
+      }
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "Producer '%s' already committed sequence=%d with other rows"
+              .formatted(producerId, sequence));
+    }
+  }
 
   /** Ends the session that holds {@code fenceToken}. A closed producer is not reported silent. */
   @TypeTag(9)

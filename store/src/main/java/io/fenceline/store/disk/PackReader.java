@@ -1,6 +1,9 @@
 package io.fenceline.store.disk;
 
 import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
 import io.fenceline.rpc.transport.Payload;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,10 +31,29 @@ public final class PackReader {
     deleter = directory.deleter();
   }
 
-  /** Returns whether the blob is present, and its last verification met no I/O error. */
-  public boolean hasReadableCopy(BlobId blobId) {
+  /**
+   * Returns the copy's size and checksum as one number, or {@link FindBlobs#NO_COPY} if it is
+   * absent or its last verification met an I/O error.
+   */
+  public long getFingerprint(BlobId blobId) {
     PackRecord record = index.findRecord(blobId);
-    return record != null && !unreadableRecords.contains(record);
+    if (record == null || unreadableRecords.contains(record)) {
+      return FindBlobs.NO_COPY;
+    }
+    RecordHeader header = record.header();
+    return ((long) header.byteCount() << Integer.SIZE) | Integer.toUnsignedLong(header.checksum());
+  }
+
+  /**
+   * Deletes an intact copy that does not have the hash of {@code blob}, and returns whether it did.
+   */
+  public boolean discardOtherContent(BlobRef blob) {
+    PackRecord record = index.findRecord(blob.blobId());
+    return record != null
+        && readVerifiedContent(blob.blobId())
+            .filter(content -> !ContentHash.of(content).equals(blob.contentHash()))
+            .isPresent()
+        && index.removeRecord(record);
   }
 
   /** Returns the blob's unverified content, which is read from disk only as it is sent. */

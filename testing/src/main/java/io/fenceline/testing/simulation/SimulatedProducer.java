@@ -1,5 +1,6 @@
 package io.fenceline.testing.simulation;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.rpc.blob.StagedBlob;
@@ -43,7 +44,7 @@ final class SimulatedProducer {
             byte[] rows = (process.nodeId + "/" + batchCount++).getBytes(StandardCharsets.UTF_8);
             cluster.stores.stageBlob(
                 process,
-                lease.getBlobId(sequence),
+                lease.getBlobId(sequence, ContentHash.of(rows)),
                 rows,
                 blob -> appendBatch(lease, sequence, blob));
           }
@@ -59,6 +60,7 @@ final class SimulatedProducer {
             sequence,
             SCHEMA,
             new StagedSegment(blob, ONE_ROW),
+            null,
             null);
     cluster.network.callGroup(
         process,

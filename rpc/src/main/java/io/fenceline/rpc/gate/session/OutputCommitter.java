@@ -1,11 +1,9 @@
 package io.fenceline.rpc.gate.session;
 
-import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.GateCommand.CommitOutput;
@@ -22,24 +20,24 @@ import java.util.concurrent.Executor;
 
 /**
  * Runs the commit protocol for an attempt's uncommitted parts. Their bytes are kept until the
- * commit, to stage them again after a store's restart and to verify overlaps. Not thread-safe.
+ * commit, to verify overlaps. Not thread-safe.
  */
 final class OutputCommitter {
-  private static final int MAX_RESTAGE_COUNT = 3;
 
-  private record Part(WindowRange windows, BlobId blobId, byte[] content, InputState inputs) {}
+  private record Part(WindowRange windows, byte[] content, InputState inputs) {}
 
   private final Assignment assignment;
   private final AttemptLease lease;
   private final SessionServices services;
   private final List<Part> parts = new ArrayList<>();
-  private final List<CompletableFuture<OutputPart>> stagedParts = new ArrayList<>();
-  private long nextPartNumber;
+  private final List<CompletableFuture<StagedBlob>> stagedParts = new ArrayList<>();
+  private final BlobWriter writer;
 
   OutputCommitter(Assignment assignment, AttemptLease lease, SessionServices services) {
     this.assignment = assignment;
     this.lease = lease;
     this.services = services;
+    writer = BlobWriter.forLease(services.blobClient(), assignment.lease());
   }
 
   int getPartCount() {
@@ -47,7 +45,7 @@ final class OutputCommitter {
   }
 
   void addPart(WindowRange windows, byte[] content, InputState inputs) {
-    var part = new Part(windows, assignment.lease().getBlobId(nextPartNumber++), content, inputs);
+    var part = new Part(windows, content, inputs);
     parts.add(part);
     if (!assignment.isPublished()) {
       // A live stream usually commits its newest part at once, and stages it on the same thread.
@@ -77,27 +75,24 @@ final class OutputCommitter {
     }
   }
 
-  private OutputPart stagePart(Part part) {
-    StagedBlob blob = services.blobClient().stage(part.blobId(), part.content());
+  private StagedBlob stagePart(Part part) {
+    StagedBlob blob = writer.stageBlob(part.content());
     lease.addProgress(blob.byteCount());
-    return new OutputPart(part.windows(), blob, part.inputs());
+    return blob;
   }
 
   private List<WindowRange> publishParts() {
     stageParts(parts.size(), Runnable::run);
-    for (int restageCount = 0; ; restageCount++) {
-      List<OutputPart> outputParts = stagedParts.stream().map(Futures::await).toList();
-      try {
-        var commit = new CommitOutput(assignment.lease(), outputParts);
-        return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
-      } catch (FencelineException e) {
-        if (e.getErrorCode() != ErrorCode.STALE_STORE_EPOCH || restageCount == MAX_RESTAGE_COUNT) {
-          throw e;
-        }
-      }
-      stagedParts.clear();
-      stageParts(parts.size(), Thread::startVirtualThread);
+    return writer.commitBlobs(stagedParts.stream().map(Futures::await).toList(), this::sendCommit);
+  }
+
+  private List<WindowRange> sendCommit(List<StagedBlob> blobs) {
+    List<OutputPart> outputParts = new ArrayList<>();
+    for (Part part : parts) {
+      outputParts.add(new OutputPart(part.windows(), blobs.get(outputParts.size()), part.inputs()));
     }
+    var commit = new CommitOutput(assignment.lease(), outputParts);
+    return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
   }
 
   private void verifyOverlap(WindowRange overlap) {

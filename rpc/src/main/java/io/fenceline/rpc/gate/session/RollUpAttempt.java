@@ -3,6 +3,7 @@ package io.fenceline.rpc.gate.session;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
@@ -12,8 +13,11 @@ import io.fenceline.rpc.gate.Provenance;
 import io.fenceline.rpc.gate.ProvenanceBlob;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.transport.Ack;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Merges the small publications of a stream into range blobs. The gate cannot read blobs, so each
@@ -26,12 +30,13 @@ final class RollUpAttempt implements Runnable {
   private final AttemptLease lease;
   private final SessionServices services;
   private final ContentHash flowId;
-  private long nextPartNumber;
+  private final BlobWriter writer;
 
   RollUpAttempt(Assignment assignment, AttemptLease lease, SessionServices services) {
     this.assignment = assignment;
     this.lease = lease;
     this.services = services;
+    writer = BlobWriter.forLease(services.blobClient(), assignment.lease());
     flowId = assignment.run().flow().flowId();
   }
 
@@ -43,7 +48,11 @@ final class RollUpAttempt implements Runnable {
               .filter(group -> group.size() > 1)
               .map(this::mergeGroup)
               .toList();
-      lease.callGate(new CommitRollUps(assignment.lease(), rollUps));
+      writer.commitBlobs(
+          rollUps.stream()
+              .flatMap(rollUp -> Stream.of(rollUp.blob(), rollUp.provenanceBlob()))
+              .toList(),
+          blobs -> sendCommit(rollUps, blobs.iterator()));
       lease.markCompleted();
     } catch (RuntimeException | OutOfMemoryError e) {
       lease.reportFailure(e);
@@ -82,8 +91,8 @@ final class RollUpAttempt implements Runnable {
         group.stream().map(publication -> requireNonNull(publication.provenance())).toList();
     return new RollUp(
         new WindowRange(group.getFirst().windows().start(), group.getLast().windows().end()),
-        stageBlob(mergedBlob),
-        stageBlob(ProvenanceBlob.encode(provenance)));
+        writer.stageBlob(mergedBlob),
+        writer.stageBlob(ProvenanceBlob.encode(provenance)));
   }
 
   private ResultFormat.Slice readSlice(Publication publication) {
@@ -92,7 +101,11 @@ final class RollUpAttempt implements Runnable {
     return new ResultFormat.Slice(publication.windows(), blob);
   }
 
-  private StagedBlob stageBlob(byte[] content) {
-    return services.blobClient().stage(assignment.lease().getBlobId(nextPartNumber++), content);
+  private Ack sendCommit(List<RollUp> rollUps, Iterator<StagedBlob> blobs) {
+    List<RollUp> current = new ArrayList<>();
+    for (RollUp rollUp : rollUps) {
+      current.add(new RollUp(rollUp.windows(), blobs.next(), blobs.next()));
+    }
+    return lease.callGate(new CommitRollUps(assignment.lease(), current));
   }
 }

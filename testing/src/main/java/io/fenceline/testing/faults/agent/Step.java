@@ -17,7 +17,7 @@ public enum Step {
   STORE_PACK_REWRITE("store.disk.PackRewriter", "moveSurvivors"),
   STORE_REPAIR("store.Replicator", "sendCopy"),
   GATEWAY_STAGE("rpc.blob.BlobStager", "stageBlob"),
-  GATEWAY_APPEND("ingest.feed.FeedAppender", "appendBatch"),
+  GATEWAY_APPEND("ingest.feed.FeedAppender", "appendSegment"),
   GATEWAY_IMPORT("ingest.history.ImportAttempt", "commitImport"),
   GATEWAY_COMPACTION_STAGE("ingest.compaction.Compaction", "stageSegment"),
   GATEWAY_COMPACTION("ingest.compaction.Compaction", "replaceSegments"),

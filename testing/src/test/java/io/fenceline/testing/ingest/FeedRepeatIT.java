@@ -1,0 +1,92 @@
+package io.fenceline.testing.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.client.ingest.FeedApi.AppendRequest;
+import io.fenceline.client.ingest.FeedApi.AppendResult;
+import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
+import io.fenceline.client.ingest.FeedApi.ProducerState;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A producer repeats a batch after another producer has changed the dataset's schema. */
+class FeedRepeatIT {
+  private static final String HEADER = "symbol,event_time,price,note\n";
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().workers(0).start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void answersARepeatThatNowEncodesAnotherColumn() {
+    AppendRequest request = openProducer("noted", "a", "1");
+    String batch = HEADER + "A,2024-01-02T10:00:00Z,1,\n";
+    AppendResult first = appendText(request, batch);
+    appendText(openProducer("noted", "b", "1"), HEADER + "B,2024-01-02T10:00:00Z,2,x\n");
+
+    assertThat(appendText(request, batch)).isEqualTo(first);
+    openProducer("noted", "a", "2");
+    assertThat(appendText(request, batch)).as("under a stale token").isEqualTo(first);
+    assertThat(Recordings.exportColumn(cluster, "noted", "symbol")).containsExactly("A", "B");
+  }
+
+  @Test
+  void refusesTheSameBodyWithOptionsThatGiveOtherRows() {
+    long fenceToken = openProducer("zoned", "a", "1").fenceToken();
+    Function<String, AppendResult> appendInZone =
+        zone ->
+            appendText(
+                new AppendRequest(
+                    "zoned",
+                    "a",
+                    fenceToken,
+                    0,
+                    ReadOptions.fromJson("{\"timezone\": \"%s\"}".formatted(zone))),
+                HEADER + "A,2024-01-02T10:00:00,1,\n");
+    assertThat(appendInZone.apply("UTC").rowCount()).isEqualTo(1);
+
+    assertThatThrownBy(() -> appendInZone.apply("+01:00"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SEQUENCE_CONFLICT);
+  }
+
+  @Test
+  void acceptsOtherRowsForASequenceWhoseStagedBatchWasRefused() {
+    AppendRequest request = openProducer("reused", "a", "1");
+    var next = new AppendRequest("reused", "a", request.fenceToken(), 1, null);
+    assertThatThrownBy(() -> appendText(next, HEADER + "X,2024-01-02T10:00:00Z,9,\n"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OUT_OF_ORDER);
+
+    appendText(request, HEADER + "A,2024-01-02T10:00:00Z,1,\n");
+    appendText(next, HEADER + "B,2024-01-02T10:00:00Z,2,\n");
+
+    assertThat(Recordings.exportColumn(cluster, "reused", "symbol")).containsExactly("A", "B");
+  }
+
+  private static AppendRequest openProducer(String dataset, String producerId, String sessionId) {
+    var request = new OpenProducerRequest(dataset, producerId, sessionId, false);
+    ProducerState state = cluster.getClient().getConnection().call(FeedApi.OPEN, request);
+    return new AppendRequest(dataset, producerId, state.fenceToken(), state.nextSequence(), null);
+  }
+
+  private static AppendResult appendText(AppendRequest request, String text) {
+    return cluster
+        .getClient()
+        .getConnection()
+        .upload(FeedApi.APPEND, request, text.getBytes(StandardCharsets.UTF_8));
+  }
+}
