@@ -104,6 +104,7 @@ def test_shows_live_lag_and_a_rejected_zombie(cluster, browser, open_page, clien
     wait_for_text(browser, "dt", "Live lag")
     assert get_texts(browser, "svg [data-state=rejected]")
     stream.stop()
+    wait_for_text(browser, "dt", "Stopped by")
 
 
 def test_lists_a_node_that_is_down(cluster, browser, open_page):

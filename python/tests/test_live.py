@@ -37,6 +37,9 @@ def test_producer_and_subscription_survive_the_loss_of_each_gateway(cluster, cli
     stream.stop()
     windows.extend(subscription)
 
+    assert (stream.wait().status.state, stream.status.stopped_by) == ("succeeded", "admin")
+    assert f"stopped by admin at {stream.status.stop_time}" in repr(stream)
+
     assert {right.window_end - left.window_end for left, right in pairwise(windows)} == {
         timedelta(seconds=1)
     }

@@ -37,6 +37,8 @@ class RunStatus:
     computed_window_count: int
     lag_millis: int | None
     error: Json | None
+    stop_time: str | None
+    stopped_by: str | None
 
 
 class Run(Results):
@@ -49,8 +51,11 @@ class Run(Results):
 
     def __repr__(self) -> str:
         status = self.status
+        state: str = status.state
+        if status.stop_time is not None:
+            state = f"stopped by {status.stopped_by or 'an unknown user'} at {status.stop_time}"
         return (
-            f"<Run {self.run_id} of {status.flow_name}: {status.state}, "
+            f"<Run {self.run_id} of {status.flow_name}: {state}, "
             f"{status.published_window_count}/{status.window_count} windows>"
         )
 
@@ -87,7 +92,7 @@ class Run(Results):
         self._post_action("cancel")
 
     def stop(self) -> None:
-        """End a live run normally."""
+        """End a live run. Its state becomes `succeeded`, with `stop_time` and `stopped_by`."""
         self._post_action("stop")
 
     def retry(self) -> None:

@@ -39,6 +39,8 @@ final class StartupTraining {
           0L,
           Instant.EPOCH,
           Instant.EPOCH,
+          null,
+          null,
           null);
 
   private StartupTraining() {}

@@ -11,6 +11,7 @@ import io.fenceline.client.runs.TaskAttempt;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,7 +71,7 @@ public final class RunCommands {
       for (Run run : runs) {
         table.addRow(
             run.runId(),
-            run.state(),
+            describeState(run),
             run.mode(),
             run.publishedWindowCount() + "/" + run.windowCount(),
             TerminalText.truncateToSeconds(run.submitTime()),
@@ -88,7 +89,7 @@ public final class RunCommands {
       Run run = createClient().getRun(runId);
       TextTable table =
           new TextTable("run", run.runId())
-              .addRow("state", run.state())
+              .addRow("state", describeState(run))
               .addRow("mode", run.mode())
               .addRow("owner", run.owner())
               .addRow("flow", describeFlow(run))
@@ -101,6 +102,9 @@ public final class RunCommands {
               .addRow("lag (ms)", run.lagMillis())
               .addRow("submitted", run.submitTime())
               .addRow("finished", run.finishTime());
+      if (run.stopTime() != null) {
+        table.addRow("stopped", run.stopTime()).addRow("stopped by", run.stoppedBy());
+      }
       if (run.error() != null) {
         table.addRow("error", "[%s] %s".formatted(run.error().code(), run.error().message()));
       }
@@ -163,5 +167,11 @@ public final class RunCommands {
     protected void execute() throws IOException {
       printRun(createClient().retryRun(runId));
     }
+  }
+
+  /** Keeps the word {@code succeeded} first, because scripts wait for it. */
+  private static String describeState(Run run) {
+    return run.state().name().toLowerCase(Locale.ROOT)
+        + (run.stopTime() == null ? "" : " (stopped)");
   }
 }

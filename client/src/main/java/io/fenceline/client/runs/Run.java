@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param computedWindowCount the windows that this run computed itself
  * @param publishedThrough the end of the last window before the first unfinished one
  * @param lagMillis for a running live run, how long its next window is overdue
+ * @param stopTime when a user stopped this live run, whose state is then {@code SUCCEEDED}
+ * @param stoppedBy that user; null too if release 0.3.0 or an earlier one stopped the run
  * @param error why the run failed
  */
 public record Run(
@@ -36,6 +38,8 @@ public record Run(
     @Nullable Long lagMillis,
     Instant submitTime,
     @Nullable Instant finishTime,
+    @Nullable Instant stopTime,
+    @Nullable String stoppedBy,
     @Nullable ErrorResponse error) {
 
   /** The driver that evaluates the windows. All three publish identical bytes. */
@@ -45,7 +49,10 @@ public record Run(
     LIVE
   }
 
-  /** A stopped live run has succeeded. A failed or cancelled run can be retried. */
+  /**
+   * A stopped live run has succeeded, and has a {@code stopTime}. A failed or cancelled run can be
+   * retried.
+   */
   public enum State {
     RUNNING,
     SUCCEEDED,

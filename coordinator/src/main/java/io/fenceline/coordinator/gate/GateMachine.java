@@ -124,7 +124,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
     return switch (command) {
       case SubmitRun(RunSpec spec) -> runCommands.submitRun(spec, time);
       case CancelRun(RunId runId) -> runCommands.cancelRun(runId, time);
-      case StopStream(RunId runId) -> runCommands.stopStream(runId, time);
+      case StopStream stop -> runCommands.stopStream(stop.runId(), stop.user(), time);
       case RetryRun(RunId runId) -> runCommands.retryRun(runId, time);
       case CommitOutput commit ->
           commitCommands.commitOutput(commit, /* isVerified= */ false, time);

@@ -22,7 +22,8 @@ final class Run {
       long computedWindowCount,
       @Nullable Long finishTime,
       @Nullable RunFailure failure,
-      @Nullable RollUpBacklog rollUpBacklog) {}
+      @Nullable RollUpBacklog rollUpBacklog,
+      @Nullable String stoppedBy) {}
 
   /**
    * The parts that a stream has committed from window {@code start} on, and no task rolls up yet.
@@ -37,6 +38,7 @@ final class Run {
   @Nullable Long finishTime;
   @Nullable RunFailure failure;
   @Nullable RollUpBacklog rollUpBacklog;
+  @Nullable String stoppedBy;
 
   /**
    * While a run that reuses publications is running, this is its flow's set of published windows.
@@ -55,6 +57,7 @@ final class Run {
             0,
             null,
             null,
+            null,
             null));
   }
 
@@ -68,6 +71,7 @@ final class Run {
     finishTime = stored.finishTime();
     failure = stored.failure();
     rollUpBacklog = stored.rollUpBacklog();
+    stoppedBy = stored.stoppedBy();
   }
 
   ContentHash getFlowId() {
@@ -90,7 +94,8 @@ final class Run {
         computedWindowCount,
         finishTime,
         failure,
-        rollUpBacklog);
+        rollUpBacklog,
+        stoppedBy);
   }
 
   RunStatus toStatus() {
@@ -107,7 +112,14 @@ final class Run {
         computedWindowCount,
         submitTime,
         finishTime,
+        isStopped() ? finishTime : null,
+        stoppedBy,
         failure,
         spec.metadata());
+  }
+
+  /** Only a stop shortens a run's windows. */
+  private boolean isStopped() {
+    return windows.end() < spec.windows().end();
   }
 }

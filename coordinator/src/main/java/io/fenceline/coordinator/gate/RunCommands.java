@@ -63,7 +63,7 @@ final class RunCommands {
     return run.toStatus();
   }
 
-  RunStatus stopStream(RunId runId, LogTime time) {
+  RunStatus stopStream(RunId runId, @Nullable String user, LogTime time) {
     Run run = state.runs.requireRun(runId);
     if (!run.spec.isStream()) {
       throw new FencelineException(
@@ -71,6 +71,7 @@ final class RunCommands {
     }
     if (run.state == RunState.RUNNING) {
       run.windows = new WindowRange(run.windows.start(), run.getCursor());
+      run.stoppedBy = user;
       endRun(run, RunState.SUCCEEDED, null, time);
     }
     return run.toStatus();

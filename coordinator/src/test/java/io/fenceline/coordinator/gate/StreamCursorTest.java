@@ -97,9 +97,11 @@ class StreamCursorTest {
   void stopEndsStreamAtCursorAndFencesOwner() {
     gate.commitWindows(lease, 0, 3);
 
-    RunStatus status = gate.call(new StopStream(runId));
+    RunStatus status = gate.call(new StopStream(runId, "alice"));
 
     assertThat(status.state()).isEqualTo(RunState.SUCCEEDED);
+    assertThat(status.stopTime()).isNotNull().isEqualTo(status.finishTime());
+    assertThat(gate.call(new StopStream(runId, "bob")).stoppedBy()).isEqualTo("alice");
     assertThat(status.windows()).isEqualTo(new WindowRange(0, 3));
     gate.assertRejected(createCommit(lease, 3, 4, "x"), ErrorCode.STALE_FENCE_TOKEN);
   }

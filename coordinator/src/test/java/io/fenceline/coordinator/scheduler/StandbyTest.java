@@ -66,7 +66,7 @@ class StandbyTest {
 
   @Test
   void standbyStopsWithItsRun() {
-    cluster.shards.getFirst().call(new StopStream(runId));
+    cluster.shards.getFirst().call(new StopStream(runId, "alice"));
     cluster.advanceMillis(500);
 
     assertThat(listStandbyWorkers()).isEmpty();

@@ -84,7 +84,9 @@ public final class RunRoutes implements RouteGroup {
         (call, request) -> describeRun(gate.cancelRun(getOwnRun(call, request).runId())));
     router.add(
         RunApi.STOP_STREAM,
-        (call, request) -> describeRun(gate.stopStream(getOwnRun(call, request).runId())));
+        (call, request) ->
+            describeRun(
+                gate.stopStream(getOwnRun(call, request).runId(), call.getPrincipal().name())));
     router.add(
         RunApi.RETRY_RUN,
         (call, request) ->
@@ -210,6 +212,8 @@ public final class RunRoutes implements RouteGroup {
         measureLagMillis(run, schedule),
         Times.toInstant(run.submitTime()),
         run.finishTime() == null ? null : Times.toInstant(run.finishTime()),
+        run.stopTime() == null ? null : Times.toInstant(run.stopTime()),
+        run.stoppedBy(),
         failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
   }
 

@@ -37,7 +37,7 @@ export function createRunListPage() {
       Parameters: (run) => formatPairs(run.params),
       Owner: (run) => run.owner,
       Mode: (run) => run.mode,
-      State: (run) => createBadge(run.state),
+      State: createStateBadge,
       Windows: createProgress,
       "Live lag": (run) => formatDuration(run.lag_millis),
       Submitted: (run) => formatTime(run.submit_time),
@@ -63,7 +63,9 @@ export async function createRunPage(runId) {
 function createRunFacts(run) {
   return createFacts({
     Flow: `${run.flow_name} ${formatPairs(run.params)}`,
-    State: createBadge(run.state),
+    State: createStateBadge(run),
+    Stopped: run.stop_time && formatTime(run.stop_time),
+    "Stopped by": run.stopped_by,
     Mode: run.mode,
     Owner: run.owner,
     Windows: createProgress(run),
@@ -71,6 +73,10 @@ function createRunFacts(run) {
     Duration: formatRunDuration(run),
     Snapshot: run.snapshot_id?.slice(0, 12),
   });
+}
+
+function createStateBadge(run) {
+  return createBadge(run.stop_time ? "stopped" : run.state);
 }
 
 function createProgress({ published_window_count: value, window_count: max, state }) {

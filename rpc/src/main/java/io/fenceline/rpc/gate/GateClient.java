@@ -77,8 +77,8 @@ public final class GateClient {
   }
 
   /** Ends a running stream at its cursor; for an ended one, only returns its status. */
-  public RunStatus stopStream(RunId runId) {
-    return callShard(new StopStream(runId));
+  public RunStatus stopStream(RunId runId, String user) {
+    return callShard(new StopStream(runId, user));
   }
 
   /** Resumes a failed or cancelled run; for any other, only returns its status. */

@@ -8,6 +8,7 @@ import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that change a gate shard. Each is applied atomically, and is idempotent. */
 @Polymorphic
@@ -25,9 +26,14 @@ public sealed interface GateCommand {
   @TypeTag(2)
   record CancelRun(RunId runId) implements GateCommand, RunRequest<RunStatus> {}
 
-  /** Ends a running stream at its cursor, as a success. */
+  /**
+   * Ends a running stream at its cursor, as a success.
+   *
+   * @param user null in the logs of release 0.3.0 and earlier
+   */
   @TypeTag(3)
-  record StopStream(RunId runId) implements GateCommand, RunRequest<RunStatus> {}
+  record StopStream(RunId runId, @Nullable String user)
+      implements GateCommand, RunRequest<RunStatus> {}
 
   /** Resumes a failed or cancelled run with its unfinished windows. */
   @TypeTag(4)

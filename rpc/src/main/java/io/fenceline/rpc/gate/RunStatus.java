@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param publishedWindowCount the finished windows: published, and verified if the run recomputes
  * @param computedWindowCount the finished windows that this run's own tasks computed
  * @param finishTime null while the run is running
+ * @param stopTime null unless the run is a stream that was stopped before its last window
+ * @param stoppedBy null too if release 0.3.0 or an earlier one stopped it
  */
 public record RunStatus(
     RunId runId,
@@ -25,6 +27,8 @@ public record RunStatus(
     long computedWindowCount,
     long submitTime,
     @Nullable Long finishTime,
+    @Nullable Long stopTime,
+    @Nullable String stoppedBy,
     @Nullable RunFailure failure,
     byte[] metadata) {
   /** Returns the number of windows; for an unbounded run, the number so far. */

@@ -66,7 +66,9 @@ final class SimulatedAnalyst {
     isStopping = true;
     submittedRuns.stream()
         .filter(spec -> spec.mode() == RunMode.LIVE)
-        .forEach(spec -> cluster.network.callGroup(process, new StopStream(spec.runId()), _ -> {}));
+        .forEach(spec ->
+            cluster.network.callGroup(
+                process, new StopStream(spec.runId(), spec.owner()), _ -> {}));
   }
 
   boolean isFinished() {

@@ -93,6 +93,14 @@ final class SimulatedGroup<C, M extends StateMachine<C>> {
     return requireNonNull(commitNanosByWallTime.get(wallNanos));
   }
 
+  GroupId getGroupId() {
+    return groupId;
+  }
+
+  List<byte[]> encodeLog() {
+    return log.stream().map(LoggedCommand::encode).toList();
+  }
+
   int getEntryCount() {
     return log.size();
   }

@@ -82,6 +82,14 @@ public final class Simulation {
     return new Report(seed, simulation.violations.getMessages(), simulation.counts);
   }
 
+  /** Returns the groups as they are after the workload of {@code seed}. */
+  static List<SimulatedGroup<?, ?>> listFinalGroups(long seed) {
+    var simulation = new Simulation(seed);
+    simulation.runWorkload();
+    simulation.call(new SealSnapshot(List.of(), null));
+    return simulation.cluster.listGroups();
+  }
+
   private void runWorkload() {
     var faults = new FaultInjector(cluster);
     var analyst = new SimulatedAnalyst(client, cluster);

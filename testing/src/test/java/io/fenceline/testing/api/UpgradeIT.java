@@ -6,6 +6,9 @@ import static org.awaitility.Awaitility.await;
 import com.github.luben.zstd.ZstdInputStream;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunApi;
+import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Codec;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
@@ -39,7 +42,7 @@ import tools.jackson.databind.JsonNode;
  */
 @Timeout(600)
 class UpgradeIT {
-  static final List<String> RELEASES = List.of("0.1.0", "0.2.0");
+  static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "0.3.0");
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
 
   /** An archive's nodes have the ports that follow this one. Binding it excludes other builds. */
@@ -54,6 +57,8 @@ class UpgradeIT {
 
       assertRecordedOutputs(cluster);
       assertUserKeepsToken(cluster);
+      assertOnlyStoppedStreamHasStopTime(cluster);
+      assertResubmissionsKeepIdsAndHashes(cluster);
       assertRepeatedBatchGetsFirstResponse(cluster);
       continueFeedAndStream(cluster);
       assertRecomputationsAgree(cluster, _ -> true, 6);
@@ -157,6 +162,41 @@ class UpgradeIT {
         .contains("alice");
   }
 
+  private static void assertOnlyStoppedStreamHasStopTime(TestCluster cluster) {
+    assertThat(cluster.runCli("runs", "list", "--json").requireJson())
+        .filteredOn(run -> run.hasNonNull("stop_time"))
+        .extracting(run -> run.get("flow_name").asString())
+        .containsExactly("stopped");
+  }
+
+  /**
+   * Compiles each flow's source again. None has a null condition, a correlation or a long session.
+   */
+  private static void assertResubmissionsKeepIdsAndHashes(TestCluster cluster) {
+    FencelineClient client = cluster.getClient();
+    List<Run> runs =
+        client
+            .getConnection()
+            .call(RunApi.LIST_RUNS, new RunApi.ListRunsRequest(null, null, null, 100))
+            .runs()
+            .stream()
+            .filter(run -> run.snapshotId() != null)
+            .toList();
+    assertThat(runs).hasSize(4);
+    for (Run run : runs) {
+      RunApi.RunFlow flow =
+          client.getConnection().call(RunApi.GET_FLOW, new RunApi.RunReference(run.runId()));
+
+      var request = RunRequest.builder(flow.flow()).setSnapshotId(run.snapshotId());
+      flow.params().forEach(request::setParam);
+
+      Run repeat = client.runFlow(request.setRecompute(true).build());
+
+      assertThat(repeat.flowId()).as(run.flowName()).isEqualTo(run.flowId());
+      assertThat(client.readHashes(repeat.runId())).isEqualTo(client.readHashes(run.runId()));
+    }
+  }
+
   private static void assertRepeatedBatchGetsFirstResponse(TestCluster cluster) throws IOException {
     String token = ApiCluster.readConfig(cluster).token();
     String producer = "/v1/datasets/orders/producers/desk/";
@@ -197,7 +237,11 @@ class UpgradeIT {
         .untilAsserted(() ->
             assertThat(cluster.runCli("results", "get", runId, "--key", "NEW").requireOutput())
                 .endsWith(",NEW,7.5"));
-    client.stopStream(runId);
+    assertThat(client.stopStream(runId).stoppedBy()).isEqualTo("admin");
+    assertThat(cluster.runCli("runs", "show", runId).requireOutput())
+        .containsPattern("state +succeeded \\(stopped\\)")
+        .containsPattern("stopped by +admin");
+    cluster.runCli("runs", "wait", runId).requireOutput();
     var hashes = client.readHashes(runId);
     assertThat(Duration.between(hashes.firstKey(), hashes.lastKey()))
         .isEqualTo(Duration.ofMillis(100).multipliedBy(hashes.size() - 1));

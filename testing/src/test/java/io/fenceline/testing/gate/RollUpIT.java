@@ -48,7 +48,7 @@ class RollUpIT {
               .atMost(TIMEOUT)
               .until(
                   () -> listPublications.get().getFirst(), first -> first.provenanceBlob() != null);
-      gate.stopStream(run.runId());
+      gate.stopStream(run.runId(), run.owner());
 
       assertThat(cluster.getClient().readHashes(run.runId().text()))
           .containsAllEntriesOf(originalHashes);
