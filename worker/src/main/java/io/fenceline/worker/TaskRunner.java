@@ -1,62 +1,33 @@
 package io.fenceline.worker;
 
-import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
-import io.fenceline.flow.plan.MergedPlan;
-import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.session.TaskAttempt;
 import io.fenceline.worker.driver.Driver;
 import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskOutput;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs attempts to their end, resuming a driver after the failures that new manifests cure. */
-record TaskRunner(
-    PlanCache plans,
-    ManifestCache manifests,
-    Function<RunMode, Driver> drivers,
-    LongAdder groupedAttemptCount) {
+record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Driver> drivers) {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
   private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 4;
 
   private static final long BACKOFF_NANOS = 250 * Times.MILLISECOND;
 
-  /** Evaluates one attempt, or those of a sweep's group as one plan. */
-  void runAttempts(List<TaskAttempt> attempts) {
-    boolean isGroup = attempts.size() > 1;
+  void runAttempt(TaskAttempt attempt) {
     try {
-      var task = new TaskContext(attempts, mergePlans(attempts));
+      var task = new TaskContext(attempt, plans.getPlan(attempt.getAssignment().run().flow()));
       runDriver(drivers.apply(task.getRun().mode()), task);
-      groupedAttemptCount.add(isGroup ? attempts.size() : 0);
       task.getOutput().commitWindows();
     } catch (RuntimeException | Error e) {
-      Throwable failure = isGroup ? createGroupFailure(attempts.size(), e) : e;
-      attempts.forEach(attempt -> attempt.reportFailure(failure));
+      attempt.reportFailure(e);
     }
-  }
-
-  private MergedPlan mergePlans(List<TaskAttempt> attempts) {
-    List<Plan> members =
-        attempts.stream()
-            .map(attempt -> plans.getPlan(attempt.getAssignment().run().flow()))
-            .toList();
-    return members.size() == 1 ? MergedPlan.of(members.getFirst()) : MergedPlan.of(members);
-  }
-
-  /** Makes each run retry alone, so that an error fails only the run that causes it. */
-  private static FencelineException createGroupFailure(int runCount, Throwable cause) {
-    return new FencelineException(
-        ErrorCode.UNAVAILABLE,
-        "The joint evaluation of %d runs failed: %s".formatted(runCount, cause),
-        cause);
   }
 
   private void runDriver(Driver driver, TaskContext task) {

@@ -7,8 +7,6 @@ import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.WorkerCapacity;
-import io.fenceline.rpc.gate.session.TaskAttempt;
-import io.fenceline.rpc.gate.session.WorkerSession;
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.bars.BarService;
 import io.fenceline.worker.driver.BatchDriver;
@@ -21,10 +19,9 @@ import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.live.ViewMemory;
+import io.fenceline.worker.session.TaskAttempt;
+import io.fenceline.worker.session.WorkerSession;
 import io.fenceline.worker.task.BatchThreads;
-import io.fenceline.worker.task.BlobResultFormat;
-import io.fenceline.worker.task.GroupCollector;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -69,8 +66,7 @@ public final class WorkerNode implements AutoCloseable {
         new TaskRunner(
             plans,
             inputs.manifests(),
-            createDrivers(inputs, batchDriver, scratchMemory, maxViewByteCount),
-            context.getMetrics().getCounter("grouped_attempt_count"));
+            createDrivers(inputs, batchDriver, scratchMemory, maxViewByteCount));
     session =
         WorkerSession.start(
             context,
@@ -79,8 +75,7 @@ public final class WorkerNode implements AutoCloseable {
                 TASK_STATE_BYTE_COUNT,
                 Set.of(Plan.KERNEL_VERSION),
                 maxViewByteCount),
-            new BlobResultFormat(),
-            new GroupCollector(this::startAttempts)::addAttempt);
+            this::startAttempt);
     context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()
@@ -100,9 +95,9 @@ public final class WorkerNode implements AutoCloseable {
     barService.close();
   }
 
-  private void startAttempts(List<TaskAttempt> attempts) {
-    boolean isStream = attempts.getFirst().getAssignment().run().isStream();
-    (isStream ? streamThreads : taskThreads).execute(() -> runner.runAttempts(attempts));
+  private void startAttempt(TaskAttempt attempt) {
+    boolean isStream = attempt.getAssignment().run().isStream();
+    (isStream ? streamThreads : taskThreads).execute(() -> runner.runAttempt(attempt));
   }
 
   private static InputServices createInputServices(

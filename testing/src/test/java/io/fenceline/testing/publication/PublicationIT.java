@@ -21,10 +21,10 @@ import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.InputState;
 import io.fenceline.rpc.gate.OutputPart;
 import io.fenceline.rpc.gate.WorkerCapacity;
-import io.fenceline.rpc.gate.session.TaskAttempt;
-import io.fenceline.rpc.gate.session.WorkerSession;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.worker.session.TaskAttempt;
+import io.fenceline.worker.session.WorkerSession;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -196,7 +196,7 @@ class PublicationIT {
 
   private static WorkerSession startScriptedWorker(CompletableFuture<TaskAttempt> assignedAttempt) {
     var capacity = new WorkerCapacity(1, 1L << 30, Set.of(Plan.KERNEL_VERSION), 0);
-    return WorkerSession.start(cluster.getContext(), capacity, null, assignedAttempt::complete);
+    return WorkerSession.start(cluster.getContext(), capacity, assignedAttempt::complete);
   }
 
   private static StagedBlob stageOutput(Assignment assignment) {

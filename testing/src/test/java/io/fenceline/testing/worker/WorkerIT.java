@@ -76,7 +76,7 @@ class WorkerIT {
   }
 
   @Test
-  void runsOfSweepShareEvaluationAndEqualSeparateRuns() {
+  void runsOfSweepEqualSeparateRuns() {
     String flow =
         """
         flow sweep
@@ -96,7 +96,6 @@ class WorkerIT {
             Map.of("n", List.of(3.0, 40.0), "m", List.of(2.0, 4.0, 7.0)));
 
     runs.forEach(run -> client.awaitRun(run.runId(), _ -> {}).checkNotFailed());
-    assertThat(sumMetric("grouped_attempt_count")).isPositive();
     for (Run run : runs) {
       assertRecomputationMatches(
           client.getRun(run.runId()),

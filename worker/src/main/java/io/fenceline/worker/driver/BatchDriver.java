@@ -25,9 +25,9 @@ public record BatchDriver(ManifestCache manifests, BarLoader barLoader) implemen
     while (output.getNextWindow() <= lastWindow) {
       long firstWindow = output.getNextWindow();
       BarLoader.LoadedBars bars = barLoader.loadBars(task, segments, firstWindow, lastWindow);
-      try (var evaluator = new Evaluator(task.getFlows(), bars.source())) {
+      try (var evaluator = new Evaluator(plan, bars.source())) {
         for (long window = firstWindow; window <= bars.lastWindow(); window++) {
-          output.appendResults(evaluator.evaluateFlows(window));
+          output.appendWindow(evaluator.evaluateWindow(window));
         }
       }
       if (bars.lastWindow() < lastWindow) {

@@ -2,49 +2,41 @@ package io.fenceline.worker.task;
 
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
-import io.fenceline.flow.plan.MergedPlan;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.session.TaskAttempt;
-import java.util.List;
+import io.fenceline.worker.session.TaskAttempt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
 /**
- * The attempts that are evaluated together, as their driver sees them: their plan, their output,
- * and waits that end when all of them are revoked. Confined to the thread that creates it.
+ * An attempt as its driver sees it: its plan, its output, and waits that end when it is revoked.
+ * Confined to the thread that creates it.
  */
 public final class TaskContext {
   private static final long PROGRESS_INTERVAL_NANOS = 200 * Times.MILLISECOND;
   private static final long MAX_STANDBY_DELAY_NANOS = 200 * Times.MILLISECOND;
 
-  private final List<TaskAttempt> attempts;
-  private final MergedPlan flows;
+  private final TaskAttempt attempt;
+  private final Plan plan;
   private final TaskOutput output;
   private final long firstWindow;
   private final Thread thread = Thread.currentThread();
 
-  /** {@code flows} has a member for each of {@code attempts}, in the same order. */
-  public TaskContext(List<TaskAttempt> attempts, MergedPlan flows) {
-    this.attempts = attempts;
-    this.flows = flows;
-    output = new TaskOutput(attempts);
+  public TaskContext(TaskAttempt attempt, Plan plan) {
+    this.attempt = attempt;
+    this.plan = plan;
+    output = new TaskOutput(attempt);
     firstWindow = output.getNextWindow();
-    attempts.forEach(attempt -> attempt.onRevoked(() -> LockSupport.unpark(thread)));
-  }
-
-  public MergedPlan getFlows() {
-    return flows;
+    attempt.onRevoked(() -> LockSupport.unpark(thread));
   }
 
   public Plan getPlan() {
-    return flows.plan();
+    return plan;
   }
 
-  /** Returns the first attempt's run. The others have the same mode, and read the same bars. */
   public RunSpec getRun() {
-    return attempts.getFirst().getAssignment().run();
+    return attempt.getAssignment().run();
   }
 
   public TaskOutput getOutput() {
@@ -53,18 +45,17 @@ public final class TaskContext {
 
   /** Returns whether it is a retry without a finished window, which the gate gives a deadline. */
   public boolean isRecovering() {
-    return attempts.getFirst().getAssignment().attemptIndex() > 0
-        && output.getNextWindow() == firstWindow;
+    return attempt.getAssignment().attemptIndex() > 0 && output.getNextWindow() == firstWindow;
   }
 
   public void addProgress(long byteCount) {
-    attempts.forEach(attempt -> attempt.addProgress(byteCount));
+    attempt.addProgress(byteCount);
   }
 
   /** Commits a stream's windows, and tells the gate that it waits only for its next as-of time. */
   public void commitBeforeIdling() {
     output.commitWindows();
-    attempts.forEach(TaskAttempt::reportCaughtUp);
+    attempt.reportCaughtUp();
   }
 
   /** Commits a stream's windows, and sleeps until {@code nextStep} is complete. */
@@ -76,7 +67,7 @@ public final class TaskContext {
     }
     long delayNanos =
         Math.min(MAX_STANDBY_DELAY_NANOS, getPlan().getSchedule().getBarDuration() / 2);
-    attempts.forEach(attempt -> attempt.yieldToLeaseHolders(delayNanos));
+    attempt.yieldToLeaseHolders(delayNanos);
   }
 
   public <T> T await(CompletableFuture<T> future) {

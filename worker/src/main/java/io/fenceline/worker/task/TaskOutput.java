@@ -2,32 +2,44 @@ package io.fenceline.worker.task;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.gate.session.TaskAttempt;
-import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.worker.session.TaskAttempt;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Receives the windows of the attempts that are evaluated together: one, or one for each run of a
- * sweep's group. Their last windows are equal, but a retry can start at a later one.
+ * Packs one attempt's windows, in order, into parts that are staged while it computes the next, and
+ * decides when they are committed.
  *
- * <p>An attempt that is revoked, or whose write fails, ends alone. Once all have ended in that way,
- * appends and commits throw {@code CANCELLED}. Not thread-safe.
+ * <p>A failed write ends the attempt. After that or a revocation, appends and commits throw {@code
+ * CANCELLED}. The part in progress is offered even after a revocation: the gate alone decides what
+ * is published. Not thread-safe.
  */
 public final class TaskOutput {
   static final long MAX_UNCOMMITTED_BYTE_COUNT = 32 << 20;
+  private static final int MAX_UNCOMMITTED_PART_COUNT = 64;
+  private static final long MAX_UNCOMMITTED_NANOS = 2 * Times.SECOND;
+  private static final int MAX_PART_BYTE_COUNT = 4 << 20;
+  private static final long MAX_PART_NANOS = 500 * Times.MILLISECOND;
 
-  private final List<AttemptOutput> outputs;
+  private final TaskAttempt attempt;
   private final long lastWindow;
+  private ResultBlobWriter writer = new ResultBlobWriter();
+  private @Nullable InputState liveInputs;
   private long nextWindow;
+  private long partStartNanos;
+  private long lastCommitNanos = System.nanoTime();
   private long uncommittedByteCount;
+  private int uncommittedPartCount;
+  private boolean hasFailed;
 
-  TaskOutput(List<TaskAttempt> attempts) {
-    outputs = attempts.stream().map(AttemptOutput::new).toList();
-    nextWindow = outputs.stream().mapToLong(AttemptOutput::getNextWindow).min().orElseThrow();
-    lastWindow = attempts.getFirst().getAssignment().windows().end() - 1;
+  TaskOutput(TaskAttempt attempt) {
+    this.attempt = attempt;
+    nextWindow = attempt.getAssignment().windows().start();
+    lastWindow = attempt.getAssignment().windows().end() - 1;
   }
 
   /** Returns the first window that has not been appended. */
@@ -45,50 +57,82 @@ public final class TaskOutput {
 
   /** Sets the provenance of a live stream's next windows. Other runs have their snapshot's. */
   public void setLiveInputs(InputState inputs) {
-    outputs.forEach(output -> output.setLiveInputs(inputs));
+    if (!inputs.equals(liveInputs)) {
+      writePart(false);
+      liveInputs = inputs;
+    }
   }
 
-  /** Appends the next window of the only attempt. */
   public void appendWindow(WindowResult result) {
-    appendResults(List.of(result));
-  }
-
-  /** Appends the next window, of which {@code results} has one for each attempt, in order. */
-  public void appendResults(List<WindowResult> results) {
-    for (int index = 0; index < outputs.size(); index++) {
-      WindowResult result = results.get(index);
-      if (result.window() != nextWindow) {
-        throw new IllegalArgumentException(
-            "Got window=%d, expected window=%d".formatted(result.window(), nextWindow));
-      }
-      uncommittedByteCount += outputs.get(index).appendWindow(result);
+    if (result.window() != nextWindow) {
+      throw new IllegalArgumentException(
+          "Got window=%d, expected window=%d".formatted(result.window(), nextWindow));
     }
+    if (writer.getWindowCount() == 0) {
+      partStartNanos = System.nanoTime();
+    }
+    int oldByteCount = writer.getByteCount();
+    writer.append(result);
     nextWindow++;
-    checkNotCancelled();
-    if (uncommittedByteCount >= MAX_UNCOMMITTED_BYTE_COUNT) {
-      commitWindows();
+    attempt.addProgress(writer.getByteCount() - oldByteCount);
+    if (attempt.isRevoked()
+        || writer.getByteCount() >= MAX_PART_BYTE_COUNT
+        || System.nanoTime() - partStartNanos >= MAX_PART_NANOS) {
+      writePart(false);
     }
+    checkNotCancelled();
   }
 
   /** Blocks until every appended window is published or verified. */
   public void commitWindows() {
-    if (outputs.size() == 1) {
-      outputs.getFirst().commitWindows();
-    } else {
-      try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-        outputs.forEach(output -> threads.execute(output::commitWindows));
-      }
-    }
-    uncommittedByteCount = 0;
+    writePart(true);
     checkNotCancelled();
   }
 
   void checkNotCancelled() {
-    for (AttemptOutput output : outputs) {
-      if (!output.hasEnded()) {
-        return;
-      }
+    if (hasFailed || attempt.isRevoked()) {
+      throw new FencelineException(ErrorCode.CANCELLED, "The attempt has ended");
     }
-    throw new FencelineException(ErrorCode.CANCELLED, "Every attempt of the task has ended");
+  }
+
+  /** Reports a failure instead of throwing it, because a driver must not resume after one. */
+  private void writePart(boolean mustCommit) {
+    if (hasFailed) {
+      return;
+    }
+    try {
+      stagePart();
+      if (mustCommit || isCommitDue()) {
+        attempt.commitParts();
+        lastCommitNanos = System.nanoTime();
+        uncommittedByteCount = 0;
+        uncommittedPartCount = 0;
+      }
+    } catch (RuntimeException | Error e) {
+      hasFailed = true;
+      attempt.reportFailure(e);
+    }
+  }
+
+  private boolean isCommitDue() {
+    return uncommittedByteCount >= MAX_UNCOMMITTED_BYTE_COUNT
+        || uncommittedPartCount >= MAX_UNCOMMITTED_PART_COUNT
+        || System.nanoTime() - lastCommitNanos >= MAX_UNCOMMITTED_NANOS;
+  }
+
+  private void stagePart() {
+    if (writer.getWindowCount() == 0) {
+      return;
+    }
+    var windows = new WindowRange(nextWindow - writer.getWindowCount(), nextWindow);
+    byte[] resultBlob = writer.finish();
+    writer = new ResultBlobWriter();
+    uncommittedByteCount += resultBlob.length;
+    uncommittedPartCount++;
+    if (liveInputs == null) {
+      attempt.stagePart(windows, resultBlob);
+    } else {
+      attempt.stagePart(windows, resultBlob, liveInputs);
+    }
   }
 }

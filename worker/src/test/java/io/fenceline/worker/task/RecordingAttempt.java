@@ -4,7 +4,7 @@ import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.InputState;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
-import io.fenceline.rpc.gate.session.TaskAttempt;
+import io.fenceline.worker.session.TaskAttempt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

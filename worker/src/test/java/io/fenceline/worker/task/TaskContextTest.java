@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import java.util.List;
@@ -18,62 +17,50 @@ class TaskContextTest {
   private static final ResultKeys KEYS =
       ResultKeys.of(IntStream.range(0, KEY_COUNT).mapToObj(Integer::toString).sorted().toList());
 
-  private final RecordingAttempt first = new RecordingAttempt(0, 100);
-  private final RecordingAttempt second = new RecordingAttempt(1, 100);
-  private final TaskContext task = new TaskContext(List.of(first, second), null);
+  private final RecordingAttempt attempt = new RecordingAttempt(1, 1_000);
+  private final TaskContext task = new TaskContext(attempt, null);
 
   @Test
-  void eachAttemptCommitsFromItsOwnFirstWindow() {
-    appendWindows(3);
+  void commitsFromTheFirstWindowOfItsAssignment() {
+    appendWindows(2);
     task.getOutput().commitWindows();
 
-    assertThat(first.committedWindows).containsExactly(0L, 1L, 2L);
-    assertThat(second.committedWindows).containsExactly(1L, 2L);
+    assertThat(attempt.committedWindows).containsExactly(1L, 2L);
   }
 
   @Test
-  void revokedAttemptEndsAlone() {
-    first.revocation.complete(null);
+  void revokedAttemptOffersItsPartAndEnds() {
+    attempt.revocation.complete(null);
 
-    task.sleepUntil(System.nanoTime() + 10 * Times.MILLISECOND);
-    appendWindows(3);
-    task.getOutput().commitWindows();
-
-    assertThat(first.stagedWindows).containsExactly(0L);
-    assertThat(first.committedWindows).isEmpty();
-    assertThat(second.committedWindows).containsExactly(1L, 2L);
+    assertCancelled(() -> appendWindows(3));
+    assertCancelled(() -> task.await(new CompletableFuture<>()));
+    assertThat(attempt.stagedWindows).containsExactly(1L);
   }
 
   @Test
-  void failedCommitEndsOnlyItsAttempt() {
-    first.commitFailure = new FencelineException(ErrorCode.HASH_MISMATCH, "injected");
+  void failedCommitEndsTheAttemptAndStagesNothingMore() {
+    attempt.commitFailure = new FencelineException(ErrorCode.TIMEOUT, "injected");
 
-    for (int round = 0; round < 2; round++) {
-      appendWindows(2);
+    assertCancelled(() -> {
+      appendWindows(1);
       task.getOutput().commitWindows();
-    }
+    });
 
-    assertThat(first.reportedFailure).isSameAs(first.commitFailure);
-    assertThat(first.stagedWindows).containsExactly(0L, 1L);
-    assertThat(second.committedWindows).containsExactly(1L, 2L, 3L);
+    assertCancelled(() -> appendWindows(1));
+    assertCancelled(task.getOutput()::commitWindows);
+    assertThat(attempt.reportedFailure).isSameAs(attempt.commitFailure);
+    assertThat(attempt.stagedWindows).containsExactly(1L);
   }
 
   @Test
-  void waitIsCancelledOnceAllAttemptsHaveEnded() {
-    first.commitFailure = new FencelineException(ErrorCode.TIMEOUT, "injected");
-    task.getOutput().commitWindows();
-    second.revocation.complete(null);
+  void boundsUncommittedBytes() {
+    appendWindows(2 * TaskOutput.MAX_UNCOMMITTED_BYTE_COUNT / (KEY_COUNT * Double.BYTES));
 
-    assertThatThrownBy(() -> task.await(new CompletableFuture<>()))
-        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.CANCELLED);
+    assertThat(attempt.committedWindows).isNotEmpty();
   }
 
-  @Test
-  void boundsUncommittedBytesOfAllAttemptsTogether() {
-    appendWindows(1 + TaskOutput.MAX_UNCOMMITTED_BYTE_COUNT / (2 * KEY_COUNT * Double.BYTES));
-
-    assertThat(first.committedWindows).isNotEmpty();
-    assertThat(second.committedWindows).isNotEmpty();
+  private static void assertCancelled(Runnable action) {
+    assertThatThrownBy(action::run).hasFieldOrPropertyWithValue("errorCode", ErrorCode.CANCELLED);
   }
 
   private void appendWindows(long windowCount) {
@@ -82,7 +69,7 @@ class TaskContextTest {
       var result =
           new WindowResult(
               output.getNextWindow(), 0, 0, List.of("score"), KEYS, new double[1][KEY_COUNT]);
-      output.appendResults(List.of(result, result));
+      output.appendWindow(result);
     }
   }
 }

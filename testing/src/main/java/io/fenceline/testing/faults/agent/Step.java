@@ -7,8 +7,8 @@ import java.util.stream.Stream;
 /** The methods before and after which {@link FaultAgent} can crash or pause a node. */
 public enum Step {
   WORKER_STAGE("rpc.blob.BlobStager", "stageBlob"),
-  WORKER_COMMIT("rpc.gate.session.OutputCommitter", "commitParts"),
-  WORKER_GATE_CALL("rpc.gate.session.AttemptLease", "callGate"),
+  WORKER_COMMIT("worker.session.OutputCommitter", "commitParts"),
+  WORKER_GATE_CALL("worker.session.AttemptLease", "callGate"),
   STORE_WRITE("store.disk.PackWriter", "writeFully"),
   STORE_SYNC("store.disk.PackWriter", "syncRecords"),
   STORE_RECEIPT("rpc.blob.Receipt", "sign"),

@@ -1,4 +1,4 @@
-package io.fenceline.worker.task;
+package io.fenceline.worker.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,21 +9,20 @@ import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.rpc.gate.WindowRange;
-import io.fenceline.rpc.gate.session.ResultFormat.Slice;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class BlobResultFormatTest {
-  private final BlobResultFormat format = new BlobResultFormat();
+class ResultSliceTest {
 
   @Test
   void namesTheWindowKeyAndColumnOfAMismatch() {
     byte[] published = encodeWindows(0, 1, 2, 3);
     byte[] computed = encodeWindows(1, 2, 4);
 
-    format.verifyWindows(new WindowRange(1, 2), computed, published);
+    new ResultSlice(new WindowRange(1, 2), computed).verifyWindows(published);
 
-    assertThatThrownBy(() -> format.verifyWindows(new WindowRange(1, 3), computed, published))
+    assertThatThrownBy(
+            () -> new ResultSlice(new WindowRange(1, 3), computed).verifyWindows(published))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.HASH_MISMATCH)
         .hasMessageContainingAll("1970-01-03T00:00:00Z", "key=B", "column=score");
   }
@@ -31,15 +30,15 @@ class BlobResultFormatTest {
   @Test
   void mergesOnlyTheSlicedWindows() {
     byte[] merged =
-        format.mergeSlices(
+        ResultSlice.mergeSlices(
             List.of(
-                new Slice(new WindowRange(1, 3), encodeWindows(0, 1, 2, 3, 9)),
-                new Slice(new WindowRange(3, 4), encodeWindows(3, Double.NaN, 9))));
+                new ResultSlice(new WindowRange(1, 3), encodeWindows(0, 1, 2, 3, 9)),
+                new ResultSlice(new WindowRange(3, 4), encodeWindows(3, Double.NaN, 9))));
 
     assertThat(merged).isEqualTo(encodeWindows(1, 2, 3, Double.NaN));
   }
 
-  private static byte[] encodeWindows(long firstWindow, double... values) {
+  static byte[] encodeWindows(long firstWindow, double... values) {
     var writer = new ResultBlobWriter();
     for (int index = 0; index < values.length; index++) {
       long window = firstWindow + index;

@@ -1,4 +1,4 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.cluster.LatencyHistogram;
@@ -11,16 +11,14 @@ record SessionServices(
     GateClient gateClient,
     BlobClient blobClient,
     PublicationReader publicationReader,
-    ResultFormat resultFormat,
     LatencyHistogram commitLatencies) {
-  static SessionServices create(NodeContext context, ResultFormat resultFormat) {
+  static SessionServices create(NodeContext context) {
     var gateClient = new GateClient(context);
     var blobClient = new BlobClient(context);
     return new SessionServices(
         gateClient,
         blobClient,
         new PublicationReader(gateClient, blobClient),
-        resultFormat,
         new LatencyHistogram(context.getMetrics(), "commit"));
   }
 }

@@ -1,4 +1,4 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import static java.util.Objects.requireNonNull;
 
@@ -82,10 +82,10 @@ final class RollUpAttempt implements Runnable {
   }
 
   private RollUp mergeGroup(List<Publication> group) {
-    List<ResultFormat.Slice> slices = group.stream().map(this::readSlice).toList();
-    byte[] mergedBlob = services.resultFormat().mergeSlices(slices);
-    for (ResultFormat.Slice slice : slices) {
-      services.resultFormat().verifyWindows(slice.windows(), mergedBlob, slice.blob());
+    List<ResultSlice> slices = group.stream().map(this::readSlice).toList();
+    byte[] mergedBlob = ResultSlice.mergeSlices(slices);
+    for (ResultSlice slice : slices) {
+      new ResultSlice(slice.windows(), mergedBlob).verifyWindows(slice.blob());
     }
     List<Provenance> provenance =
         group.stream().map(publication -> requireNonNull(publication.provenance())).toList();
@@ -95,10 +95,10 @@ final class RollUpAttempt implements Runnable {
         writer.stageBlob(ProvenanceBlob.encode(provenance)));
   }
 
-  private ResultFormat.Slice readSlice(Publication publication) {
+  private ResultSlice readSlice(Publication publication) {
     byte[] blob = services.publicationReader().readResultBlob(flowId, publication);
     lease.addProgress(blob.length);
-    return new ResultFormat.Slice(publication.windows(), blob);
+    return new ResultSlice(publication.windows(), blob);
   }
 
   private Ack sendCommit(List<RollUp> rollUps, Iterator<StagedBlob> blobs) {

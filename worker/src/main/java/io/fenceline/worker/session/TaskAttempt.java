@@ -1,4 +1,4 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import static java.util.Objects.requireNonNull;
 
@@ -28,8 +28,7 @@ public interface TaskAttempt {
   }
 
   /**
-   * Starts staging {@code resultBlob} in the background. Once 64 parts are uncommitted or the last
-   * commit is 2 seconds old, also commits them, which blocks. The bytes stay in memory until their
+   * Starts staging {@code resultBlob} in the background. The bytes stay in memory until their
    * commit, so the caller must bound them.
    */
   void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs);

@@ -1,7 +1,6 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.GateCommand.ConfirmCaughtUp;
 import io.fenceline.rpc.gate.InputState;
@@ -10,14 +9,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** An attempt that holds its task's lease. */
 final class LeasedAttempt implements TaskAttempt {
-  private static final int MAX_UNCOMMITTED_PART_COUNT = 64;
-  private static final long MAX_UNCOMMITTED_NANOS = 2 * Times.SECOND;
 
   private final Assignment assignment;
   private final AttemptLease lease;
   private final OutputCommitter committer;
   private final AtomicBoolean isRecovering;
-  private long lastCommitNanos = System.nanoTime();
 
   LeasedAttempt(Assignment assignment, AttemptLease lease, SessionServices services) {
     this.assignment = assignment;
@@ -34,19 +30,14 @@ final class LeasedAttempt implements TaskAttempt {
   @Override
   public void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs) {
     committer.addPart(windows, resultBlob, inputs);
-    if (committer.getPartCount() >= MAX_UNCOMMITTED_PART_COUNT
-        || System.nanoTime() - lastCommitNanos >= MAX_UNCOMMITTED_NANOS) {
-      commitParts();
-    }
   }
 
   @Override
   public void commitParts() {
-    if (committer.getPartCount() == 0) {
+    if (committer.isEmpty()) {
       return;
     }
     long committedEnd = committer.commitParts();
-    lastCommitNanos = System.nanoTime();
     isRecovering.set(false);
     if (committedEnd == assignment.windows().end()) {
       lease.markCompleted();

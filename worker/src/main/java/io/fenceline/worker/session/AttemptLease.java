@@ -1,4 +1,4 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;

@@ -1,4 +1,4 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
@@ -40,8 +40,8 @@ final class OutputCommitter {
     writer = BlobWriter.forLease(services.blobClient(), assignment.lease());
   }
 
-  int getPartCount() {
-    return parts.size();
+  boolean isEmpty() {
+    return parts.isEmpty();
   }
 
   void addPart(WindowRange windows, byte[] content, InputState inputs) {
@@ -111,7 +111,7 @@ final class OutputCommitter {
         if (publishedBlob == null) {
           publishedBlob = services.publicationReader().readResultBlob(flowId, publication);
         }
-        services.resultFormat().verifyWindows(commonWindows, part.content(), publishedBlob);
+        new ResultSlice(commonWindows, part.content()).verifyWindows(publishedBlob);
       }
     }
     lease.addProgress(publication.blob().byteCount());

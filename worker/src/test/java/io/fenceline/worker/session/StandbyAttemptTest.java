@@ -1,8 +1,9 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.result.ResultBlob;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.InputState;
 import io.fenceline.rpc.gate.TaskKind;
@@ -15,8 +16,7 @@ import org.junit.jupiter.api.Test;
 class StandbyAttemptTest {
   private static final InputState INPUTS = new InputState(ContentHash.ZERO, List.of());
 
-  private final StandbyAttempt standby =
-      new StandbyAttempt(createAssignment(0), new SlicingFormat());
+  private final StandbyAttempt standby = new StandbyAttempt(createAssignment(0));
 
   @Test
   void promotionPublishesRetainedPartsFromCursorAndThenContinues() {
@@ -31,11 +31,11 @@ class StandbyAttemptTest {
 
     assertThat(leased.calls)
         .containsExactly(
-            "[3, 5) in 2 bytes",
-            "[5, 6) in 1 bytes",
+            "[3, 5) in 2 windows",
+            "[5, 6) in 1 windows",
             "commit",
             "caught up",
-            "[6, 7) in 1 bytes",
+            "[6, 7) in 1 windows",
             "commit");
   }
 
@@ -49,7 +49,7 @@ class StandbyAttemptTest {
 
     assertThat(leased.calls)
         .filteredOn(call -> !call.equals("commit"))
-        .containsExactly("[3, 4) in 1 bytes");
+        .containsExactly("[3, 4) in 1 windows");
   }
 
   @Test
@@ -80,23 +80,15 @@ class StandbyAttemptTest {
   }
 
   private void stageWindows(int start, int end) {
-    standby.stagePart(new WindowRange(start, end), new byte[end - start], INPUTS);
+    standby.stagePart(
+        new WindowRange(start, end),
+        ResultSliceTest.encodeWindows(start, new double[end - start]),
+        INPUTS);
     standby.commitParts();
   }
 
   private static Assignment createAssignment(long start) {
     return new Assignment(null, TaskKind.STREAM, null, WindowRange.startingAt(start), false, 0, 1);
-  }
-
-  /** A format with one byte for each window. */
-  private static final class SlicingFormat implements ResultFormat {
-    @Override
-    public void verifyWindows(WindowRange windows, byte[] computedBlob, byte[] publishedBlob) {}
-
-    @Override
-    public byte[] mergeSlices(List<Slice> slices) {
-      return new byte[(int) slices.getFirst().windows().getWindowCount()];
-    }
   }
 
   private static final class RecordingAttempt implements TaskAttempt {
@@ -115,7 +107,7 @@ class StandbyAttemptTest {
 
     @Override
     public void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs) {
-      calls.add(windows + " in " + resultBlob.length + " bytes");
+      calls.add(windows + " in " + ResultBlob.open(resultBlob).getWindowCount() + " windows");
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import io.fenceline.core.Futures;
 import io.fenceline.rpc.cluster.NodeContext;
@@ -55,19 +55,15 @@ public final class WorkerSession implements AutoCloseable {
   private long startedAttemptCount;
 
   private WorkerSession(
-      NodeContext context,
-      WorkerCapacity capacity,
-      ResultFormat resultFormat,
-      Consumer<TaskAttempt> executor) {
+      NodeContext context, WorkerCapacity capacity, Consumer<TaskAttempt> executor) {
     this.context = context;
     this.capacity = capacity;
     this.executor = executor;
-    services = SessionServices.create(context, resultFormat);
+    services = SessionServices.create(context);
     standbys =
         new StandbyStreams(
             runId ->
                 context.getGroupClient().send(new GetRun(runId, 0)).thenApply(RunStatus::cursor),
-            resultFormat,
             executor,
             System::nanoTime);
     warmUps = new WarmUpTasks(capacity, executor);
@@ -81,11 +77,8 @@ public final class WorkerSession implements AutoCloseable {
    *     revoked attempt's slot can be assigned again before that attempt has stopped
    */
   public static WorkerSession start(
-      NodeContext context,
-      WorkerCapacity capacity,
-      ResultFormat resultFormat,
-      Consumer<TaskAttempt> executor) {
-    var session = new WorkerSession(context, capacity, resultFormat, executor);
+      NodeContext context, WorkerCapacity capacity, Consumer<TaskAttempt> executor) {
+    var session = new WorkerSession(context, capacity, executor);
     session.loops.add(
         PeriodicTask.start("directive-poll", POLL_RETRY_INTERVAL, session::pollDirectives));
     // Hashing and TLS can occupy all carriers of virtual threads for longer than a report timeout.

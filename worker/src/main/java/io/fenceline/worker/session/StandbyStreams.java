@@ -1,4 +1,4 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.Assignment;
@@ -42,7 +42,6 @@ final class StandbyStreams {
   }
 
   private final Function<RunId, CompletableFuture<Long>> cursorReader;
-  private final ResultFormat resultFormat;
   private final Consumer<TaskAttempt> executor;
   private final LongSupplier clock;
   private final Map<RunId, Standby> standbys = new ConcurrentHashMap<>();
@@ -50,11 +49,9 @@ final class StandbyStreams {
   /** {@code clock} returns monotonic nanoseconds. */
   StandbyStreams(
       Function<RunId, CompletableFuture<Long>> cursorReader,
-      ResultFormat resultFormat,
       Consumer<TaskAttempt> executor,
       LongSupplier clock) {
     this.cursorReader = cursorReader;
-    this.resultFormat = resultFormat;
     this.executor = executor;
     this.clock = clock;
   }
@@ -92,7 +89,7 @@ final class StandbyStreams {
     var windows = new WindowRange(cursor, primary.windows().end());
     var assignment =
         new Assignment(primary.lease(), TaskKind.STREAM, primary.run(), windows, false, 0, 1);
-    var attempt = new StandbyAttempt(assignment, resultFormat);
+    var attempt = new StandbyAttempt(assignment);
     executor.accept(attempt);
     return attempt;
   }

@@ -1,4 +1,4 @@
-package io.fenceline.worker.task;
+package io.fenceline.worker.session;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -6,14 +6,17 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.rpc.gate.WindowRange;
-import io.fenceline.rpc.gate.session.ResultFormat;
 import java.util.List;
 
-/** Verifies and merges {@link ResultBlob}s for the publication protocol. */
-public final class BlobResultFormat implements ResultFormat {
-  @Override
-  public void verifyWindows(WindowRange windows, byte[] computedBlob, byte[] publishedBlob) {
-    ResultBlob computed = ResultBlob.open(computedBlob);
+/** The {@code windows} of a {@link ResultBlob}, which can hold other windows too. */
+record ResultSlice(WindowRange windows, byte[] blob) {
+  /**
+   * Compares the content hash of each window with that in {@code publishedBlob}.
+   *
+   * @throws FencelineException {@code HASH_MISMATCH}, naming the first window, key and column
+   */
+  void verifyWindows(byte[] publishedBlob) {
+    ResultBlob computed = ResultBlob.open(blob);
     ResultBlob published = ResultBlob.open(publishedBlob);
     for (long window = windows.start(); window < windows.end(); window++) {
       ContentHash computedHash = computed.getEntry(window).contentHash();
@@ -32,10 +35,10 @@ public final class BlobResultFormat implements ResultFormat {
     }
   }
 
-  @Override
-  public byte[] mergeSlices(List<Slice> slices) {
+  /** Returns one blob with the windows of contiguous {@code slices}, their hashes unchanged. */
+  static byte[] mergeSlices(List<ResultSlice> slices) {
     var writer = new ResultBlobWriter();
-    for (Slice slice : slices) {
+    for (ResultSlice slice : slices) {
       ResultBlob blob = ResultBlob.open(slice.blob());
       for (long window = slice.windows().start(); window < slice.windows().end(); window++) {
         writer.append(blob.readWindow(window));

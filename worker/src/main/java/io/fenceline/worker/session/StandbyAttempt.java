@@ -1,4 +1,4 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.InputState;
@@ -33,7 +33,6 @@ final class StandbyAttempt implements TaskAttempt {
   private record Part(WindowRange windows, byte[] content, InputState inputs) {}
 
   private final Assignment assignment;
-  private final ResultFormat resultFormat;
   private final CompletableFuture<@Nullable Void> revocation = new CompletableFuture<>();
   private final CountDownLatch promotion = new CountDownLatch(1);
   private final Deque<Part> parts = new ArrayDeque<>();
@@ -48,9 +47,8 @@ final class StandbyAttempt implements TaskAttempt {
   private volatile @Nullable TaskAttempt leasedAttempt;
   private volatile boolean isCaughtUp;
 
-  StandbyAttempt(Assignment assignment, ResultFormat resultFormat) {
+  StandbyAttempt(Assignment assignment) {
     this.assignment = assignment;
-    this.resultFormat = resultFormat;
     firstRetainedWindow = assignment.windows().start();
   }
 
@@ -174,7 +172,7 @@ final class StandbyAttempt implements TaskAttempt {
         } else if (!windows.isEmpty()) {
           attempt.stagePart(
               windows,
-              resultFormat.mergeSlices(List.of(new ResultFormat.Slice(windows, part.content()))),
+              ResultSlice.mergeSlices(List.of(new ResultSlice(windows, part.content()))),
               part.inputs());
         }
       }

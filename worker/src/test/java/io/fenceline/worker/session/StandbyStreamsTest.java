@@ -1,4 +1,4 @@
-package io.fenceline.rpc.gate.session;
+package io.fenceline.worker.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +24,7 @@ class StandbyStreamsTest {
   private final List<TaskAttempt> attempts = new ArrayList<>();
   private long nowNanos;
   private final StandbyStreams standbys =
-      new StandbyStreams(_ -> cursor, null, attempts::add, () -> nowNanos);
+      new StandbyStreams(_ -> cursor, attempts::add, () -> nowNanos);
 
   @BeforeEach
   void startStandby() {
