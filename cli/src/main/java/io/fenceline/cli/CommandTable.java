@@ -91,6 +91,7 @@ final class CommandTable {
     COMMANDS.put("kafka add", KafkaCommands.Add.class);
     COMMANDS.put("kafka list", KafkaCommands.ListSources.class);
     COMMANDS.put("kafka remove", KafkaCommands.Remove.class);
+    COMMANDS.put("kafka resume", KafkaCommands.Resume.class);
 
     // Operators and models
     COMMANDS.put("model add", AddModelCommand.class);

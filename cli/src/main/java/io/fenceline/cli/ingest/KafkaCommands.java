@@ -76,23 +76,49 @@ public final class KafkaCommands {
     }
   }
 
-  @Command(description = "Stop a source. Added again under its name, it resumes at its offsets.")
-  public static final class Remove extends ClientCommand {
+  static final class SourceArguments {
     @Parameters(index = "0", paramLabel = "DATASET", description = "The dataset's name.")
     private String dataset;
 
     @Parameters(index = "1", paramLabel = "NAME", description = "The source's name.")
     private String name;
 
+    KafkaApi.KafkaSourceName toName() {
+      return new KafkaApi.KafkaSourceName(dataset, name);
+    }
+  }
+
+  @Command(description = "Stop a source. Added again under its name, it resumes at its offsets.")
+  public static final class Remove extends ClientCommand {
+    @Mixin private SourceArguments source;
+
     @Override
     protected void execute() {
       if (callEndpoint(KafkaApi.LIST, new Empty()).sources().stream()
           .map(KafkaSourceStatus::source)
-          .noneMatch(source -> source.dataset().equals(dataset) && source.name().equals(name))) {
+          .noneMatch(
+              listed -> listed.dataset().equals(source.dataset) && listed.name().equals(source.name))) {
         throw new FencelineException(
-            ErrorCode.NOT_FOUND, "Dataset '%s' has no Kafka source '%s'".formatted(dataset, name));
+            ErrorCode.NOT_FOUND,
+            "Dataset '%s' has no Kafka source '%s'".formatted(source.dataset, source.name));
       }
-      callEndpoint(KafkaApi.REMOVE, new KafkaApi.KafkaSourceName(dataset, name));
+      callEndpoint(KafkaApi.REMOVE, source.toName());
+    }
+  }
+
+  @Command(
+      description =
+          "Continue a source that stopped at deleted records, a truncated log or a recreated topic. Unaffected partitions keep their offsets.")
+  public static final class Resume extends ClientCommand {
+    @Mixin private SourceArguments source;
+
+    @Override
+    protected void execute() {
+      String loss = callEndpoint(KafkaApi.RESUME, source.toName()).acceptedLoss();
+      printStatus(
+          loss == null
+              ? "Source %s has not stopped at lost records".formatted(source.name)
+              : "Resumed source %s. %s".formatted(source.name, loss));
     }
   }
 

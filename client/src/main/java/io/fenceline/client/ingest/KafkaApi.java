@@ -27,6 +27,13 @@ public final class KafkaApi {
           "Stop a Kafka source, keeping its offsets",
           KafkaSourceName.class,
           Empty.class);
+  public static final Endpoint<KafkaSourceName, KafkaResumption> RESUME =
+      Endpoint.post(
+          PATH + "/resume",
+          Permission.ADMIN,
+          "Continue a Kafka source that stopped at lost records",
+          KafkaSourceName.class,
+          KafkaResumption.class);
   public static final Endpoint<Empty, KafkaSourceList> LIST =
       Endpoint.get(
           "/v1/kafka-sources",
@@ -55,11 +62,14 @@ public final class KafkaApi {
 
   public record KafkaSourceName(String dataset, String name) {}
 
+  /** {@code acceptedLoss} is null if the source had not stopped at lost records. */
+  public record KafkaResumption(@Nullable String acceptedLoss) {}
+
   /**
    * A source's committed position.
    *
    * @param nextOffsets by topic and partition, as in {@code trades-0}
-   * @param error why it is not consuming; it keeps retrying
+   * @param error why it is not consuming some or all partitions
    */
   public record KafkaSourceStatus(
       KafkaSource source,

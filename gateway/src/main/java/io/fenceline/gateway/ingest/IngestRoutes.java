@@ -48,6 +48,11 @@ public final class IngestRoutes implements RouteGroup {
           return new Empty();
         });
     router.add(
+        KafkaApi.RESUME,
+        (_, source) ->
+            new KafkaApi.KafkaResumption(
+                registry.resumeSource(source.dataset(), source.name()).orElse(null)));
+    router.add(
         KafkaApi.REMOVE,
         (_, source) -> {
           registry.removeSource(source.dataset(), source.name());

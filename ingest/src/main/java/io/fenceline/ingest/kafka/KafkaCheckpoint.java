@@ -1,22 +1,110 @@
 package io.fenceline.ingest.kafka;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** A source's position, stored as JSON in the catalog entry of each of its batches. */
-record KafkaCheckpoint(int formatVersion, Map<String, Long> nextOffsets, long skippedRecordCount) {
-  static KafkaCheckpoint parse(@Nullable String json) {
-    if (json == null) {
-      return new KafkaCheckpoint(KafkaRegistry.FORMAT_VERSION, Map.of(), 0);
-    }
-    KafkaCheckpoint checkpoint = Codec.fromJson(json, KafkaCheckpoint.class);
-    KafkaRegistry.checkFormatVersion(checkpoint.formatVersion());
-    return checkpoint;
+/**
+ * A source's position, stored as JSON in the catalog entry of each of its batches. Partitions are
+ * named {@code TOPIC-PARTITION}. See docs/formats/ingest.md.
+ *
+ * @param leaderEpochs the leader epoch of the record before each partition's next offset
+ */
+record KafkaCheckpoint(
+    int formatVersion,
+    Map<String, TopicIdentity> topics,
+    Map<String, Long> nextOffsets,
+    Map<String, Integer> leaderEpochs,
+    long skippedRecordCount) {
+  private static final int FORMAT_VERSION = 2;
+
+  /**
+   * A topic as the source has seen it.
+   *
+   * @param topicId null if the brokers report none
+   * @param partitionCount a partition below it that has no next offset starts at its oldest record
+   */
+  record TopicIdentity(@Nullable String topicId, int partitionCount) {}
+
+  KafkaCheckpoint {
+    topics = sortEntries(topics);
+    nextOffsets = sortEntries(nextOffsets);
+    leaderEpochs = sortEntries(leaderEpochs);
   }
 
-  static String format(Map<String, Long> nextOffsets, long skippedRecordCount) {
-    return Codec.toJson(
-        new KafkaCheckpoint(KafkaRegistry.FORMAT_VERSION, nextOffsets, skippedRecordCount));
+  static KafkaCheckpoint parseJson(@Nullable String json) {
+    return json == null
+        ? new KafkaCheckpoint(FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0)
+        : Codec.fromJson(json, KafkaCheckpoint.class).checkFormatVersion();
+  }
+
+  KafkaCheckpoint checkFormatVersion() {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "A Kafka checkpoint has format_version=%d, expected 1 to %d"
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+    return this;
+  }
+
+  static String getPartitionName(TopicPartition partition) {
+    return partition.topic() + "-" + partition.partition();
+  }
+
+  Optional<OffsetAndMetadata> findPosition(TopicPartition partition) {
+    String name = getPartitionName(partition);
+    return Optional.ofNullable(nextOffsets.get(name))
+        .map(offset ->
+            new OffsetAndMetadata(offset, Optional.ofNullable(leaderEpochs.get(name)), ""));
+  }
+
+  KafkaCheckpoint withTopic(String topic, TopicIdentity identity) {
+    var identities = new TreeMap<>(topics);
+    identities.put(topic, identity);
+    return new KafkaCheckpoint(
+        FORMAT_VERSION, identities, nextOffsets, leaderEpochs, skippedRecordCount);
+  }
+
+  KafkaCheckpoint withPositions(Map<TopicPartition, OffsetAndMetadata> positions) {
+    var offsets = new TreeMap<>(nextOffsets);
+    var epochs = new TreeMap<>(leaderEpochs);
+    positions.forEach((partition, position) -> {
+      String name = getPartitionName(partition);
+      offsets.put(name, position.offset());
+      epochs.compute(name, (_, _) -> position.leaderEpoch().orElse(null));
+    });
+    return new KafkaCheckpoint(FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount);
+  }
+
+  /** Makes {@code partitions} start at their oldest remaining records. */
+  KafkaCheckpoint withoutPositions(Collection<TopicPartition> partitions) {
+    var offsets = new TreeMap<>(nextOffsets);
+    var epochs = new TreeMap<>(leaderEpochs);
+    for (TopicPartition partition : partitions) {
+      offsets.remove(getPartitionName(partition));
+      epochs.remove(getPartitionName(partition));
+    }
+    return new KafkaCheckpoint(FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount);
+  }
+
+  KafkaCheckpoint withSkippedRecord() {
+    return new KafkaCheckpoint(
+        FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount + 1);
+  }
+
+  /** Version 1 has neither topics nor leader epochs. */
+  private static <V> Map<String, V> sortEntries(@Nullable Map<String, V> entries) {
+    return Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(entries, Map.of())));
   }
 }

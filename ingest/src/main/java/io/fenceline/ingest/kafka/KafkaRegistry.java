@@ -10,22 +10,20 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.mapping.RecordConverter;
+import io.fenceline.ingest.kafka.SourcePosition.Discontinuity;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.ProducerInfo;
 import io.fenceline.rpc.catalog.RegistryEntry;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** The Kafka sources and their current errors, in the catalog's registry. Thread-safe. */
 public final class KafkaRegistry {
-  static final int FORMAT_VERSION = 1;
-
+  private static final int FORMAT_VERSION = 1;
   private static final String SOURCES = "kafka-source";
   private static final String ERRORS = "kafka-error";
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,100}");
@@ -46,13 +44,16 @@ public final class KafkaRegistry {
           "Invalid source name '%s': expected %s".formatted(source.name(), NAME));
     }
     RecordConverter.checkOptions(ReadOptions.orDefault(source.options()));
-    new TopicReader(source, Map.of()).close();
+    try (var connection = new TopicConnection(source)) {
+      connection.createConsumer().close();
+      connection.describeTopic();
+    }
     if (findProducer(source).isEmpty()) {
       openProducer(source, UUID.randomUUID().toString(), false);
     }
     byte[] value = Codec.encode(new StoredSource(FORMAT_VERSION, source));
     catalog.putEntry(
-        SOURCES, getKey(source.dataset(), source.name()), value, RegistryEntry.ANY_VERSION);
+        SOURCES, getKey(source), value, RegistryEntry.ANY_VERSION);
   }
 
   public void removeSource(String dataset, String name) {
@@ -60,18 +61,32 @@ public final class KafkaRegistry {
     catalog.call(new CatalogCommand.DeleteEntry(ERRORS, getKey(dataset, name)));
   }
 
+  /** Lets a source continue past its discontinuity. Returns its description, if there is one. */
+  public Optional<String> resumeSource(String dataset, String name) {
+    KafkaSource source =
+        catalog
+            .findEntry(SOURCES, getKey(dataset, name))
+            .map(KafkaRegistry::decodeSource)
+            .orElseThrow(() ->
+                new FencelineException(
+                    ErrorCode.NOT_FOUND,
+                    "Dataset '%s' has no Kafka source '%s'".formatted(dataset, name)));
+    SourcePosition position = readPosition(source);
+    Optional<Discontinuity> discontinuity = position.findDiscontinuity();
+    discontinuity.ifPresent(found -> position.saveCheckpoint(found.resumeCheckpoint()));
+    return discontinuity.map(Discontinuity::description);
+  }
+
   public List<KafkaSourceStatus> listStatuses() {
     return listSources().stream().map(this::readStatus).toList();
   }
 
   List<KafkaSource> listSources() {
-    List<KafkaSource> sources = new ArrayList<>();
-    for (RegistryEntry entry : catalog.listEntries(SOURCES, "")) {
-      StoredSource stored = entry.decodeValue(StoredSource.class);
-      checkFormatVersion(stored.formatVersion());
-      sources.add(stored.source());
-    }
-    return sources;
+    return catalog.listEntries(SOURCES, "").stream().map(KafkaRegistry::decodeSource).toList();
+  }
+
+  SourcePosition readPosition(KafkaSource source) {
+    return new SourcePosition(catalog, source, findProducer(source).orElse(null));
   }
 
   ProducerInfo openProducer(KafkaSource source, String sessionId, boolean isResume) {
@@ -83,31 +98,39 @@ public final class KafkaRegistry {
   void recordError(KafkaSource source, String message) {
     catalog.putEntry(
         ERRORS,
-        getKey(source.dataset(), source.name()),
+        getKey(source),
         message.getBytes(UTF_8),
         RegistryEntry.ANY_VERSION);
   }
 
   void clearError(KafkaSource source) {
-    catalog.call(new CatalogCommand.DeleteEntry(ERRORS, getKey(source.dataset(), source.name())));
+    catalog.call(new CatalogCommand.DeleteEntry(ERRORS, getKey(source)));
   }
 
-  static void checkFormatVersion(int formatVersion) {
-    if (formatVersion != FORMAT_VERSION) {
+  private static KafkaSource decodeSource(RegistryEntry entry) {
+    StoredSource stored = entry.decodeValue(StoredSource.class);
+    if (stored.formatVersion() != FORMAT_VERSION) {
       throw new FencelineException(
           ErrorCode.UNSUPPORTED_FORMAT,
           "A Kafka source has format_version=%d, expected %d"
-              .formatted(formatVersion, FORMAT_VERSION));
+              .formatted(stored.formatVersion(), FORMAT_VERSION));
     }
+    return stored.source();
   }
 
   private KafkaSourceStatus readStatus(KafkaSource source) {
-    var checkpoint =
-        KafkaCheckpoint.parse(findProducer(source).map(ProducerInfo::checkpoint).orElse(null));
+    SourcePosition position = readPosition(source);
+    KafkaCheckpoint checkpoint = position.getCheckpoint();
     String error =
-        catalog
-            .findEntry(ERRORS, getKey(source.dataset(), source.name()))
-            .map(entry -> new String(entry.value(), UTF_8))
+        position
+            .findDiscontinuity()
+            .map(found ->
+                "%s. To accept this and continue, run: fenceline kafka resume %s %s"
+                    .formatted(found.description(), source.dataset(), source.name()))
+            .or(() ->
+                catalog
+                    .findEntry(ERRORS, getKey(source))
+                    .map(entry -> new String(entry.value(), UTF_8)))
             .orElse(null);
     return new KafkaSourceStatus(
         source, checkpoint.nextOffsets(), checkpoint.skippedRecordCount(), error);
@@ -119,6 +142,10 @@ public final class KafkaRegistry {
 
   private static String getProducerId(KafkaSource source) {
     return "kafka-" + source.name();
+  }
+
+  static String getKey(KafkaSource source) {
+    return getKey(source.dataset(), source.name());
   }
 
   private static String getKey(String dataset, String name) {

@@ -12,23 +12,22 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.FeedAppender;
-import io.fenceline.ingest.feed.FeedDecoder;
-import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.ProducerInfo;
-import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /**
  * Appends a topic's records as one producer session. Confined to one thread.
@@ -43,41 +42,53 @@ final class KafkaSession {
   private final IngestContext context;
   private final KafkaRegistry registry;
   private final KafkaSource source;
-  private final ReadOptions options;
-  private final Map<String, Long> nextOffsets;
+  private final KafkaRecordDecoder decoder;
+  private final SourcePosition position;
   private ProducerInfo producer;
-  private long nextSequence;
-  private long skippedRecordCount;
+
+  /** Ahead of {@code position} only by offsets that gave no rows. */
+  private KafkaCheckpoint checkpoint;
+
+  private @Nullable List<String> reportedPartitionNames;
 
   KafkaSession(IngestContext context, KafkaRegistry registry, KafkaSource source) {
     this.context = context;
     this.registry = registry;
     this.source = source;
-    options = ReadOptions.orDefault(source.options());
+    decoder = new KafkaRecordDecoder(ReadOptions.orDefault(source.options()));
     producer = registry.openProducer(source, UUID.randomUUID().toString(), false);
-    nextSequence = producer.nextSequence();
-    var checkpoint = KafkaCheckpoint.parse(producer.checkpoint());
-    nextOffsets = new TreeMap<>(checkpoint.nextOffsets());
-    skippedRecordCount = checkpoint.skippedRecordCount();
+    position = new SourcePosition(context.catalog(), source, producer);
+    checkpoint = position.getCheckpoint();
   }
 
+  /** Returns when {@code isStopped}, or at a discontinuity, which it stores. */
   void consumeUntil(BooleanSupplier isStopped) {
-    try (var reader = new TopicReader(source, Map.copyOf(nextOffsets))) {
-      for (int roundIndex = 0; !isStopped.getAsBoolean(); roundIndex++) {
+    if (position.findDiscontinuity().isPresent()) {
+      return;
+    }
+    // The write fences the predecessor out of the position's entry too.
+    position.saveCheckpoint(checkpoint);
+    try (var connection = new TopicConnection(source);
+        var reader = new TopicReader(source, connection)) {
+      assignPartitions(reader);
+      while (!isStopped.getAsBoolean()) {
         long startNanos = System.nanoTime();
         while (System.nanoTime() - startNanos < RENEWAL_INTERVAL_NANOS
             && !isStopped.getAsBoolean()) {
           long pollNanos = System.nanoTime();
-          appendRecords(reader.pollRecords());
+          appendPoll(reader.pollRecords(checkpoint));
           Futures.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - pollNanos));
         }
         // Renewing only while the brokers answer makes results report an outage as silence.
-        reader.assignPartitions();
+        List<String> unavailableNames = assignPartitions(reader);
         producer = registry.openProducer(source, producer.sessionId(), true);
-        if (roundIndex == 0) {
-          registry.clearError(source);
-        }
+        reportUnavailablePartitions(unavailableNames);
       }
+    } catch (DiscontinuityException e) {
+      LOGGER.warn("Kafka source {} stopped: {}", source.name(), e.getDescription());
+      position.saveDiscontinuity(e);
+      registry.clearError(source);
+      return;
     }
     context
         .catalog()
@@ -86,72 +97,103 @@ final class KafkaSession {
                 source.dataset(), producer.producerId(), producer.lease().fenceToken()));
   }
 
-  /** Bisects records that do not decode together, so that all before an invalid one are kept. */
-  private void appendRecords(List<ConsumerRecord<byte[], byte[]>> records) {
+  /** Returns the names of the partitions that cannot be read. */
+  private List<String> assignPartitions(TopicReader reader) {
+    TopicReader.Assignment assignment = reader.assignPartitions(checkpoint);
+    checkpoint = assignment.checkpoint();
+    saveCheckpointIfAhead();
+    return assignment.unavailablePartitionNames();
+  }
+
+  private void reportUnavailablePartitions(List<String> names) {
+    if (names.equals(reportedPartitionNames)) {
+      return;
+    }
+    if (names.isEmpty()) {
+      registry.clearError(source);
+    } else {
+      registry.recordError(
+          source,
+          "No leader is available for %s. The other partitions are being read"
+              .formatted(String.join(", ", names)));
+    }
+    reportedPartitionNames = names;
+  }
+
+  /** A poll's next offsets also pass transaction markers and aborted records. */
+  private void appendPoll(ConsumerRecords<byte[], byte[]> poll) {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    poll.forEach(records::add);
     if (records.isEmpty()) {
-      return;
+      checkpoint = checkpoint.withPositions(poll.nextOffsets());
+    } else {
+      appendRecords(records, poll.nextOffsets());
     }
+    saveCheckpointIfAhead();
+  }
+
+  /**
+   * Bisects records that do not decode together, so that all before an invalid one are kept.
+   *
+   * @param endPositions the positions after the last of {@code records}
+   */
+  private void appendRecords(
+      List<ConsumerRecord<byte[], byte[]>> records,
+      Map<TopicPartition, OffsetAndMetadata> endPositions) {
     Schema schema = context.getSchema(source.dataset());
-    RecordBatch batch;
+    Optional<RecordBatch> batch;
     try {
-      batch = decodeRecords(records, schema);
+      batch = decoder.decodeRecords(records, schema);
     } catch (FencelineException e) {
-      if (records.size() == 1) {
-        skipRecord(records.getFirst(), e);
-      } else {
-        appendRecords(records.subList(0, records.size() / 2));
-        appendRecords(records.subList(records.size() / 2, records.size()));
-      }
+      skipRecord(endPositions, e);
       return;
     }
-    records.forEach(this::advanceOffset);
+    if (batch.isPresent()) {
+      commitBatch(batch.get(), checkpoint.withPositions(endPositions));
+    } else {
+      var firstHalf = records.subList(0, records.size() / 2);
+      appendRecords(firstHalf, getEndPositions(firstHalf));
+      appendRecords(records.subList(firstHalf.size(), records.size()), endPositions);
+    }
+  }
+
+  private void commitBatch(RecordBatch batch, KafkaCheckpoint next) {
     var lease =
         new FeedApi.ProducerLease(
             source.dataset(), producer.producerId(), producer.lease().fenceToken());
     new FeedAppender(context)
-        .appendBatch(
-            lease, nextSequence++, batch, KafkaCheckpoint.format(nextOffsets, skippedRecordCount));
+        .appendBatch(lease, position.getNextSequence(), batch, Codec.toJson(next));
+    position.recordBatch(next);
+    checkpoint = next;
   }
 
-  private void skipRecord(ConsumerRecord<byte[], byte[]> record, FencelineException cause) {
-    if (!source.skipInvalid()) {
+  /** {@code INVALID_ARGUMENT} is a fault of the source's options, which would skip every record. */
+  private void skipRecord(
+      Map<TopicPartition, OffsetAndMetadata> endPositions, FencelineException cause) {
+    if (!source.skipInvalid() || cause.getErrorCode() == ErrorCode.INVALID_ARGUMENT) {
       throw cause;
     }
-    advanceOffset(record);
-    skippedRecordCount++;
-    if (Long.bitCount(skippedRecordCount) == 1) {
-      LOGGER.warn("Skipped invalid record number {}: {}", skippedRecordCount, cause.getMessage());
+    checkpoint = checkpoint.withPositions(endPositions).withSkippedRecord();
+    long skippedCount = checkpoint.skippedRecordCount();
+    if (Long.bitCount(skippedCount) == 1) {
+      LOGGER.warn("Skipped invalid record number {}: {}", skippedCount, cause.getMessage());
     }
   }
 
-  private void advanceOffset(ConsumerRecord<byte[], byte[]> record) {
-    nextOffsets.put(TopicReader.getPartitionName(record), record.offset() + 1);
+  private void saveCheckpointIfAhead() {
+    if (!checkpoint.equals(position.getCheckpoint())) {
+      position.saveCheckpoint(checkpoint);
+    }
   }
 
-  private RecordBatch decodeRecords(List<ConsumerRecord<byte[], byte[]>> records, Schema schema) {
-    String name =
-        TopicReader.getPartitionName(records.getFirst()) + " offset " + records.getFirst().offset();
-    var lines = new ByteArrayOutputStream();
+  private static Map<TopicPartition, OffsetAndMetadata> getEndPositions(
+      List<ConsumerRecord<byte[], byte[]>> records) {
+    Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (!isJsonObject(record.value())) {
-        throw new FencelineException(
-            ErrorCode.INVALID_INPUT, name + ": the value is not one JSON object");
-      }
-      lines.writeBytes(record.value());
-      lines.write('\n');
+      positions.put(
+          new TopicPartition(record.topic(), record.partition()),
+          new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""));
     }
-    return new FeedDecoder(schema, options).decodeBatch(SourceFile.of(name, lines.toByteArray()));
-  }
-
-  private static boolean isJsonObject(byte @Nullable [] value) {
-    if (value == null) {
-      return false;
-    }
-    try (JsonParser parser = Codec.getJsonMapper().createParser(value)) {
-      return parser.nextToken() == JsonToken.START_OBJECT
-          && parser.skipChildren().nextToken() == null;
-    } catch (JacksonException e) {
-      return false;
-    }
+    return positions;
   }
 }

@@ -82,7 +82,10 @@ public final class KafkaSupervisor implements AutoCloseable {
 
     private void runSession() {
       try {
-        new KafkaSession(context, registry, source).consumeUntil(() -> isStopped);
+        // Without a session, results report a source at a discontinuity as silent.
+        if (registry.readPosition(source).findDiscontinuity().isEmpty()) {
+          new KafkaSession(context, registry, source).consumeUntil(() -> isStopped);
+        }
       } catch (RuntimeException e) {
         FencelineException failure = FencelineException.from(e);
         if (!isStopped) {

@@ -1,93 +1,94 @@
 package io.fenceline.ingest.kafka;
 
-import static java.util.Objects.requireNonNullElse;
+import static io.fenceline.ingest.kafka.KafkaCheckpoint.getPartitionName;
 
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
-import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import io.fenceline.core.Futures;
+import io.fenceline.ingest.kafka.KafkaCheckpoint.TopicIdentity;
+import io.fenceline.ingest.kafka.TopicConnection.TopicState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
+import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
- * Reads every partition of a topic from given offsets, without a consumer group. An offset that the
- * broker no longer has is an error, never a silent gap. Not thread-safe.
+ * Reads every partition of a topic from a checkpoint, without a consumer group.
+ *
+ * <p>Invariant: it returns only records that directly follow the checkpoint in the same log. A
+ * recreated topic, deleted offsets and a truncated log are each a {@link DiscontinuityException}.
+ * Not thread-safe.
  */
 final class TopicReader implements AutoCloseable {
-  private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 
-  private final KafkaSource source;
-  private final Map<String, Long> startOffsets;
+  /** The checkpoint with the partitions' start positions, and the partitions that cannot be read. */
+  record Assignment(KafkaCheckpoint checkpoint, List<String> unavailablePartitionNames) {}
+
+  private final String topic;
+  private final TopicConnection connection;
   private final KafkaConsumer<byte[], byte[]> consumer;
 
-  /** A partition that {@code startOffsets} lacks is read from its beginning. */
-  TopicReader(KafkaSource source, Map<String, Long> startOffsets) {
-    this.source = source;
-    this.startOffsets = startOffsets;
-    var deserializer = new ByteArrayDeserializer();
-    try {
-      consumer = new KafkaConsumer<>(loadProperties(source), deserializer, deserializer);
-    } catch (IOException | KafkaException e) {
-      throw createError(requireNonNullElse(e.getCause(), e).toString());
+  TopicReader(KafkaSource source, TopicConnection connection) {
+    topic = source.topic();
+    this.connection = connection;
+    consumer = connection.createConsumer();
+  }
+
+  /** Starts to read the partitions that are new to this reader. Fails unless one has a leader. */
+  Assignment assignPartitions(KafkaCheckpoint previous) {
+    TopicState state = describeSameTopic(previous);
+    if (state.ledPartitions().isEmpty()) {
+      throw connection.createError("none of its partitions has a leader");
     }
-    try {
-      assignPartitions();
-    } catch (RuntimeException e) {
-      consumer.close();
-      throw e;
+    KafkaCheckpoint checkpoint = addStartPositions(previous, state);
+    List<TopicPartition> partitions = listPartitions(checkpoint);
+    Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      checkpoint.findPosition(partition).ifPresent(position -> positions.put(partition, position));
     }
-  }
-
-  static String getPartitionName(ConsumerRecord<?, ?> record) {
-    return getPartitionName(record.topic(), record.partition());
-  }
-
-  private static String getPartitionName(String topic, int partition) {
-    return topic + "-" + partition;
-  }
-
-  /** Takes up partitions that were added to the topic, and checks that the brokers answer. */
-  void assignPartitions() {
-    try {
-      Set<TopicPartition> oldPartitions = Set.copyOf(consumer.assignment());
-      List<TopicPartition> partitions =
-          consumer.partitionsFor(source.topic(), METADATA_TIMEOUT).stream()
-              .map(info -> new TopicPartition(info.topic(), info.partition()))
-              .toList();
-      if (partitions.isEmpty()) {
-        throw createError("it does not exist");
+    Set<TopicPartition> oldPartitions = Set.copyOf(consumer.assignment());
+    consumer.assign(positions.keySet());
+    positions.forEach((partition, position) -> {
+      if (!oldPartitions.contains(partition)) {
+        consumer.seek(partition, position);
       }
-      consumer.assign(partitions);
-      consumer
-          .beginningOffsets(partitions, METADATA_TIMEOUT)
-          .forEach((partition, firstOffset) -> {
-            if (!oldPartitions.contains(partition)) {
-              String name = getPartitionName(partition.topic(), partition.partition());
-              consumer.seek(partition, startOffsets.getOrDefault(name, firstOffset));
-            }
-          });
-    } catch (KafkaException e) {
-      throw createError(e.toString());
-    }
+    });
+    Set<TopicPartition> ledPartitions = Set.copyOf(state.ledPartitions());
+    return new Assignment(
+        checkpoint,
+        partitions.stream()
+            .filter(
+                partition -> !ledPartitions.contains(partition) || !positions.containsKey(partition))
+            .map(KafkaCheckpoint::getPartitionName)
+            .toList());
   }
 
-  List<ConsumerRecord<byte[], byte[]>> pollRecords() {
-    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-    consumer.poll(POLL_TIMEOUT).forEach(records::add);
+  /** Returns the records after {@code checkpoint}, which must include all earlier polls. */
+  ConsumerRecords<byte[], byte[]> pollRecords(KafkaCheckpoint checkpoint) {
+    if (consumer.assignment().isEmpty()) {
+      Futures.sleep(POLL_TIMEOUT);
+      return ConsumerRecords.empty();
+    }
+    ConsumerRecords<byte[], byte[]> records;
+    try {
+      records = consumer.poll(POLL_TIMEOUT);
+    } catch (OffsetOutOfRangeException e) {
+      throw describeDiscontinuity(checkpoint, e);
+    }
+    // The consumer follows a recreated topic silently, so the id is compared after each fetch.
+    if (!records.nextOffsets().isEmpty()) {
+      describeSameTopic(checkpoint);
+    }
     return records;
   }
 
@@ -96,28 +97,90 @@ final class TopicReader implements AutoCloseable {
     consumer.close();
   }
 
-  private FencelineException createError(String reason) {
-    return new FencelineException(
-        ErrorCode.INVALID_ARGUMENT,
-        "Cannot read topic '%s' at %s: %s"
-            .formatted(source.topic(), source.bootstrapServers(), reason));
+  private TopicState describeSameTopic(KafkaCheckpoint checkpoint) {
+    TopicState state = connection.describeTopic();
+    TopicIdentity known = checkpoint.topics().get(topic);
+    if (known != null
+        && known.topicId() != null
+        && !known.topicId().equals(state.identity().topicId())) {
+      throw new DiscontinuityException(
+          ("Topic '%s' was recreated: its id changed from %s to %s, and its unread records are"
+                  + " lost. Resuming reads the new topic from its oldest records")
+              .formatted(topic, known.topicId(), state.identity().topicId()),
+          checkpoint
+              .withoutPositions(listPartitions(checkpoint))
+              .withTopic(topic, state.identity()));
+    }
+    return state;
   }
 
-  private static Properties loadProperties(KafkaSource source) throws IOException {
-    var properties = new Properties();
-    properties.setProperty(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "20000");
-    properties.setProperty(ConsumerConfig.METADATA_MAX_AGE_CONFIG, "10000");
-    properties.setProperty(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "100");
-    if (source.propertiesFile() != null) {
-      try (Reader reader = Files.newBufferedReader(Path.of(source.propertiesFile()))) {
-        properties.load(reader);
+  /** A partition that was added after the source first saw the topic starts at offset 0. */
+  private KafkaCheckpoint addStartPositions(KafkaCheckpoint previous, TopicState state) {
+    int knownCount = previous.topics().getOrDefault(topic, state.identity()).partitionCount();
+    // A broker's metadata can lag, but a topic never loses a partition.
+    int partitionCount = Math.max(knownCount, state.identity().partitionCount());
+    Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+    for (int index = knownCount; index < partitionCount; index++) {
+      positions.put(new TopicPartition(topic, index), new OffsetAndMetadata(0));
+    }
+    connection
+        .listStartOffsets(
+            state.ledPartitions().stream()
+                .filter(partition ->
+                    partition.partition() < knownCount && previous.findPosition(partition).isEmpty())
+                .toList())
+        .forEach((partition, offset) -> positions.put(partition, new OffsetAndMetadata(offset)));
+    positions.keySet().removeIf(partition -> previous.findPosition(partition).isPresent());
+    return previous
+        .withTopic(topic, new TopicIdentity(state.identity().topicId(), partitionCount))
+        .withPositions(positions);
+  }
+
+  /** Examines all partitions, because the consumer reports only the first that is out of range. */
+  private RuntimeException describeDiscontinuity(
+      KafkaCheckpoint checkpoint, OffsetOutOfRangeException failure) {
+    TopicState state = describeSameTopic(checkpoint);
+    Map<TopicPartition, Long> startOffsets = connection.listStartOffsets(state.ledPartitions());
+    Map<TopicPartition, OffsetAndMetadata> divergentPositions =
+        failure instanceof LogTruncationException truncation
+            ? truncation.divergentOffsets()
+            : Map.of();
+    List<String> reasons = new ArrayList<>();
+    List<TopicPartition> restartedPartitions = new ArrayList<>();
+    for (TopicPartition partition : listPartitions(checkpoint)) {
+      Optional<Long> nextOffset = checkpoint.findPosition(partition).map(OffsetAndMetadata::offset);
+      Long startOffset = startOffsets.get(partition);
+      OffsetAndMetadata divergent = divergentPositions.get(partition);
+      String name = getPartitionName(partition);
+      if (divergent != null) {
+        reasons.add(
+            ("Partition %s was truncated to offset %d after it had been read up to offset %d."
+                    + " Resuming reads the records that replaced those")
+                .formatted(name, divergent.offset(), nextOffset.orElseThrow()));
+      } else if (startOffset != null && startOffset > nextOffset.orElse(startOffset)) {
+        reasons.add(
+            "Offsets %d to %d of partition %s were deleted before they were read"
+                .formatted(nextOffset.orElseThrow(), startOffset - 1, name));
+        restartedPartitions.add(partition);
+      } else if (startOffset != null && failure.partitions().contains(partition)) {
+        reasons.add(
+            ("Partition %s no longer reaches offset %d, so it was recreated or truncated. Resuming"
+                    + " reads it from its oldest record")
+                .formatted(name, nextOffset.orElseThrow()));
+        restartedPartitions.add(partition);
       }
     }
-    properties.setProperty(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, source.bootstrapServers());
-    properties.setProperty(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
-    properties.setProperty(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
-    properties.setProperty(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-    properties.setProperty(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-    return properties;
+    return reasons.isEmpty()
+        ? connection.createError(failure.toString())
+        : new DiscontinuityException(
+            String.join(". ", reasons),
+            checkpoint.withoutPositions(restartedPartitions).withPositions(divergentPositions));
+  }
+
+  private List<TopicPartition> listPartitions(KafkaCheckpoint checkpoint) {
+    TopicIdentity identity = checkpoint.topics().get(topic);
+    return IntStream.range(0, identity == null ? 0 : identity.partitionCount())
+        .mapToObj(index -> new TopicPartition(topic, index))
+        .toList();
   }
 }

@@ -15,45 +15,78 @@ import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
 import org.apache.kafka.common.utils.Time;
 
-/** A real Kafka broker and its controller, in this process, on loopback ports. */
+/** A real Kafka broker in this process, on loopback ports. Node 1 is also the controller. */
 final class KafkaBroker implements AutoCloseable {
   private static final String CLUSTER_ID = "ZmVuY2VsaW5lLXRlc3QtMQ";
 
-  private final String address;
-  private final KafkaRaftServer server;
+  private final String address = allocateAddress();
+  private final String controllerAddress;
+  private final Path logDirectory;
+  private final Properties properties = new Properties();
+  private KafkaRaftServer server;
 
   KafkaBroker(Path directory) throws IOException {
-    address = allocateAddress();
+    this(directory, 1, allocateAddress());
+  }
+
+  private KafkaBroker(Path directory, int nodeId, String controllerAddress) throws IOException {
+    this.controllerAddress = controllerAddress;
+    logDirectory = directory.resolve("logs-" + nodeId);
     String config =
         """
-        process.roles=broker,controller
-        node.id=1
-        listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s
+        process.roles=%s
+        node.id=%d
+        listeners=PLAINTEXT://%s%s
         controller.listener.names=CONTROLLER
-        controller.quorum.voters=1@%2$s
-        log.dirs=%3$s
+        controller.quorum.voters=1@%s
+        log.dirs=%s
         log.cleaner.dedupe.buffer.size=2097152
         num.partitions=3
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        transaction.state.log.num.partitions=1
         """
-            .formatted(address, allocateAddress(), directory.resolve("logs"));
-    Path configFile = Files.writeString(directory.resolve("server.properties"), config);
+            .formatted(
+                nodeId == 1 ? "broker,controller" : "broker",
+                nodeId,
+                address,
+                nodeId == 1 ? ",CONTROLLER://" + controllerAddress : "",
+                controllerAddress,
+                logDirectory);
+    Path configFile = Files.writeString(directory.resolve(nodeId + ".properties"), config);
     StorageTool.execute(
         new String[] {"format", "-t", CLUSTER_ID, "-c", configFile.toString()},
         new PrintStream(OutputStream.nullOutputStream()));
-    var properties = new Properties();
     properties.load(Reader.of(config));
-    server = new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
-    server.startup();
+    startServer();
+  }
+
+  /** Starts node 2 of this broker's cluster. */
+  KafkaBroker startSecondBroker() throws IOException {
+    return new KafkaBroker(logDirectory.getParent(), 2, controllerAddress);
   }
 
   String getAddress() {
     return address;
   }
 
-  @Override
-  public void close() {
+  Path getLogDirectory() {
+    return logDirectory;
+  }
+
+  void startServer() {
+    server = new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
+    server.startup();
+  }
+
+  void stopServer() {
     server.shutdown();
     server.awaitShutdown();
+  }
+
+  @Override
+  public void close() {
+    stopServer();
   }
 
   private static String allocateAddress() throws IOException {

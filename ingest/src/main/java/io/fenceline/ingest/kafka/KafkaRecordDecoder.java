@@ -1,0 +1,153 @@
+package io.fenceline.ingest.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.table.ColumnNames;
+import io.fenceline.ingest.table.SourceFile;
+import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * Decodes records whose values are JSON objects.
+ *
+ * <p>Invariant: records are decoded together only if that gives the rows of decoding them one after
+ * another, so that the boundaries of polls change nothing. Thread-safe.
+ */
+final class KafkaRecordDecoder {
+  private final ReadOptions options;
+
+  /** The fields that the options name and a record may omit. */
+  private final List<String> optionalNames;
+
+  /** The normalized names of all fields that are selected by name. */
+  private final Set<String> selectedNames;
+
+  KafkaRecordDecoder(ReadOptions options) {
+    this.options = options;
+    optionalNames =
+        Stream.of(
+                Stream.of(options.deleted(), options.knownTime()).filter(Objects::nonNull),
+                options.columns().stream(),
+                options.types().keySet().stream().sorted())
+            .flatMap(names -> names)
+            .toList();
+    selectedNames =
+        Stream.of(
+                optionalNames.stream(),
+                options.key().stream(),
+                Stream.of(options.eventTime(), options.recordId()).filter(Objects::nonNull),
+                ReadOptions.DEFAULT_NAMES.stream())
+            .flatMap(names -> names)
+            .map(ColumnNames::normalizeName)
+            .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the rows of {@code records}, or nothing if there are several and the caller must split
+   * them. Throws the reason why a single record is invalid.
+   */
+  Optional<RecordBatch> decodeRecords(List<ConsumerRecord<byte[], byte[]>> records, Schema schema) {
+    boolean isSingle = records.size() == 1;
+    ConsumerRecord<byte[], byte[]> first = records.getFirst();
+    String name = "%s-%d offset %d".formatted(first.topic(), first.partition(), first.offset());
+    try {
+      Map<String, Integer> countsByField = new HashMap<>();
+      for (ConsumerRecord<byte[], byte[]> record : records) {
+        if (!countFields(record.value(), countsByField)) {
+          throw new FencelineException(
+              ErrorCode.INVALID_INPUT, name + ": the value is not one JSON object with fields");
+        }
+      }
+      if (!isSingle && hasMixedSpellings(countsByField, records.size())) {
+        return Optional.empty();
+      }
+      var file = SourceFile.of(name, joinValues(records, countsByField.keySet()));
+      RecordBatch batch = new FeedDecoder(schema, options).decodeBatch(file);
+      // A new column takes its type and spelling from its first value alone.
+      return isSingle || schema.columns().containsAll(batch.schema().columns())
+          ? Optional.of(batch)
+          : Optional.empty();
+    } catch (FencelineException e) {
+      if (isSingle) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Among {@code price} and {@code Price}, one record's spelling would hide the other's. */
+  private boolean hasMixedSpellings(Map<String, Integer> countsByField, int recordCount) {
+    return countsByField.keySet().stream()
+        .collect(Collectors.groupingBy(ColumnNames::normalizeName))
+        .entrySet()
+        .stream()
+        .filter(group -> group.getValue().size() > 1 && selectedNames.contains(group.getKey()))
+        .flatMap(group -> group.getValue().stream())
+        .anyMatch(field -> countsByField.getOrDefault(field, 0) < recordCount);
+  }
+
+  /** Returns JSON Lines whose first object has a null for each optional field that all omit. */
+  private byte[] joinValues(List<ConsumerRecord<byte[], byte[]>> records, Set<String> fields) {
+    Set<String> presentNames =
+        fields.stream().map(ColumnNames::normalizeName).collect(Collectors.toSet());
+    var prefix = new StringBuilder("{");
+    for (String name : optionalNames) {
+      if (presentNames.add(ColumnNames.normalizeName(name))) {
+        prefix.append(Codec.toJson(name)).append(":null,");
+      }
+    }
+    var lines = new ByteArrayOutputStream();
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      byte[] value = record.value();
+      int start = 0;
+      while (start < value.length - 1 && value[start] != '{') {
+        start++;
+      }
+      lines.writeBytes(lines.size() == 0 ? prefix.toString().getBytes(UTF_8) : new byte[] {'{'});
+      lines.write(value, start + 1, value.length - start - 1);
+      lines.write('\n');
+    }
+    return lines.toByteArray();
+  }
+
+  /** Returns false unless {@code value} is one JSON object with at least one field. */
+  private static boolean countFields(byte @Nullable [] value, Map<String, Integer> countsByField) {
+    if (value == null) {
+      return false;
+    }
+    try (JsonParser parser = Codec.getJsonMapper().createParser(value)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        return false;
+      }
+      boolean hasField = false;
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        hasField = true;
+        countsByField.merge(name, 1, Integer::sum);
+        parser.nextToken();
+        parser.skipChildren();
+      }
+      return hasField && parser.nextToken() == null;
+    } catch (JacksonException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.fenceline.ingest.kafka;
+
+import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import io.fenceline.core.Codec;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.ProducerInfo;
+import io.fenceline.rpc.catalog.RegistryEntry;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A source's durable position: the checkpoint of its last batch, or a later one in the registry,
+ * which it reached without rows to commit.
+ *
+ * <p>Invariant: the registry's entry counts only until the producer commits its next batch, and is
+ * written by compare-and-set. Not thread-safe.
+ */
+final class SourcePosition {
+  private static final String NAMESPACE = "kafka-position";
+
+  /** Stops the source while it has these {@code bootstrapServers} and this {@code topic}. */
+  record Discontinuity(
+      String bootstrapServers, String topic, String description, KafkaCheckpoint resumeCheckpoint) {}
+
+  private record StoredPosition(
+      long nextSequence, KafkaCheckpoint checkpoint, @Nullable Discontinuity discontinuity) {}
+
+  private final CatalogClient catalog;
+  private final KafkaSource source;
+  private StoredPosition position;
+  private long entryVersion;
+
+  /** Reads the position. {@code producer} is null if the source never had one. */
+  SourcePosition(CatalogClient catalog, KafkaSource source, @Nullable ProducerInfo producer) {
+    this.catalog = catalog;
+    this.source = source;
+    long nextSequence = producer == null ? 0 : producer.nextSequence();
+    var checkpoint = KafkaCheckpoint.parseJson(producer == null ? null : producer.checkpoint());
+    Optional<RegistryEntry> entry = catalog.findEntry(NAMESPACE, KafkaRegistry.getKey(source));
+    entryVersion = entry.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT);
+    position =
+        entry
+            .map(stored -> stored.decodeValue(StoredPosition.class))
+            .filter(stored -> stored.nextSequence() >= nextSequence)
+            .orElse(new StoredPosition(nextSequence, checkpoint, null));
+    position.checkpoint().checkFormatVersion();
+  }
+
+  KafkaCheckpoint getCheckpoint() {
+    return position.checkpoint();
+  }
+
+  long getNextSequence() {
+    return position.nextSequence();
+  }
+
+  Optional<Discontinuity> findDiscontinuity() {
+    return Optional.ofNullable(position.discontinuity())
+        .filter(found ->
+            found.bootstrapServers().equals(source.bootstrapServers())
+                && found.topic().equals(source.topic()));
+  }
+
+  /** Notes that the next batch was committed with {@code checkpoint}. */
+  void recordBatch(KafkaCheckpoint checkpoint) {
+    position = new StoredPosition(getNextSequence() + 1, checkpoint, null);
+  }
+
+  /** Stores {@code checkpoint}, which no row may separate from the current one. */
+  void saveCheckpoint(KafkaCheckpoint checkpoint) {
+    savePosition(new StoredPosition(getNextSequence(), checkpoint, null));
+  }
+
+  void saveDiscontinuity(DiscontinuityException failure) {
+    var discontinuity =
+        new Discontinuity(
+            source.bootstrapServers(),
+            source.topic(),
+            failure.getDescription(),
+            failure.getResumeCheckpoint());
+    savePosition(new StoredPosition(getNextSequence(), getCheckpoint(), discontinuity));
+  }
+
+  private void savePosition(StoredPosition next) {
+    entryVersion =
+        catalog
+            .putEntry(NAMESPACE, KafkaRegistry.getKey(source), Codec.encode(next), entryVersion)
+            .version();
+    position = next;
+  }
+}

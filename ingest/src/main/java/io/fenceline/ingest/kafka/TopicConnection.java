@@ -1,0 +1,151 @@
+package io.fenceline.ingest.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.kafka.KafkaCheckpoint.TopicIdentity;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** Reads the metadata of a source's topic, and creates its consumer. Thread-safe. */
+final class TopicConnection implements AutoCloseable {
+  private static final int METADATA_TIMEOUT_MILLIS = 10_000;
+
+  /** {@code ledPartitions} are the partitions that have a leader. */
+  record TopicState(TopicIdentity identity, List<TopicPartition> ledPartitions) {}
+
+  private final KafkaSource source;
+  private final Admin admin;
+
+  TopicConnection(KafkaSource source) {
+    this.source = source;
+    admin = createClient(Admin::create);
+  }
+
+  KafkaConsumer<byte[], byte[]> createConsumer() {
+    var deserializer = new ByteArrayDeserializer();
+    return createClient(properties -> new KafkaConsumer<>(properties, deserializer, deserializer));
+  }
+
+  TopicState describeTopic() {
+    TopicDescription topic;
+    try {
+      var options = new DescribeTopicsOptions().timeoutMs(METADATA_TIMEOUT_MILLIS);
+      var result = admin.describeTopics(List.of(source.topic()), options);
+      topic = awaitResponse(requireNonNull(result.topicNameValues().get(source.topic())));
+    } catch (ExecutionException e) {
+      throw createError(
+          e.getCause() instanceof UnknownTopicOrPartitionException
+              ? "it does not exist"
+              : describeCause(e));
+    }
+    Uuid topicId = requireNonNullElse(topic.topicId(), Uuid.ZERO_UUID);
+    return new TopicState(
+        new TopicIdentity(
+            topicId.equals(Uuid.ZERO_UUID) ? null : topicId.toString(), topic.partitions().size()),
+        topic.partitions().stream()
+            .filter(info -> info.leader() != null && !info.leader().isEmpty())
+            .map(info -> new TopicPartition(source.topic(), info.partition()))
+            .toList());
+  }
+
+  /** Returns the oldest remaining offsets, without the partitions whose leaders do not answer. */
+  Map<TopicPartition, Long> listStartOffsets(Collection<TopicPartition> partitions) {
+    ListOffsetsResult result =
+        admin.listOffsets(
+            partitions.stream()
+                .collect(Collectors.toMap(Function.identity(), _ -> OffsetSpec.earliest())),
+            new ListOffsetsOptions().timeoutMs(METADATA_TIMEOUT_MILLIS));
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      try {
+        offsets.put(partition, awaitResponse(result.partitionResult(partition)).offset());
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof RetriableException)) {
+          throw createError(describeCause(e));
+        }
+      }
+    }
+    return offsets;
+  }
+
+  FencelineException createError(String reason) {
+    return new FencelineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Cannot read topic '%s' at %s: %s"
+            .formatted(source.topic(), source.bootstrapServers(), reason));
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+
+  private <T> T createClient(Function<Properties, T> factory) {
+    try {
+      return factory.apply(loadProperties());
+    } catch (IOException | KafkaException e) {
+      throw createError(describeCause(e));
+    }
+  }
+
+  private static <T> T awaitResponse(KafkaFuture<T> response) throws ExecutionException {
+    try {
+      return response.get();
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+
+  private static String describeCause(Exception failure) {
+    return requireNonNullElse(failure.getCause(), failure).toString();
+  }
+
+  private Properties loadProperties() throws IOException {
+    var properties = new Properties();
+    properties.setProperty(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "20000");
+    properties.setProperty(ConsumerConfig.METADATA_MAX_AGE_CONFIG, "10000");
+    properties.setProperty(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "100");
+    if (source.propertiesFile() != null) {
+      try (Reader reader = Files.newBufferedReader(Path.of(source.propertiesFile()))) {
+        properties.load(reader);
+      }
+    }
+    properties.setProperty(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, source.bootstrapServers());
+    properties.setProperty(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
+    properties.setProperty(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
+    properties.setProperty(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    properties.setProperty(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    return properties;
+  }
+}

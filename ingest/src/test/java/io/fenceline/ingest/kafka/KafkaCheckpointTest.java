@@ -1,0 +1,39 @@
+package io.fenceline.ingest.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+class KafkaCheckpointTest {
+  private static final TopicPartition FIRST = new TopicPartition("trades", 0);
+  private static final TopicPartition SECOND = new TopicPartition("trades", 1);
+
+  @Test
+  void opensVersionOneAndKeepsItsOffsetsInVersionTwo() {
+    var checkpoint =
+        KafkaCheckpoint.parseJson(
+            "{\"format_version\":1,\"next_offsets\":{\"trades-0\":12},\"skipped_record_count\":3}");
+    var position = new OffsetAndMetadata(5, Optional.of(2), "");
+
+    var reopened =
+        KafkaCheckpoint.parseJson(Codec.toJson(checkpoint.withPositions(Map.of(SECOND, position))));
+
+    assertThat(reopened.formatVersion()).isEqualTo(2);
+    assertThat(reopened.findPosition(FIRST)).contains(new OffsetAndMetadata(12));
+    assertThat(reopened.findPosition(SECOND)).contains(position);
+    assertThat(reopened.skippedRecordCount()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesANewerVersion() {
+    assertThatThrownBy(() -> KafkaCheckpoint.parseJson("{\"format_version\":3}"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.UNSUPPORTED_FORMAT);
+  }
+}

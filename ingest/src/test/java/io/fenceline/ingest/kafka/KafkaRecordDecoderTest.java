@@ -1,0 +1,80 @@
+package io.fenceline.ingest.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+
+class KafkaRecordDecoderTest {
+  private static final Schema PRICES =
+      new Schema(List.of(new Schema.Column("price", ColumnType.FLOAT64)));
+
+  @Test
+  void readsAnAbsentDeletedFieldAsNoDeletion() {
+    String options = "{'deleted': 'cancelled'}";
+
+    RecordBatch alone = decodeRecords(options, "'price': 1").orElseThrow();
+    RecordBatch together = decodeRecords(options, "'price': 1", "'cancelled': true").orElseThrow();
+
+    assertThat(alone.deleted()).containsExactly(false);
+    assertThat(together.deleted()).containsExactly(false, true);
+  }
+
+  @Test
+  void readsAnAbsentSelectedOrTypedFieldAsNull() {
+    String options = "{'columns': ['price', 'condition', 'size'], 'types': {'size': 'int64'}}";
+
+    RecordBatch batch = decodeRecords(options, "'price': 1, 'venue': 'X'").orElseThrow();
+
+    assertThat(batch.schema().columns())
+        .extracting(Schema.Column::name)
+        .containsExactly("price", "size");
+    assertThat(batch.columns().getLast().isNull(0)).isTrue();
+  }
+
+  @Test
+  void doesNotLetLaterRecordsDecideTheTypeOfANewColumn() {
+    assertThat(decodeRecords("{}", "'code': 1.5", "'code': 'x'", "'code': 'y'")).isEmpty();
+    assertThat(decodeRecords("{}", "'code': 1.5").orElseThrow().schema().columns())
+        .containsExactly(new Schema.Column("code", ColumnType.FLOAT64));
+  }
+
+  @Test
+  void doesNotLetOneSpellingOfAFieldHideAnother() {
+    String options = "{'deleted': 'cancelled', 'columns': ['price']}";
+
+    assertThat(decodeRecords(options, "'cancelled': false", "'Cancelled': true")).isEmpty();
+    assertThat(decodeRecords(options, "'Cancelled': true").orElseThrow().deleted())
+        .containsExactly(true);
+  }
+
+  @Test
+  void refusesARecordWithoutItsKey() {
+    assertThatThrownBy(() -> decodeRecords("{'key': ['ticker']}", "'price': 1"))
+        .hasMessageContainingAll("trades-0 offset 7", "ticker");
+  }
+
+  /** Each of {@code fields} completes one record. Single quotes stand for double quotes. */
+  private static Optional<RecordBatch> decodeRecords(String options, String... fields) {
+    var records =
+        Stream.of(fields)
+            .map(text ->
+                " {'symbol': 'A', 'event_time': '2024-01-01T12:00:00Z', 'record_id': 1, %s}"
+                    .formatted(text)
+                    .replace('\'', '"')
+                    .getBytes(UTF_8))
+            .map(value -> new ConsumerRecord<>("trades", 0, 7, new byte[0], value))
+            .toList();
+    return new KafkaRecordDecoder(ReadOptions.fromJson(options.replace('\'', '"')))
+        .decodeRecords(records, PRICES);
+  }
+}
