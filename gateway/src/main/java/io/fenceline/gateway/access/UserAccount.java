@@ -1,17 +1,54 @@
 package io.fenceline.gateway.access;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.client.http.Permission;
 import io.fenceline.client.users.Quota;
 import io.fenceline.client.users.UserApi;
 import io.fenceline.client.users.UserRole;
 import io.fenceline.core.ContentHash;
 import io.fenceline.gateway.http.Principal;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** A user as the catalog stores it. */
-record UserAccount(String name, List<UserRole> roles, Quota quota, ContentHash tokenHash) {
+/**
+ * A user as the catalog stores it.
+ *
+ * @param replacementHashes identify the last requests that replaced the token, oldest first
+ */
+record UserAccount(
+    String name,
+    List<UserRole> roles,
+    Quota quota,
+    ContentHash tokenHash,
+    @Nullable String tokenSalt,
+    List<ContentHash> replacementHashes) {
+  private static final int RETAINED_REPLACEMENT_COUNT = 100;
+
+  UserAccount {
+    replacementHashes = List.copyOf(requireNonNullElse(replacementHashes, List.of()));
+  }
+
+  UserAccount(String name, List<UserRole> roles, Quota quota, ContentHash tokenHash) {
+    this(name, roles, quota, tokenHash, null, List.of());
+  }
+
+  UserAccount withSettings(List<UserRole> newRoles, Quota newQuota) {
+    return new UserAccount(name, newRoles, newQuota, tokenHash, tokenSalt, replacementHashes);
+  }
+
+  UserAccount withReplacement(UserToken token, ContentHash requestHash) {
+    List<ContentHash> hashes = new ArrayList<>(replacementHashes);
+    hashes.add(requestHash);
+    if (hashes.size() > RETAINED_REPLACEMENT_COUNT) {
+      hashes.removeFirst();
+    }
+    return new UserAccount(name, roles, quota, token.computeHash(), token.salt(), hashes);
+  }
+
   UserApi.User toUser() {
     return new UserApi.User(name, roles, quota);
   }

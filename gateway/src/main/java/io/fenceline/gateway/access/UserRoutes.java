@@ -25,6 +25,7 @@ import io.fenceline.rpc.catalog.RegistryEntry;
 import io.fenceline.rpc.transport.ClusterSecret;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,32 +89,33 @@ public final class UserRoutes implements RouteGroup {
     String name = request.name();
     checkName(name);
     checkArgument(!request.roles().isEmpty(), "A user needs at least one role");
-    Credential credential = issueToken("first", name, request.idempotencyKey());
+    UserToken.Request tokenRequest = createTokenRequest("first", name, request.idempotencyKey());
+    UserToken token = tokenRequest.issueToken(secret);
     var account =
         new UserAccount(
             name,
             sortRoles(request.roles()),
             mergeQuota(DEFAULT_QUOTA, request.quota()),
-            ContentHash.of(credential.token()));
+            token.computeHash(),
+            token.salt(),
+            List.of());
     if (VersionedRecords.putIfAbsent(catalog, NAMESPACE, name, account)) {
       LOGGER.info("User {} added {}", call.getPrincipal().name(), account.toUser());
-    } else if (!decodeAccount(getEntry(name)).equals(account)) {
-      throw new FencelineException(
-          ErrorCode.ALREADY_EXISTS, "User %s already exists".formatted(name));
+      return new Credential(name, token.text());
     }
-    return credential;
+    UserAccount existing = decodeAccount(getEntry(name));
+    return findFirstResult(existing, tokenRequest)
+        .filter(_ -> existing.toUser().equals(account.toUser()))
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.ALREADY_EXISTS, "User %s already exists".formatted(name)));
   }
 
   private User updateUser(HttpCall call, UserApi.UpdateUserRequest request) {
     RegistryEntry entry = getEntry(request.name());
     UserAccount current = decodeAccount(entry);
     List<UserRole> roles = request.roles().isEmpty() ? current.roles() : sortRoles(request.roles());
-    var account =
-        new UserAccount(
-            current.name(),
-            roles,
-            mergeQuota(current.quota(), request.quota()),
-            current.tokenHash());
+    UserAccount account = current.withSettings(roles, mergeQuota(current.quota(), request.quota()));
     saveAccount(call, account, entry.version());
     return account.toUser();
   }
@@ -121,13 +123,21 @@ public final class UserRoutes implements RouteGroup {
   private Credential replaceToken(HttpCall call, UserApi.ReplaceTokenRequest request) {
     RegistryEntry entry = getEntry(request.name());
     UserAccount current = decodeAccount(entry);
-    Credential credential = issueToken("replacement", current.name(), request.idempotencyKey());
-    saveAccount(
-        call,
-        new UserAccount(
-            current.name(), current.roles(), current.quota(), ContentHash.of(credential.token())),
-        entry.version());
-    return credential;
+    UserToken.Request tokenRequest =
+        createTokenRequest("replacement", current.name(), request.idempotencyKey());
+    Optional<Credential> firstResult = findFirstResult(current, tokenRequest);
+    if (firstResult.isPresent()) {
+      return firstResult.get();
+    }
+    if (current.replacementHashes().contains(tokenRequest.computeHash())) {
+      throw new FencelineException(
+          ErrorCode.ALREADY_EXISTS,
+          "This idempotency_key issued a token of user %s that has been revoked. Use a new key"
+              .formatted(current.name()));
+    }
+    UserToken token = tokenRequest.issueToken(secret);
+    saveAccount(call, current.withReplacement(token, tokenRequest.computeHash()), entry.version());
+    return new Credential(current.name(), token.text());
   }
 
   private Empty removeUser(HttpCall call, UserApi.UserName request) {
@@ -137,15 +147,16 @@ public final class UserRoutes implements RouteGroup {
     return new Empty();
   }
 
-  /**
-   * Derives the token from the key, so that a repeat after a lost response returns the same one.
-   * {@code purpose} makes a replacement differ from the first token even under one key.
-   */
-  private Credential issueToken(String purpose, String name, @Nullable String idempotencyKey) {
-    String message =
-        String.join(
-            "\n", "user token", purpose, name, IdempotencyKeys.getOrGenerate(idempotencyKey));
-    return new Credential(name, secret.signMessage(message).toString());
+  private static UserToken.Request createTokenRequest(
+      String purpose, String name, @Nullable String idempotencyKey) {
+    return new UserToken.Request(purpose, name, IdempotencyKeys.getOrGenerate(idempotencyKey));
+  }
+
+  /** Returns the account's current token if {@code request} issued it. */
+  private Optional<Credential> findFirstResult(UserAccount account, UserToken.Request request) {
+    return Optional.of(request.deriveToken(secret, account.tokenSalt()))
+        .filter(token -> token.computeHash().equals(account.tokenHash()))
+        .map(token -> new Credential(account.name(), token.text()));
   }
 
   private void saveAccount(HttpCall call, UserAccount account, long expectedVersion) {

@@ -258,6 +258,27 @@ class AccessControlIT {
   }
 
   @Test
+  void neverRestoresARevokedToken() {
+    GatewayConnection connection = cluster.getClient().getConnection();
+    var addition = new UserApi.AddUserRequest("rita", List.of(UserRole.READER), null, "key");
+    var oldReplacement = new UserApi.ReplaceTokenRequest("rita", "old");
+    String firstToken = connection.call(UserApi.ADD_USER, addition).token();
+    String revokedToken = connection.call(UserApi.REPLACE_TOKEN, oldReplacement).token();
+    var newReplacement = new UserApi.ReplaceTokenRequest("rita", "new");
+    String currentToken = connection.call(UserApi.REPLACE_TOKEN, newReplacement).token();
+
+    assertThatThrownBy(() -> connection.call(UserApi.REPLACE_TOKEN, oldReplacement))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.ALREADY_EXISTS);
+    assertThat(getStatus(currentToken, "GET /v1/whoami")).isNotEqualTo(401);
+    assertThat(getStatus(revokedToken, "GET /v1/whoami")).isEqualTo(401);
+
+    connection.call(UserApi.REMOVE_USER, new UserApi.UserName("rita"));
+    assertThat(connection.call(UserApi.ADD_USER, addition).token()).isNotEqualTo(firstToken);
+    assertThat(connection.call(UserApi.REPLACE_TOKEN, oldReplacement).token())
+        .isNotEqualTo(revokedToken);
+  }
+
+  @Test
   void keepsTokensOutOfLogsAndReadableFiles() throws IOException {
     Path grace = addUser("grace", "reader");
     assertFailure(
