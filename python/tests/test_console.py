@@ -5,6 +5,7 @@ import shutil
 import signal
 from datetime import UTC, datetime
 
+import pandas as pd
 import pytest
 from local_cluster import wait_until
 from selenium import webdriver
@@ -79,6 +80,73 @@ def test_shows_revisions_with_markup_as_text(browser, open_page, client, price_f
 
     wait_for_text(browser, "svg [data-state=revision]", f"price=11 note={markup}")
     assert get_texts(browser, "main img") == []
+
+
+def create_versions(event_times, known_times, **columns):
+    return pd.DataFrame(
+        {"symbol": "A", "event_time": event_times, "known_time": known_times, **columns}
+    )
+
+
+def test_counts_the_latest_windows_of_a_calendar_flow(browser, open_page, client):
+    times = pd.to_datetime(["2024-01-02 14:00"], utc=True)
+    client.import_frame("levels", create_versions(times, times, level=1.0))
+    run = client.run_flow(
+        "flow levels\ninput levels\ncalendar XNYS\nbar 30m\noutput x = latest(levels.level, 90d)",
+        snapshot=client.seal_snapshot("levels", frontier="2024-03-02"),
+        start="2024-01-02",
+        end="2024-03-01",
+    )
+
+    open_page(f"runs/{run.run_id}")
+
+    wait_for_text(browser, "[aria-label=Results] title", "2024-02-29T21:00:00Z: 1")
+    assert len(get_texts(browser, "[aria-label=Results] circle")) == 300
+
+
+def test_shows_exact_integers_of_a_late_first_arrival(browser, open_page, client):
+    order_id = 2**53 + 1
+    event_times = pd.to_datetime(["2024-01-01 12:00", "2024-01-01 13:00"], utc=True)
+    known_times = pd.to_datetime(["2024-01-04 12:00", "2024-01-01 13:00"], utc=True)
+    client.import_frame(
+        "orders",
+        create_versions(event_times, known_times, record_id=[-order_id, 1], order=[order_id, 2]),
+    )
+    open_page("datasets/orders")
+
+    enter_text(browser, "key", "A")
+
+    cells = "[aria-label='Late first arrivals'] td"
+    wait_for_text(browser, cells, "order=")
+    assert get_texts(browser, cells) == [
+        "2024-01-01T12:00:00Z",
+        str(-order_id),
+        "2024-01-04T12:00:00Z",
+        "3 d",
+        f"order={order_id}",
+    ]
+
+
+def test_shows_the_newest_revisions_of_a_busy_instrument(browser, open_page, client):
+    times = pd.date_range("2024-01-01 00:00:01", periods=60_000, freq="s", tz="UTC")
+    originals = create_versions(times, times, record_id=range(len(times)), price=1.0)
+    revisions = [
+        originals.iloc[rows].assign(known_time=pd.Timestamp(known_time, tz="UTC"), price=price)
+        for rows, known_time, price in [
+            (slice(100, 200), "2024-01-02 12:00", 2.0),
+            ([-1], "2024-01-03 12:00", 3.0),
+            ([0], "2024-01-04 12:00", 4.0),
+        ]
+    ]
+    client.import_frame("busy", pd.concat([originals, *revisions], ignore_index=True))
+    open_page("datasets/busy")
+
+    enter_text(browser, "key", "A")
+
+    wait_for_text(browser, "[aria-label='Newest revisions']", "102 of 60,000 records were revised")
+    marks = get_texts(browser, "svg [data-state=revision]")
+    assert marks[:2] == ["2024-01-04T12:00:00Z: price=4", "2024-01-03T12:00:00Z: price=3"]
+    assert len(marks) == 30
 
 
 def test_shows_live_lag_and_a_rejected_zombie(cluster, browser, open_page, client):

@@ -16,12 +16,23 @@ import org.jspecify.annotations.Nullable;
 public final class ResultApi {
   public static final String CBOR_MEDIA_TYPE = "application/cbor-seq";
 
+  /** {@code latestWindowCount} keeps only so many of a run's selected windows, the last ones. */
   public record DownloadRequest(
       String source,
       @Nullable TableFormat format,
       @Nullable Instant from,
       @Nullable Instant to,
-      List<String> key) {
+      List<String> key,
+      @Nullable Integer latestWindowCount) {
+    public DownloadRequest(
+        String source,
+        @Nullable TableFormat format,
+        @Nullable Instant from,
+        @Nullable Instant to,
+        List<String> key) {
+      this(source, format, from, to, key, null);
+    }
+
     public static DownloadRequest of(String source, TableFormat format) {
       return new DownloadRequest(source, format, null, null, List.of());
     }

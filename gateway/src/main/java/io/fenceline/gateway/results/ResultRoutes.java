@@ -65,7 +65,9 @@ public final class ResultRoutes implements RouteGroup {
   private void sendRows(HttpCall call, ResultApi.DownloadRequest request) throws IOException {
     ResultSource source = sources.resolveSource(call, request.source());
     Stream<Publication> publications =
-        reader.streamPublications(source, request.from(), request.to());
+        gate.streamPublications(
+            source.getFlowId(),
+            source.selectLatestWindows(request.from(), request.to(), request.latestWindowCount()));
     List<TableColumn> columns = ResultTable.listColumns(source.columns());
     if (request.format() == TableFormat.ARROW) {
       try (var writer =

@@ -3,6 +3,7 @@ package io.fenceline.gateway.results;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.rpc.gate.RunStatus;
 import io.fenceline.rpc.gate.WindowRange;
@@ -30,6 +31,19 @@ record ResultSource(
     return isFlowVersion
         ? requested
         : requested.intersect(new WindowRange(run.windows().start(), run.cursor()));
+  }
+
+  /** Returns the last {@code latestWindowCount} readable windows, or all if it is null. */
+  WindowRange selectLatestWindows(
+      @Nullable Instant from, @Nullable Instant to, @Nullable Integer latestWindowCount) {
+    WindowRange windows = selectReadableWindows(from, to);
+    if (latestWindowCount == null) {
+      return windows;
+    }
+    Arguments.checkRange("latest_window_count", latestWindowCount, 1, Integer.MAX_VALUE);
+    Arguments.checkArgument(
+        !isFlowVersion, "latest_window_count needs a run id, because a flow version can have gaps");
+    return windows.intersect(WindowRange.startingAt(windows.end() - latestWindowCount));
   }
 
   Instant getWindowEnd(long window) {

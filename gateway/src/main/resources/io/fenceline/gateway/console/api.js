@@ -10,25 +10,28 @@ export async function fetchJson(segments, query = {}) {
   return (await sendRequest(segments, query)).json();
 }
 
-/** Downloads at most `maxRowCount` rows of a table. */
-export async function fetchRows(segments, query, maxRowCount) {
+/** Yields the rows of a table as they arrive. `reviver` is that of `JSON.parse`. */
+export async function* streamRows(segments, query, reviver) {
   const response = await sendRequest(segments, { ...query, format: "jsonl" });
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  const rows = [];
   let partialLine = "";
-  while (rows.length < maxRowCount) {
-    const { done, value } = await reader.read();
-    if (done) return rows;
-    const lines = (partialLine + value).split("\n");
-    partialLine = lines.pop();
-    for (const line of lines) rows.push(JSON.parse(line, keepExactRecordId));
+  try {
+    while (true) {
+      const { done, value } = await reader.read();
+      if (done) return;
+      const lines = (partialLine + value).split("\n");
+      partialLine = lines.pop();
+      for (const line of lines) yield JSON.parse(line, reviver);
+    }
+  } finally {
+    await reader.cancel();
   }
-  await reader.cancel();
-  return rows.slice(0, maxRowCount);
 }
 
-function keepExactRecordId(name, value, context) {
-  return name === "record_id" ? (context?.source ?? value) : value;
+/** A reviver that keeps the text of a number that is too large to be an exact integer. */
+export function keepExactIntegers(_, value, context) {
+  const isInexact = Number.isInteger(value) && !Number.isSafeInteger(value);
+  return isInexact ? (context?.source ?? value) : value;
 }
 
 async function sendRequest(segments, query) {

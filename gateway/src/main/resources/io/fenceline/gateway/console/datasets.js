@@ -1,8 +1,9 @@
 // The list of datasets, and the revision timeline of one instrument.
 
-import { fetchJson, fetchRows } from "./api.js";
+import { fetchJson, keepExactIntegers, streamRows } from "./api.js";
 import {
   createBadge,
+  createElement,
   createInput,
   createLink,
   createNote,
@@ -10,10 +11,9 @@ import {
   createTable,
 } from "./elements.js";
 import { formatCount, formatDuration, formatPairs, formatTime } from "./format.js";
+import { getDelayMillis, summarizeHistory } from "./history.js";
 import { drawTimeline } from "./plot.js";
 
-const MAX_VERSION_COUNT = 50_000;
-const MAX_RECORD_COUNT = 30;
 const DEFAULT_SCAN_ROW_COUNT = 2_000_000;
 const LEGEND = { original: "first version", revision: "revision", deletion: "cancellation" };
 
@@ -44,10 +44,8 @@ export async function createDatasetPage(name) {
   return createPanel(`Revisions in ${name}`, controls, async ({ key, from, to }) => {
     if (!key.value) return createNote("Enter an instrument.");
     const query = { key: key.value, from: from.value, to: to.value };
-    return describeRevisions(
-      dataset,
-      await fetchRows(["datasets", name, "history"], query, MAX_VERSION_COUNT),
-    );
+    const versions = streamRows(["datasets", name, "history"], query, keepExactIntegers);
+    return describeHistory(dataset, await summarizeHistory(versions));
   });
 }
 
@@ -60,38 +58,44 @@ function selectDefaultStart(dataset) {
   );
 }
 
-function describeRevisions(dataset, versions) {
-  const records = [
-    ...Map.groupBy(versions, (version) => `${version.event_time} ${version.record_id}`).values(),
-  ];
-  const revised = records.filter((record) => record.length > 1);
-  const shown = revised.slice(-MAX_RECORD_COUNT);
-  const scope = versions.length === MAX_VERSION_COUNT ? "the first " : "";
-  const summary = createNote(
-    `${formatCount(revised.length)} of ${scope}${formatCount(records.length)} records were revised. The last ${shown.length} are shown, by time since their first version.`,
-  );
-  if (!shown.length) return summary;
+function describeHistory(dataset, { recordCount, revised, delayed }) {
   const formatValues = (version) =>
     version.deleted
       ? "cancelled"
       : formatPairs(Object.fromEntries(dataset.columns.map(({ name }) => [name, version[name]])));
-  const table = createTable(shown.flat(), {
+  const formatShare = ({ count }) => `${formatCount(count)} of ${formatCount(recordCount)} records`;
+  const lanes = revised.records.map((record) => createLane(record, formatValues));
+  const firstVersions = delayed.records.map(([version]) => version);
+  return [
+    createSection("Newest revisions", [
+      createNote(
+        `${formatShare(revised)} were revised. The ${lanes.length} with the newest revisions are shown, by time since their first version.`,
+      ),
+      lanes.length ? drawTimeline(lanes, formatDuration, LEGEND) : null,
+      createVersionTable(revised.records.flat(), formatValues),
+    ]),
+    createSection("Late first arrivals", [
+      createNote(
+        `${formatShare(delayed)} were first known after their event time. The ${firstVersions.length} with the longest delays are shown.`,
+      ),
+      createVersionTable(firstVersions, formatValues),
+    ]),
+  ];
+}
+
+function createSection(title, children) {
+  return createElement("div", { "aria-label": title }, createElement("h3", {}, title), children);
+}
+
+function createVersionTable(versions, formatValues) {
+  if (!versions.length) return null;
+  return createTable(versions, {
     "Event time": (version) => version.event_time,
     "Record id": (version) => version.record_id,
     "Known time": (version) => version.known_time,
-    Delay: (version) =>
-      formatDuration(Date.parse(version.known_time) - Date.parse(version.event_time)),
+    Delay: (version) => formatDuration(getDelayMillis(version)),
     Values: formatValues,
   });
-  return [
-    summary,
-    drawTimeline(
-      shown.map((record) => createLane(record, formatValues)),
-      formatDuration,
-      LEGEND,
-    ),
-    table,
-  ];
 }
 
 function createLane(versions, formatValues) {
