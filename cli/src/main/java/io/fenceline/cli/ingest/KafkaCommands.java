@@ -96,8 +96,8 @@ public final class KafkaCommands {
     protected void execute() {
       if (callEndpoint(KafkaApi.LIST, new Empty()).sources().stream()
           .map(KafkaSourceStatus::source)
-          .noneMatch(
-              listed -> listed.dataset().equals(source.dataset) && listed.name().equals(source.name))) {
+          .noneMatch(listed ->
+              listed.dataset().equals(source.dataset) && listed.name().equals(source.name))) {
         throw new FencelineException(
             ErrorCode.NOT_FOUND,
             "Dataset '%s' has no Kafka source '%s'".formatted(source.dataset, source.name));

@@ -9,8 +9,8 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.Schema;
-import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.kafka.SourcePosition.Discontinuity;
+import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogQuery;
@@ -52,8 +52,7 @@ public final class KafkaRegistry {
       openProducer(source, UUID.randomUUID().toString(), false);
     }
     byte[] value = Codec.encode(new StoredSource(FORMAT_VERSION, source));
-    catalog.putEntry(
-        SOURCES, getKey(source), value, RegistryEntry.ANY_VERSION);
+    catalog.putEntry(SOURCES, getKey(source), value, RegistryEntry.ANY_VERSION);
   }
 
   public void removeSource(String dataset, String name) {
@@ -96,11 +95,7 @@ public final class KafkaRegistry {
   }
 
   void recordError(KafkaSource source, String message) {
-    catalog.putEntry(
-        ERRORS,
-        getKey(source),
-        message.getBytes(UTF_8),
-        RegistryEntry.ANY_VERSION);
+    catalog.putEntry(ERRORS, getKey(source), message.getBytes(UTF_8), RegistryEntry.ANY_VERSION);
   }
 
   void clearError(KafkaSource source) {

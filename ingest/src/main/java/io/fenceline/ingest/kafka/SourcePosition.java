@@ -20,7 +20,10 @@ final class SourcePosition {
 
   /** Stops the source while it has these {@code bootstrapServers} and this {@code topic}. */
   record Discontinuity(
-      String bootstrapServers, String topic, String description, KafkaCheckpoint resumeCheckpoint) {}
+      String bootstrapServers,
+      String topic,
+      String description,
+      KafkaCheckpoint resumeCheckpoint) {}
 
   private record StoredPosition(
       long nextSequence, KafkaCheckpoint checkpoint, @Nullable Discontinuity discontinuity) {}

@@ -31,7 +31,9 @@ import org.apache.kafka.common.TopicPartition;
 final class TopicReader implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 
-  /** The checkpoint with the partitions' start positions, and the partitions that cannot be read. */
+  /**
+   * The checkpoint with the partitions' start positions, and the partitions that cannot be read.
+   */
   record Assignment(KafkaCheckpoint checkpoint, List<String> unavailablePartitionNames) {}
 
   private final String topic;
@@ -67,8 +69,8 @@ final class TopicReader implements AutoCloseable {
     return new Assignment(
         checkpoint,
         partitions.stream()
-            .filter(
-                partition -> !ledPartitions.contains(partition) || !positions.containsKey(partition))
+            .filter(partition ->
+                !ledPartitions.contains(partition) || !positions.containsKey(partition))
             .map(KafkaCheckpoint::getPartitionName)
             .toList());
   }
@@ -127,7 +129,8 @@ final class TopicReader implements AutoCloseable {
         .listStartOffsets(
             state.ledPartitions().stream()
                 .filter(partition ->
-                    partition.partition() < knownCount && previous.findPosition(partition).isEmpty())
+                    partition.partition() < knownCount
+                        && previous.findPosition(partition).isEmpty())
                 .toList())
         .forEach((partition, offset) -> positions.put(partition, new OffsetAndMetadata(offset)));
     positions.keySet().removeIf(partition -> previous.findPosition(partition).isPresent());

@@ -101,7 +101,10 @@ class KafkaContinuityIT {
     waitForOffset("expired", 0, 5);
     stopSource("expired");
 
-    admin.createPartitions(Map.of("expired", NewPartitions.increaseTo(3, List.of(List.of(1))))).all().get();
+    admin
+        .createPartitions(Map.of("expired", NewPartitions.increaseTo(3, List.of(List.of(1)))))
+        .all()
+        .get();
     sendRecords("expired", 1, 100, 107);
     sendRecords("expired", 1, 5, 8);
     sendRecords("expired", 2, 200, 202);
@@ -239,8 +242,8 @@ class KafkaContinuityIT {
   }
 
   private static void waitForOffset(String topic, int partition, long expected) {
-    Recordings.waitUntil(
-        () -> getStatus(topic).nextOffsets().getOrDefault(topic + "-" + partition, -1L) == expected);
+    Recordings.waitUntil(() ->
+        getStatus(topic).nextOffsets().getOrDefault(topic + "-" + partition, -1L) == expected);
   }
 
   private static String waitForError(String topic, String expected) {
