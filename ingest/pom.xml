@@ -46,6 +46,12 @@
       <version>2.20.0</version>
     </dependency>
     <dependency>
+      <!-- For its time zone database, which is newer than most JDKs'. -->
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+      <version>2.15.1</version>
+    </dependency>
+    <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
       <version>4.1.0</version>

@@ -6,15 +6,11 @@ import static java.util.Objects.requireNonNullElse;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import java.nio.charset.Charset;
-import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,26 +168,6 @@ public record ReadOptions(
       throw createError("--delimiter", delimiter, "'tab', or one character other than \" and #");
     }
     return Optional.ofNullable(delimiter);
-  }
-
-  public Optional<ZoneId> findZone() {
-    try {
-      return Optional.ofNullable(timezone).map(ZoneId::of);
-    } catch (DateTimeException e) {
-      throw createError("--timezone", timezone, "a zone such as UTC, America/New_York or +01:00");
-    }
-  }
-
-  /** Returns the nanoseconds in one {@code timeUnit}. */
-  public OptionalLong findUnitNanos() {
-    return switch (timeUnit) {
-      case null -> OptionalLong.empty();
-      case "s" -> OptionalLong.of(Times.SECOND);
-      case "ms" -> OptionalLong.of(Times.MILLISECOND);
-      case "us" -> OptionalLong.of(1_000);
-      case "ns" -> OptionalLong.of(1);
-      default -> throw createError("--time-unit", timeUnit, "s, ms, us or ns");
-    };
   }
 
   private static FencelineException createError(

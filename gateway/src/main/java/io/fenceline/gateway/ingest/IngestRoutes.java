@@ -4,6 +4,7 @@ import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.KafkaApi;
 import io.fenceline.gateway.extensions.ModelRoutes;
+import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
@@ -27,7 +28,7 @@ public final class IngestRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    var importer = new Importer(context);
+    var importer = new Importer(context, new CalendarRegistry(context.catalog())::findCalendar);
     router.add(
         ImportApi.IMPORT, (call, request) -> importer.importFiles(request, call.openRequestBody()));
     router.add(

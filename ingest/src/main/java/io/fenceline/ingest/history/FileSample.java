@@ -4,8 +4,9 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.mapping.AmbiguousPoints;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.ColumnNotes;
-import io.fenceline.ingest.mapping.KnownTimeRule;
+import io.fenceline.ingest.mapping.FileTimes;
 import io.fenceline.ingest.mapping.SchemaResolver;
+import io.fenceline.ingest.mapping.TimeSampleChecks;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
@@ -24,7 +25,7 @@ import java.util.OptionalInt;
 record FileSample(
     SourceFile file,
     ColumnMapping mapping,
-    KnownTimeRule knownTimeRule,
+    FileTimes times,
     Map<Integer, ColumnType> typesByIndex,
     List<String> notes,
     OptionalInt rowCount) {
@@ -34,12 +35,13 @@ record FileSample(
       SourceFile file, ImportRules rules, SchemaResolver resolver, long frontier) {
     try (TableReader table = TableReader.open(file, rules.options())) {
       ColumnMapping mapping = ColumnMapping.resolve(table, rules.options());
-      KnownTimeRule rule = rules.selectKnownTimeRule(file, mapping, frontier);
+      FileTimes times = rules.createFileTimes(file, mapping, frontier);
       SourceChunk chunk = table.readChunk(mapping.listSelectedIndexes());
       if (chunk == null) {
-        return new FileSample(file, mapping, rule, Map.of(), List.of(), OptionalInt.of(0));
+        return new FileSample(file, mapping, times, Map.of(), List.of(), OptionalInt.of(0));
       }
-      List<String> notes = new ArrayList<>(ColumnNotes.listNotes(mapping, chunk, rules.options()));
+      List<String> notes = new ArrayList<>(ColumnNotes.listNotes(mapping, chunk));
+      notes.addAll(TimeSampleChecks.checkChunk(rules.times(), mapping, chunk));
       notes.addAll(table.listNotes(mapping.listSelectedIndexes()));
       if (table.suggestsDecimalComma()) {
         notes.addAll(AmbiguousPoints.checkColumns(mapping, chunk, resolver, rules.options()));
@@ -49,7 +51,7 @@ record FileSample(
       return new FileSample(
           file,
           mapping,
-          rule,
+          times,
           inferTypes(mapping, chunk, resolver),
           notes,
           isWholeFile ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty());

@@ -11,6 +11,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.history.RepeatResolver.Policy;
+import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.sort.Workspace;
@@ -45,10 +46,10 @@ final class ImportAttempt {
   private final List<String> skippedFileNames = new ArrayList<>();
   private boolean hasUnconfirmedFiles;
 
-  ImportAttempt(IngestContext context, ImportRequest request) {
+  ImportAttempt(IngestContext context, ImportRequest request, TimeContext timeContext) {
     this.context = context;
     this.request = request;
-    rules = ImportRules.of(request);
+    rules = ImportRules.of(request, timeContext);
     dataset = context.findDataset(request.dataset());
   }
 

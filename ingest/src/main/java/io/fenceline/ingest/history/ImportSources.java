@@ -6,6 +6,7 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.mapping.FileTimes;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.mapping.SchemaResolver;
 import io.fenceline.ingest.sort.TaskGroup;
@@ -85,6 +86,8 @@ final class ImportSources {
       // A task's failure concerns an earlier row than a failure of this thread.
       tasks.awaitTasks();
     }
+    FileTimes.checkOutliers(sources.stream().map(source -> source.sample().times()).toList());
+    rules.times().findNote().ifPresent(notes::add);
     return rowCount;
   }
 
@@ -126,7 +129,7 @@ final class ImportSources {
             source.sample().mapping(),
             source.valueIndexesByName(),
             schema,
-            source.sample().knownTimeRule(),
+            source.sample().times(),
             rules.options());
     return visitChunks(
         source,

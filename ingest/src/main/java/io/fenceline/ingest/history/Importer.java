@@ -5,15 +5,19 @@ import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.schedule.Calendar;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,9 +34,12 @@ public final class Importer {
       Set.of(ErrorCode.STALE_FENCE_TOKEN, ErrorCode.STALE_STORE_EPOCH);
 
   private final IngestContext context;
+  private final Function<String, Optional<Calendar>> calendars;
   private final Semaphore importPermits = new Semaphore(MAX_CONCURRENT_IMPORT_COUNT, true);
 
-  public Importer(IngestContext context) {
+  /** {@code calendars} finds a calendar by name. */
+  public Importer(IngestContext context, Function<String, Optional<Calendar>> calendars) {
+    this.calendars = calendars;
     this.context = context;
   }
 
@@ -55,10 +62,11 @@ public final class Importer {
 
   private ImportResult runAttempts(
       ImportRequest request, List<Upload> uploads, ScratchSpace uploadSpace) {
+    var timeContext = new TimeContext(context.node().getTimeSource().getWallNanos(), calendars);
     int faultCount = 0;
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return new ImportAttempt(context, request).importFiles(uploads, uploadSpace);
+        return new ImportAttempt(context, request, timeContext).importFiles(uploads, uploadSpace);
       } catch (FencelineException e) {
         // A damaged upload is not the user's error, and only sending it again can help.
         uploadSpace.verifyBlocks();

@@ -22,8 +22,8 @@ public record ColumnMapping(
     List<String> names,
     @Nullable String fileKey,
     List<Integer> keyIndexes,
-    int eventTimeIndex,
-    int knownTimeIndex,
+    List<Integer> eventTimeIndexes,
+    List<Integer> knownTimeIndexes,
     int recordIdIndex,
     int deletedIndex,
     List<Integer> valueIndexes) {
@@ -32,6 +32,7 @@ public record ColumnMapping(
       Pattern.compile(
           "(?i)^.*[/\\\\]|(\\.(csv|tsv|psv|txt|dat|jsonl|ndjson|json|parquet|pq|arrows?|feather|ipc))?"
               + "(\\.gz)?$");
+  private static final int MAX_TIME_PART_COUNT = 8;
   private static final int MAX_LISTED_LENGTH = 600;
 
   /** Finds the columns that {@code options} name, or the default ones. */
@@ -40,15 +41,19 @@ public record ColumnMapping(
     String fileKey = options.keyFromFilename() ? getFileKey(table.getFile().name()) : null;
     List<String> keyNames =
         options.key().isEmpty() && fileKey == null ? List.of(ReadOptions.KEY) : options.key();
-    int eventTimeIndex = finder.claimColumn(options.getEventTimeName(), "--event-time");
+    List<Integer> eventTimeIndexes =
+        finder.claimTimeColumns(options.getEventTimeName(), "--event-time");
     return new ColumnMapping(
         finder.names,
         fileKey,
         keyNames.stream()
             .map(name -> finder.claimColumn(name, "--key, or pass --key-from-filename"))
             .toList(),
-        eventTimeIndex,
-        finder.claimOptionalColumn(options.knownTime(), ReadOptions.KNOWN_TIME, "--known-time"),
+        eventTimeIndexes,
+        finder.isAbsent(options.knownTime(), ReadOptions.KNOWN_TIME)
+            ? List.of()
+            : finder.claimTimeColumns(
+                requireNonNullElse(options.knownTime(), ReadOptions.KNOWN_TIME), "--known-time"),
         finder.claimOptionalColumn(options.recordId(), ReadOptions.RECORD_ID, "--record-id"),
         finder.claimOptionalColumn(options.deleted(), ReadOptions.DELETED, "--deleted"),
         finder.claimValueColumns(options.columns()));
@@ -59,10 +64,19 @@ public record ColumnMapping(
     return ColumnNames.trimText(DIRECTORY_AND_EXTENSION.matcher(fileName).replaceAll(""));
   }
 
+  public static String removeDirectory(String fileName) {
+    return fileName.substring(Math.max(fileName.lastIndexOf('/'), fileName.lastIndexOf('\\')) + 1);
+  }
+
+  /** Returns the columns' names as a flag lists them. */
+  String joinNames(List<Integer> indexes) {
+    return String.join(",", indexes.stream().map(names::get).toList());
+  }
+
   /** Returns the indexes of all columns that have a role. */
   public List<Integer> listSelectedIndexes() {
-    var timesAndFlags = List.of(eventTimeIndex, knownTimeIndex, recordIdIndex, deletedIndex);
-    return Stream.of(keyIndexes, timesAndFlags, valueIndexes)
+    var idAndDeleted = List.of(recordIdIndex, deletedIndex);
+    return Stream.of(keyIndexes, eventTimeIndexes, knownTimeIndexes, idAndDeleted, valueIndexes)
         .flatMap(List::stream)
         .filter(index -> index >= 0)
         .distinct()
@@ -98,8 +112,19 @@ public record ColumnMapping(
       return matches.getFirst();
     }
 
+    /** Splits {@code name} at its commas, unless a column has that whole name. */
+    List<Integer> claimTimeColumns(String name, String flag) {
+      boolean isWhole = !ColumnNames.findMatches(names, name).isEmpty();
+      List<String> parts = isWhole ? List.of(name) : List.of(name.split(",", MAX_TIME_PART_COUNT));
+      return parts.stream().map(part -> claimColumn(part, flag)).toList();
+    }
+
+    boolean isAbsent(@Nullable String name, String defaultName) {
+      return name == null && ColumnNames.findMatches(names, defaultName).isEmpty();
+    }
+
     int claimOptionalColumn(@Nullable String name, String defaultName, String flag) {
-      return name == null && ColumnNames.findMatches(names, defaultName).isEmpty()
+      return isAbsent(name, defaultName)
           ? -1
           : claimColumn(requireNonNullElse(name, defaultName), flag);
     }

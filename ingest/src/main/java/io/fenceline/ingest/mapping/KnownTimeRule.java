@@ -8,6 +8,9 @@ public sealed interface KnownTimeRule {
   /** The file's column, in which every time must be after {@code frontier}. */
   record Recorded(long frontier) implements KnownTimeRule {}
 
+  /** One {@code time} for the whole file, after {@code frontier}. */
+  record Fixed(long time, long frontier) implements KnownTimeRule {}
+
   /** The user's assumption of event time plus {@code delayNanos}, after {@code frontier}. */
   record Delayed(long delayNanos, long frontier) implements KnownTimeRule {}
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
@@ -25,9 +24,8 @@ public final class RecordConverter {
   private final ColumnMapping mapping;
   private final Map<String, Integer> valueIndexesByName;
   private final Schema schema;
-  private final KnownTimeRule knownTimeRule;
+  private final FileTimes times;
   private final String keySeparator;
-  private final TimeConverter timeConverter;
   private final ValueConverter valueConverter;
 
   /** A column of {@code schema} that {@code valueIndexesByName} lacks is null in every row. */
@@ -35,14 +33,13 @@ public final class RecordConverter {
       ColumnMapping mapping,
       Map<String, Integer> valueIndexesByName,
       Schema schema,
-      KnownTimeRule knownTimeRule,
+      FileTimes times,
       ReadOptions options) {
     this.mapping = mapping;
     this.valueIndexesByName = valueIndexesByName;
     this.schema = schema;
-    this.knownTimeRule = knownTimeRule;
+    this.times = times;
     keySeparator = options.getKeySeparator();
-    timeConverter = new TimeConverter(options);
     valueConverter = new ValueConverter(new TextValues(options));
     String fileKey = mapping.fileKey();
     if (fileKey != null
@@ -53,9 +50,24 @@ public final class RecordConverter {
     }
   }
 
+  /** Creates a converter that needs neither the cluster's calendars nor its clock. */
+  public RecordConverter(
+      ColumnMapping mapping,
+      Map<String, Integer> valueIndexesByName,
+      Schema schema,
+      KnownTimeRule knownTimeRule,
+      ReadOptions options) {
+    this(
+        mapping,
+        valueIndexesByName,
+        schema,
+        new FileTimes(TimeRules.createForFeed(options), mapping, knownTimeRule),
+        options);
+  }
+
   /** Refuses invalid options now, and not at the first file. */
   public static void checkOptions(ReadOptions options) {
-    var _ = new TimeConverter(options);
+    var _ = TimeRules.createForFeed(options);
     var _ = options.getCharset();
   }
 
@@ -63,16 +75,15 @@ public final class RecordConverter {
   public RecordBatch convertChunk(SourceChunk chunk, long firstOrdinal) {
     int rowCount = chunk.rowCount();
     ValueColumn keys = convertKeys(chunk);
-    ColumnCells eventCells = ColumnCells.decode(mapping, chunk, mapping.eventTimeIndex());
-    long[] eventTimes = timeConverter.convertTimes(eventCells);
+    FileTimes.ChunkTimes chunkTimes = times.convertChunk(chunk, firstOrdinal);
     return new RecordBatch(
         schema,
         rowCount,
         keys.dictionary(),
         keys.narrowCodes(),
-        eventTimes,
+        chunkTimes.eventTimes(),
         convertRecordIds(chunk),
-        convertKnownTimes(eventCells, eventTimes),
+        chunkTimes.knownTimes(),
         listOrdinals(firstOrdinal, rowCount),
         convertDeleted(chunk),
         schema.columns().stream().map(column -> convertValues(chunk, column)).toList());
@@ -157,43 +168,13 @@ public final class RecordConverter {
     return ids.values();
   }
 
-  private long[] convertKnownTimes(ColumnCells eventCells, long[] eventTimes) {
-    return switch (knownTimeRule) {
-      case KnownTimeRule.Arrival _ -> new long[eventTimes.length];
-      case KnownTimeRule.Recorded(long frontier) -> {
-        ColumnCells cells =
-            ColumnCells.decode(mapping, eventCells.chunk(), mapping.knownTimeIndex());
-        yield requireAfter(frontier, timeConverter.convertTimes(cells), cells);
-      }
-      case KnownTimeRule.Delayed(long delayNanos, long frontier) ->
-          requireAfter(
-              frontier,
-              eventCells.convertCells(row -> TimeConverter.addDelay(eventTimes[row], delayNanos)),
-              eventCells);
-    };
-  }
-
-  private static long[] requireAfter(long frontier, long[] knownTimes, ColumnCells cells) {
-    for (int row = 0; row < knownTimes.length; row++) {
-      if (knownTimes[row] <= frontier) {
-        throw cells.createError(
-            ErrorCode.BEHIND_FRONTIER,
-            row,
-            ("gives known_time %s, at or before the dataset's frontier %s. Sealed history cannot"
-                    + " change; pass --backfill to import into a new generation of the dataset")
-                .formatted(Times.format(knownTimes[row]), Times.format(frontier)));
-      }
-    }
-    return knownTimes;
-  }
-
   private boolean[] convertDeleted(SourceChunk chunk) {
     if (mapping.deletedIndex() < 0) {
       return new boolean[chunk.rowCount()];
     }
     ColumnCells cells = ColumnCells.decode(mapping, chunk, mapping.deletedIndex());
     boolean[] deleted = valueConverter.convertValues(cells, ColumnType.BOOLEAN).findTrueRows();
-    boolean isDelayed = knownTimeRule instanceof KnownTimeRule.Delayed;
+    boolean isDelayed = times.getKnownTimeRule() instanceof KnownTimeRule.Delayed;
     for (int row = 0; isDelayed && row < chunk.rowCount(); row++) {
       if (deleted[row]) {
         throw cells.createError(

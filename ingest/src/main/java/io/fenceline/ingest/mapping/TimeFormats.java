@@ -2,13 +2,19 @@ package io.fenceline.ingest.mapping;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +34,12 @@ final class TimeFormats {
 
   private static final Pattern COMPACT_OFFSET = Pattern.compile("(:.*[+-]\\d\\d)(\\d\\d)$");
   private static final Pattern UTC_SUFFIX = Pattern.compile(" ?(UTC|GMT)$");
+  private static final Pattern TWO_DIGIT_YEAR = Pattern.compile("%y|(?<![yu])(yy|uu)(?![yu])");
+  private static final Set<String> JDK_ZONE_IDS = ZoneId.getAvailableZoneIds();
+  private static final List<DateTimeFormatter> ZONE_NAMES =
+      List.of(
+          DateTimeFormatter.ofPattern("zzz", Locale.US),
+          DateTimeFormatter.ofPattern("zzzz", Locale.US));
 
   private TimeFormats() {}
 
@@ -51,7 +63,7 @@ final class TimeFormats {
   }
 
   /** Compiles a strftime pattern if it has a {@code %}, and otherwise a java.time pattern. */
-  static DateTimeFormatter compilePattern(String pattern) {
+  static DateTimeFormatter compilePattern(String flag, String pattern) {
     var builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     try {
       if (pattern.contains("%")) {
@@ -63,8 +75,34 @@ final class TimeFormats {
     } catch (IllegalArgumentException e) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
-          "Invalid --time-format '%s': %s".formatted(pattern, e.getMessage()),
+          "Invalid %s '%s': %s".formatted(flag, pattern, e.getMessage()),
           e);
+    }
+  }
+
+  static boolean hasTwoDigitYear(String pattern) {
+    return TWO_DIGIT_YEAR.matcher(pattern).find();
+  }
+
+  /**
+   * A name such as IST or CST stands for several zones, so it can only confirm --timezone. The
+   * names are the JDK's, and count only where its offset is also that of {@code zone}.
+   */
+  static void checkZoneName(String text, LocalDateTime local, TimeZoneRules zone) {
+    ZoneOffset offset = zone.rules().getOffset(local);
+    ZonedDateTime time =
+        local.atZone(JDK_ZONE_IDS.contains(zone.name()) ? ZoneId.of(zone.name()) : offset);
+    if (!time.getOffset().equals(offset)) {
+      throw new CellException(
+          "has a zone name, but the rules of %s have changed. Write the time with its UTC offset"
+              .formatted(zone.name()));
+    }
+    String upperCaseText = text.toUpperCase(Locale.ROOT);
+    if (ZONE_NAMES.stream()
+        .noneMatch(name -> upperCaseText.contains(name.format(time).toUpperCase(Locale.ROOT)))) {
+      throw new CellException(
+          "names another time zone than --timezone %s, which is %s at that time"
+              .formatted(zone.name(), ZONE_NAMES.getFirst().format(time)));
     }
   }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BinaryImportTest {
+  private static final String UTC = "'timezone': 'UTC'";
   private static final Path FIXTURES = Path.of("src/test/resources/formats");
 
   @ParameterizedTest
@@ -41,8 +42,8 @@ class BinaryImportTest {
     assertThat(
             new ImportFixture("'timezone': 'America/New_York'").importFile(FIXTURES.resolve(name)))
         .containsExactly(
-            "NA|2024-01-02T14:30:00.250Z|2024-01-03T05:00:00Z|0|false|-2.4307|4000000000|null|null|'null'",
-            "0700.Hong Kong é|2024-01-02T14:30:01.250Z|2024-01-03T05:00:00Z|0|false|null|null|0.5|true|null");
+            "NA|2024-01-02T14:30:00.250Z|2024-01-04T04:59:59.999999999Z|0|false|-2.4307|4000000000|null|null|'null'",
+            "0700.Hong Kong é|2024-01-02T14:30:01.250Z|2024-01-04T04:59:59.999999999Z|0|false|null|null|0.5|true|null");
   }
 
   @ParameterizedTest
@@ -51,7 +52,7 @@ class BinaryImportTest {
     byte[] bytes = Files.readAllBytes(FIXTURES.resolve(name));
     var file = SourceFile.of(name, Arrays.copyOf(bytes, bytes.length - 40));
 
-    assertThatThrownBy(() -> new ImportFixture("").importFiles(List.of(file)))
+    assertThatThrownBy(() -> new ImportFixture(UTC).importFiles(List.of(file)))
         .hasMessageStartingWith(name + ": not a complete, valid");
   }
 
@@ -73,7 +74,7 @@ class BinaryImportTest {
       byte[] bytes = Files.readAllBytes(FIXTURES.resolve(name));
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       try {
-        new ImportFixture("").importFiles(List.of(SourceFile.of(name, bytes)));
+        new ImportFixture(UTC).importFiles(List.of(SourceFile.of(name, bytes)));
       } catch (FencelineException e) {
         assertThat(e.getErrorCode()).as(e.getMessage()).isEqualTo(ErrorCode.INVALID_INPUT);
       }
@@ -82,7 +83,7 @@ class BinaryImportTest {
 
   @Test
   void readsLz4BuffersOfSeveralLinkedBlocks() {
-    assertThat(new ImportFixture("").importFile(FIXTURES.resolve("linked-blocks.arrow")))
+    assertThat(new ImportFixture(UTC).importFile(FIXTURES.resolve("linked-blocks.arrow")))
         .hasSize(2)
         .allMatch(row -> row.endsWith("|'" + "x".repeat(40_000) + "'"));
   }
@@ -92,14 +93,14 @@ class BinaryImportTest {
     byte[] bytes = Files.readAllBytes(FIXTURES.resolve("linked-blocks.arrow"));
     bytes[new String(bytes, ISO_8859_1).indexOf("Hong")] = 'K';
 
-    assertThatThrownBy(() -> new ImportFixture("").importBytes("t", bytes))
+    assertThatThrownBy(() -> new ImportFixture(UTC).importBytes("t", bytes))
         .hasMessageContaining("wrong checksum");
   }
 
   @Test
   void refusesTheYear3023() {
     assertThatThrownBy(
-            () -> new ImportFixture("").importFile(FIXTURES.resolve("year-3023.parquet")))
+            () -> new ImportFixture(UTC).importFile(FIXTURES.resolve("year-3023.parquet")))
         .hasMessageContaining("row 2, column 'event_time': '3023-01-02T14:30:01.250Z' is outside");
   }
 
@@ -107,9 +108,10 @@ class BinaryImportTest {
   void refusesANestedColumnUnlessItIsLeftOut() {
     Path file = FIXTURES.resolve("nested.parquet");
 
-    assertThatThrownBy(() -> new ImportFixture("").importFile(file))
+    assertThatThrownBy(() -> new ImportFixture(UTC).importFile(file))
         .hasMessageContainingAll("column 'levels", "--columns");
-    assertThat(new ImportFixture("'columns': ['ratio']").importFile(file).getLast())
+    assertThat(
+            new ImportFixture("'timezone': 'UTC', 'columns': ['ratio']").importFile(file).getLast())
         .endsWith("|false|0.5");
   }
 
@@ -118,10 +120,9 @@ class BinaryImportTest {
   void keepsEveryDigitOfDecimalTimesAndRecordIds(String name) {
     var fixture = new ImportFixture("'time_unit': 's', 'timezone': 'America/Sao_Paulo'");
 
-    // The known time is a date on which daylight-saving time skips midnight.
     assertThat(fixture.importFile(FIXTURES.resolve(name)))
         .containsExactly(
-            "1.2345678E7|2016-10-12T11:33:20.123456789Z|2016-10-16T03:00:00Z|1152921504606846977|false|9.007199254740992E15|null");
+            "1.2345678E7|2016-10-12T11:33:20.123456789Z|2016-10-17T01:59:59.999999999Z|1152921504606846977|false|9.007199254740992E15|null");
     assertThat(fixture.getSchema().columns().getLast().type()).isEqualTo(ColumnType.FLOAT64);
   }
 
@@ -145,7 +146,7 @@ class BinaryImportTest {
 
   @Test
   void refusesAFloatRecordIdThatMayHaveLostDigits() {
-    var fixture = new ImportFixture("'time_unit': 's', 'record_id': 'float_id'");
+    var fixture = new ImportFixture("'timezone': 'UTC', 'time_unit': 's', 'record_id': 'float_id'");
 
     assertThatThrownBy(() -> fixture.importFile(FIXTURES.resolve("decimals.parquet")))
         .hasMessageContainingAll("row 1, column 'float_id'", "may have lost digits");
@@ -153,7 +154,9 @@ class BinaryImportTest {
 
   @Test
   void appliesNullValuesToTypedColumns() {
-    var fixture = new ImportFixture("'null_values': ['-2.4307', '4000000000', '0.50', 'null']");
+    var fixture =
+        new ImportFixture(
+            "'timezone': 'UTC', 'null_values': ['-2.4307', '4000000000', '0.50', 'null']");
 
     assertThat(fixture.importFile(FIXTURES.resolve("ns.parquet")))
         .map(row -> row.substring(row.indexOf("|false|")))
@@ -162,8 +165,8 @@ class BinaryImportTest {
 
   @Test
   void readsTheDictionaryDeltasOfAnArrowFile() {
-    assertThat(new ImportFixture("").importFile(FIXTURES.resolve("deltas.arrow")))
-        .isEqualTo(new ImportFixture("").importFile(FIXTURES.resolve("lz4.feather")));
+    assertThat(new ImportFixture(UTC).importFile(FIXTURES.resolve("deltas.arrow")))
+        .isEqualTo(new ImportFixture(UTC).importFile(FIXTURES.resolve("lz4.feather")));
   }
 
   @Test
@@ -195,9 +198,9 @@ class BinaryImportTest {
     byte[] twoStreams = ByteBuffer.allocate(2 * stream.length).put(stream).put(stream).array();
     byte[] truncated = Arrays.copyOf(stream, stream.length - 2);
 
-    assertThatThrownBy(() -> new ImportFixture("").importBytes("t", twoStreams))
+    assertThatThrownBy(() -> new ImportFixture(UTC).importBytes("t", twoStreams))
         .hasMessageContaining("a file holds one stream");
-    assertThatThrownBy(() -> new ImportFixture("").importBytes("t", truncated))
+    assertThatThrownBy(() -> new ImportFixture(UTC).importBytes("t", truncated))
         .hasMessageContaining("ends within a message");
   }
 
@@ -210,7 +213,7 @@ class BinaryImportTest {
   })
   void namesAnUnsupportedContainer(String hexPrefix, String expectedName) {
     assertThatThrownBy(
-            () -> new ImportFixture("").importBytes("t", HexFormat.of().parseHex(hexPrefix)))
+            () -> new ImportFixture(UTC).importBytes("t", HexFormat.of().parseHex(hexPrefix)))
         .hasMessageContaining(expectedName);
   }
 }

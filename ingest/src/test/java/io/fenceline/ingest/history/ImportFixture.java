@@ -16,6 +16,7 @@ import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.TestRows;
+import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.table.SourceFile;
@@ -31,6 +32,7 @@ import java.util.concurrent.Semaphore;
 final class ImportFixture {
   private final Map<SegmentRef, Segment> segments = new ConcurrentHashMap<>();
   private ReadOptions options;
+  private TimeContext timeContext = TimeContext.createLocal();
   private String knownDelay;
   private Repeats repeats;
   private long frontier = DatasetInfo.NO_FRONTIER;
@@ -44,6 +46,11 @@ final class ImportFixture {
 
   ImportFixture withOptions(String members) {
     options = ReadOptions.fromJson("{" + members.replace('\'', '"') + "}");
+    return this;
+  }
+
+  ImportFixture withTimeContext(TimeContext context) {
+    timeContext = context;
     return this;
   }
 
@@ -89,7 +96,8 @@ final class ImportFixture {
   /** Returns the stored rows, in append order. */
   List<String> importFiles(List<SourceFile> files) {
     var rules =
-        ImportRules.of(new ImportRequest("d", null, true, options, knownDelay, repeats, false));
+        ImportRules.of(
+            new ImportRequest("d", null, true, options, knownDelay, repeats, false), timeContext);
     var tasks = new TaskGroup(new Semaphore(2));
     var sources = new ImportSources(files, rules, schema, frontier, tasks);
     var resolver =

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.table.SourceFile;
@@ -33,7 +34,7 @@ class ImportSorterTest {
     var sources =
         new ImportSources(
             List.of(generateFile()),
-            ImportRules.of(ImportRequest.of("d")),
+            ImportRules.of(ImportRequest.of("d"), TimeContext.createLocal()),
             Schema.of(),
             Long.MIN_VALUE,
             tasks);

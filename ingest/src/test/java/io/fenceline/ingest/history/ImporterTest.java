@@ -14,6 +14,7 @@ import io.fenceline.ingest.sort.Workspace;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,7 +29,8 @@ class ImporterTest {
   @Test
   void receivesAnUploadWhileWaitingTasksHoldEveryPermit(@TempDir Path directory) {
     var workspace = new Workspace(directory, 1);
-    var importer = new Importer(new IngestContext(null, null, null, null, workspace));
+    var importer =
+        new Importer(new IngestContext(null, null, null, null, workspace), _ -> Optional.empty());
     var request = new ImportRequest("d", null, true, null, null, null, false);
     int byteCount = 2 * BLOCK_BYTE_COUNT;
     byte[] entry =

@@ -39,7 +39,8 @@ class RealDataImportTest {
 
     assertThat(importRevisions(fixture, "alfred/alfred_vintages.csv"))
         .hasSize(44_691)
-        .contains("PAYEMS|2008-09-01T00:00:00Z|2008-10-03T00:00:00Z|0|false|'2008-11-06'|137318.0")
+        .contains(
+            "PAYEMS|2008-09-01T00:00:00Z|2008-10-03T23:59:59.999999999Z|0|false|'2008-11-06'|137318.0")
         .filteredOn(row -> row.endsWith("|null"))
         .hasSize(36);
   }
@@ -48,7 +49,7 @@ class RealDataImportTest {
   void importsOnsVintages() {
     var fixture =
         new ImportFixture(
-            "'key': ['variable'], 'event_time': 'date', 'known_time': 'vintage_date'");
+            "'key': ['variable'], 'event_time': 'date', 'known_time': 'vintage_date', 'timezone': 'UTC', 'known_time_of_day': '23:59'");
 
     List<String> rows = importRevisions(fixture, "ons/fer_outturns.parquet");
 

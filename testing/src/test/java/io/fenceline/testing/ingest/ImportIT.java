@@ -16,6 +16,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.history.Importer;
@@ -249,7 +250,8 @@ class ImportIT {
                   context.catalog(),
                   context.blobs(),
                   context.leaseKeeper(),
-                  new Workspace(directory)));
+                  new Workspace(directory)),
+              BuiltInCalendars::find);
 
       assertThatThrownBy(() -> importer.importFiles(request, body))
           .hasMessageContaining("disk has damaged");

@@ -1,0 +1,78 @@
+package io.fenceline.ingest.mapping;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the times of a column that lie in 1970 while all others are decades later. Such a time is a
+ * placeholder of 0, or an epoch number in a coarser unit. Thread-safe.
+ */
+final class EpochOutliers {
+  // The range starts before the epoch for time zones, and for placeholders of -1.
+  private static final long OUTLIER_START = Times.parse("1969-12-30");
+  private static final long OUTLIER_END = Times.parse("1971-01-01");
+  private static final long DISTANT_START = Times.parse("1991-01-01");
+
+  private final TimeNotation notation;
+  private boolean hasNearTimes;
+  private boolean hasDistantTimes;
+  private long firstOutlierOrdinal = Long.MAX_VALUE;
+  private @Nullable FencelineException firstOutlierError;
+
+  EpochOutliers(TimeNotation notation) {
+    this.notation = notation;
+  }
+
+  /** Refuses an outlier among the times of all {@code columns}, which must be complete. */
+  static void checkColumns(List<EpochOutliers> columns) {
+    if (columns.stream().anyMatch(column -> column.hasDistantTimes)
+        && columns.stream().noneMatch(column -> column.hasNearTimes)) {
+      columns.stream()
+          .map(column -> column.firstOutlierError)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresent(error -> {
+            throw error;
+          });
+    }
+  }
+
+  boolean hasUnit() {
+    return notation.unit() != null;
+  }
+
+  void addTimes(long[] times, ColumnCells cells, long firstOrdinal) {
+    boolean hasNear = false;
+    boolean hasDistant = false;
+    int outlierRow = -1;
+    for (int row = cells.chunk().rowCount() - 1; row >= 0; row--) {
+      if (times[row] >= DISTANT_START) {
+        hasDistant = true;
+      } else if (times[row] >= OUTLIER_START && times[row] < OUTLIER_END) {
+        outlierRow = row;
+      } else {
+        hasNear = true;
+      }
+    }
+    synchronized (this) {
+      hasNearTimes |= hasNear;
+      hasDistantTimes |= hasDistant;
+      if (outlierRow >= 0 && firstOrdinal + outlierRow < firstOutlierOrdinal) {
+        firstOutlierOrdinal = firstOrdinal + outlierRow;
+        firstOutlierError =
+            cells.createError(
+                ErrorCode.INVALID_INPUT, outlierRow, describeOutlier(times[outlierRow]));
+      }
+    }
+  }
+
+  private String describeOutlier(long time) {
+    return ("is %s, but the other times are decades later. Correct or remove it, or send such rows"
+            + " on their own if they are right%s")
+        .formatted(Times.format(time), hasUnit() ? ". " + notation.suggestUnit() : "");
+  }
+}

@@ -1,0 +1,136 @@
+package io.fenceline.ingest.mapping;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Times;
+import io.fenceline.ingest.table.SourceChunk;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Converts and checks the event and known times of one file's chunks. Thread-safe. */
+public final class FileTimes {
+  private static final long MAX_KNOWN_LEAD_DAY_COUNT = 7;
+  private static final long MAX_TWO_DIGIT_LEAD_YEAR_COUNT = 10;
+  private static final String TWO_DIGIT_REMEDY =
+      ". A two-digit year does not tell its century; write the years with four digits";
+
+  /** The times of a chunk's rows. */
+  record ChunkTimes(long[] eventTimes, long[] knownTimes) {}
+
+  private final TimeRules rules;
+  private final ColumnMapping mapping;
+  private final KnownTimeRule knownTimeRule;
+  private final EpochOutliers eventOutliers;
+  private final EpochOutliers knownOutliers;
+
+  public FileTimes(TimeRules rules, ColumnMapping mapping, KnownTimeRule knownTimeRule) {
+    this.rules = rules;
+    this.mapping = mapping;
+    this.knownTimeRule = knownTimeRule;
+    eventOutliers = new EpochOutliers(rules.getEventConverter().getNotation());
+    knownOutliers = new EpochOutliers(rules.getKnownConverter().getNotation());
+  }
+
+  /**
+   * Refuses an isolated time in 1970, once all chunks are converted. Columns with a unit are also
+   * compared with each other, because a whole column or file can be in another unit.
+   */
+  public static void checkOutliers(List<FileTimes> files) {
+    List<EpochOutliers> columns =
+        files.stream().flatMap(file -> Stream.of(file.eventOutliers, file.knownOutliers)).toList();
+    columns.forEach(column -> EpochOutliers.checkColumns(List.of(column)));
+    EpochOutliers.checkColumns(columns.stream().filter(EpochOutliers::hasUnit).toList());
+  }
+
+  KnownTimeRule getKnownTimeRule() {
+    return knownTimeRule;
+  }
+
+  ChunkTimes convertChunk(SourceChunk chunk, long firstOrdinal) {
+    ColumnCells eventCells = TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes());
+    long[] eventTimes = rules.getEventConverter().convertTimes(eventCells);
+    long[] knownTimes = convertKnownTimes(eventCells, eventTimes, firstOrdinal);
+    checkCentury(eventCells, eventTimes);
+    eventOutliers.addTimes(eventTimes, eventCells, firstOrdinal);
+    if (knownTimeRule instanceof KnownTimeRule.Arrival) {
+      checkOutliers(List.of(this));
+    }
+    return new ChunkTimes(eventTimes, knownTimes);
+  }
+
+  private long[] convertKnownTimes(ColumnCells eventCells, long[] eventTimes, long firstOrdinal) {
+    return switch (knownTimeRule) {
+      case KnownTimeRule.Arrival _ -> new long[eventTimes.length];
+      case KnownTimeRule.Recorded(long frontier) -> {
+        ColumnCells cells =
+            TimeCells.decode(mapping, eventCells.chunk(), mapping.knownTimeIndexes());
+        long[] times = rules.getKnownConverter().convertTimes(cells);
+        knownOutliers.addTimes(times, cells, firstOrdinal);
+        yield checkKnownTimes(times, frontier, cells, rules.getKnownConverter());
+      }
+      case KnownTimeRule.Delayed(long delayNanos, long frontier) -> {
+        long[] times =
+            eventCells.convertCells(row -> TimeRange.addDuration(eventTimes[row], delayNanos));
+        yield checkKnownTimes(times, frontier, eventCells, rules.getEventConverter());
+      }
+      case KnownTimeRule.Fixed(long time, long frontier) -> {
+        long[] times = new long[eventTimes.length];
+        Arrays.fill(times, time);
+        yield checkKnownTimes(times, frontier, eventCells, rules.getKnownConverter());
+      }
+    };
+  }
+
+  private long[] checkKnownTimes(
+      long[] knownTimes, long frontier, ColumnCells cells, TimeConverter converter) {
+    long maxTime = rules.getNowNanos() + MAX_KNOWN_LEAD_DAY_COUNT * Times.DAY;
+    for (int row = 0; row < cells.chunk().rowCount(); row++) {
+      if (knownTimes[row] <= frontier) {
+        throw cells.createError(
+            ErrorCode.BEHIND_FRONTIER,
+            row,
+            ("gives known_time %s, at or before the dataset's frontier %s. Sealed history cannot"
+                    + " change; pass --backfill to import into a new generation of the dataset")
+                .formatted(Times.format(knownTimes[row]), Times.format(frontier)));
+      }
+      if (knownTimes[row] > maxTime) {
+        throw cells.createError(
+            ErrorCode.INVALID_INPUT,
+            row,
+            "gives known_time %s, more than %d days ahead of the cluster's clock%s"
+                .formatted(
+                    Times.format(knownTimes[row]),
+                    MAX_KNOWN_LEAD_DAY_COUNT,
+                    hasTwoDigitYears(converter)
+                        ? TWO_DIGIT_REMEDY
+                        : ". Correct it, or import the row once it is known"));
+      }
+    }
+    return knownTimes;
+  }
+
+  /** An event may lie in the future, but one in a wrong century is far more likely. */
+  private void checkCentury(ColumnCells cells, long[] eventTimes) {
+    if (!hasTwoDigitYears(rules.getEventConverter())) {
+      return;
+    }
+    long maxTime = rules.getNowNanos() + MAX_TWO_DIGIT_LEAD_YEAR_COUNT * 365 * Times.DAY;
+    for (int row = 0; row < cells.chunk().rowCount(); row++) {
+      if (eventTimes[row] > maxTime) {
+        throw cells.createError(
+            ErrorCode.INVALID_INPUT,
+            row,
+            "is %s, more than %d years ahead%s"
+                .formatted(
+                    Times.format(eventTimes[row]),
+                    MAX_TWO_DIGIT_LEAD_YEAR_COUNT,
+                    TWO_DIGIT_REMEDY));
+      }
+    }
+  }
+
+  private static boolean hasTwoDigitYears(TimeConverter converter) {
+    String pattern = converter.getNotation().pattern();
+    return pattern != null && TimeFormats.hasTwoDigitYear(pattern);
+  }
+}

@@ -1,0 +1,15 @@
+package io.fenceline.ingest.mapping;
+
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.schedule.BuiltInCalendars;
+import io.fenceline.core.schedule.Calendar;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The cluster's clock and its calendars by name. */
+public record TimeContext(long nowNanos, Function<String, Optional<Calendar>> calendars) {
+  /** Creates the context of a feed, whose rows a client may decode without a cluster. */
+  public static TimeContext createLocal() {
+    return new TimeContext(TimeSource.SYSTEM.getWallNanos(), BuiltInCalendars::find);
+  }
+}

@@ -1,0 +1,69 @@
+package io.fenceline.ingest.mapping;
+
+import java.time.LocalDate;
+import java.time.LocalTime;
+import org.jspecify.annotations.Nullable;
+
+/** Which time of a record a parsed date or instant stands for. Thread-safe. */
+interface TimeMeaning {
+  long resolveDate(LocalDate date, @Nullable TimeZoneRules zone);
+
+  default long resolveInstant(long time) {
+    return time;
+  }
+
+  /** Tells whether a flag says that the column has dates, which data frames hold as midnights. */
+  default boolean readsMidnightAsDate() {
+    return false;
+  }
+
+  /** Tells whether every instant stands for itself. */
+  default boolean keepsInstants() {
+    return !readsMidnightAsDate();
+  }
+
+  static TimeZoneRules requireZone(@Nullable TimeZoneRules zone) {
+    if (zone == null) {
+      throw new CellException(
+          "has no UTC offset. Name its time zone, as in --timezone UTC or --timezone"
+              + " America/New_York");
+    }
+    return zone;
+  }
+
+  /** An event time plus a shift. A date is its start, and is shifted on the local clock. */
+  record EventTime(long shiftNanos) implements TimeMeaning {
+    @Override
+    public long resolveDate(LocalDate date, @Nullable TimeZoneRules zone) {
+      return TimeRange.toNanos(
+          requireZone(zone).findFirstInstant(date.atStartOfDay().plusNanos(shiftNanos)));
+    }
+
+    @Override
+    public long resolveInstant(long time) {
+      return TimeRange.addDuration(time, shiftNanos);
+    }
+
+    @Override
+    public boolean keepsInstants() {
+      return shiftNanos == 0;
+    }
+  }
+
+  /** A known time. A date is at {@code timeOfDay}, or else at its last nanosecond. */
+  record KnownTime(@Nullable LocalTime timeOfDay) implements TimeMeaning {
+    @Override
+    public long resolveDate(LocalDate date, @Nullable TimeZoneRules zone) {
+      TimeZoneRules rules = requireZone(zone);
+      return TimeRange.toNanos(
+          timeOfDay == null
+              ? rules.findFirstInstant(date.plusDays(1).atStartOfDay()).minusNanos(1)
+              : rules.toInstant(date.atTime(timeOfDay)));
+    }
+
+    @Override
+    public boolean readsMidnightAsDate() {
+      return timeOfDay != null;
+    }
+  }
+}

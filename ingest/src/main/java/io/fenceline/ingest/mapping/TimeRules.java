@@ -1,0 +1,148 @@
+package io.fenceline.ingest.mapping;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.ingest.table.SourceFile;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The validated time options of one import or feed batch. Thread-safe. */
+public final class TimeRules {
+  private final ReadOptions options;
+  private final long nowNanos;
+  private final @Nullable TimeZoneRules zone;
+  private final TimeMeaning eventMeaning;
+  private final TimeMeaning knownMeaning;
+  private final TimeConverter eventConverter;
+  private final TimeConverter knownConverter;
+
+  public TimeRules(ReadOptions options, TimeContext context) {
+    this.options = options;
+    nowNanos = context.nowNanos();
+    zone = TimeOptions.parseZone(options);
+    eventMeaning = selectEventMeaning(options, zone, context);
+    knownMeaning = new TimeMeaning.KnownTime(TimeOptions.parseKnownTimeOfDay(options));
+    eventConverter = new TimeConverter(TimeNotation.ofEventTime(options), zone, eventMeaning);
+    knownConverter = new TimeConverter(TimeNotation.ofKnownTimeColumn(options), zone, knownMeaning);
+  }
+
+  /** Creates the rules of a feed, whose known times are those of arrival. */
+  static TimeRules createForFeed(ReadOptions options) {
+    if (options.knownAt() != null || options.knownTimeFromFilename() != null) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A feed's rows are known when they arrive; --known-at and --known-time-from-filename"
+              + " apply only to imports");
+    }
+    return new TimeRules(options, TimeContext.createLocal());
+  }
+
+  /** Selects the one source of an imported file's known times, which must follow the frontier. */
+  public KnownTimeRule selectKnownTimeRule(
+      SourceFile file, ColumnMapping mapping, @Nullable Long delayNanos, long frontier) {
+    String flag = findKnownTimeFlag(delayNanos);
+    if (flag == null) {
+      if (mapping.knownTimeIndexes().isEmpty()) {
+        throw file.createError(
+            "there is no known_time column, and known time is never invented. Name the column with"
+                + " --known-time; state how long after its event time a row was known, as in"
+                + " --known-delay 1d; or give the whole file a time with --known-at or"
+                + " --known-time-from-filename");
+      }
+      return new KnownTimeRule.Recorded(frontier);
+    }
+    if (!mapping.knownTimeIndexes().isEmpty()) {
+      throw file.createError(
+          "%s would replace the recorded times in column '%s'; omit it"
+              .formatted(flag, mapping.joinNames(mapping.knownTimeIndexes())));
+    }
+    return delayNanos == null
+        ? new KnownTimeRule.Fixed(parseFileTime(flag, file), frontier)
+        : new KnownTimeRule.Delayed(delayNanos, frontier);
+  }
+
+  ReadOptions getOptions() {
+    return options;
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  @Nullable TimeZoneRules getZone() {
+    return zone;
+  }
+
+  TimeConverter getEventConverter() {
+    return eventConverter;
+  }
+
+  TimeConverter getKnownConverter() {
+    return knownConverter;
+  }
+
+  /** Describes what was assumed for the rows that were converted so far. */
+  public Optional<String> findNote() {
+    return eventMeaning instanceof SessionCloses closes ? closes.findNote() : Optional.empty();
+  }
+
+  private @Nullable String findKnownTimeFlag(@Nullable Long delayNanos) {
+    if (delayNanos != null && options.knownTimeOfDay() != null) {
+      throw createConflictError("--known-delay", "--known-time-of-day");
+    }
+    return Stream.of(
+            delayNanos == null ? null : "--known-delay",
+            options.knownAt() == null ? null : "--known-at",
+            options.knownTimeFromFilename() == null ? null : FileNameTimes.FLAG)
+        .filter(Objects::nonNull)
+        .reduce((first, second) -> {
+          throw createConflictError(first, second);
+        })
+        .orElse(null);
+  }
+
+  private long parseFileTime(String flag, SourceFile file) {
+    String regex = options.knownTimeFromFilename();
+    String text =
+        regex == null
+            ? Objects.requireNonNull(options.knownAt())
+            : FileNameTimes.extractTime(regex, file);
+    try {
+      return new TimeConverter(TimeNotation.ofKnownTime(options), zone, knownMeaning)
+          .parseTime(text);
+    } catch (CellException e) {
+      throw file.createError("the time '%s' of %s %s".formatted(text, flag, e.getMessage()));
+    }
+  }
+
+  private static FencelineException createConflictError(String flag, String otherFlag) {
+    return new FencelineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "%s cannot be combined with %s: each states the known time".formatted(flag, otherFlag));
+  }
+
+  private static TimeMeaning selectEventMeaning(
+      ReadOptions options, @Nullable TimeZoneRules zone, TimeContext context) {
+    String shift = options.eventTimeShift();
+    long shiftNanos =
+        shift == null ? 0 : TimeOptions.parseDuration("--event-time-shift", shift, true);
+    String name = options.sessionClose();
+    if (name == null) {
+      return new TimeMeaning.EventTime(shiftNanos);
+    }
+    Calendar calendar =
+        context
+            .calendars()
+            .apply(name)
+            .orElseThrow(() ->
+                TimeOptions.createError(
+                    "--session-close",
+                    name,
+                    "XNYS or, in an import, another calendar that `calendar list` shows"));
+    return new SessionCloses(name, calendar, zone, shiftNanos);
+  }
+}
