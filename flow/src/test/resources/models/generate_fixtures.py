@@ -1,6 +1,7 @@
 """Train small models and record each library's own predictions, for TreeModelTest.
 
-Needs numpy, xgboost and lightgbm. The committed files come from XGBoost 2.1.4 and LightGBM 4.7.0.
+Needs numpy, xgboost and lightgbm. The committed files come from XGBoost 2.1.4 and LightGBM 4.7.0,
+except xgboost_weighted.json, which has the dart layout of XGBoost 3.4.2.
 """
 
 import json
@@ -21,6 +22,7 @@ XGBOOST_CASES: dict[str, dict[str, Any]] = {
     "poisson": {"objective": "count:poisson"},
     "pruned": {"tree_method": "exact", "gamma": 2},
     "dart": {"booster": "dart", "rate_drop": 0.5},
+    "weighted": {"booster": "dart", "rate_drop": 0.5, "seed": 1},
 }
 LIGHTGBM_CASES: dict[str, dict[str, Any]] = {
     "regression": {"objective": "regression"},
@@ -48,10 +50,11 @@ def main() -> None:
     predictions = {}
     for case, options in XGBOOST_CASES.items():
         name = f"xgboost_{case}.json"
-        data = xgboost.DMatrix(training, labels)
+        names = ["a", "b", "c"] if case == "weighted" else None
+        data = xgboost.DMatrix(training, labels, feature_names=names)
         booster = xgboost.train({"max_depth": 3, "nthread": 1, **options}, data, TREE_COUNT)
         booster.save_model(DIRECTORY / name)
-        predictions[name] = booster.predict(xgboost.DMatrix(features)).tolist()
+        predictions[name] = booster.predict(xgboost.DMatrix(features, feature_names=names)).tolist()
     for case, options in LIGHTGBM_CASES.items():
         name = f"lightgbm_{case}.txt"
         parameters = {"num_leaves": 8, "verbose": -1, "num_threads": 1, **options}

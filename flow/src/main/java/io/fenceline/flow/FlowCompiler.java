@@ -1,4 +1,7 @@
 package io.fenceline.flow;
+import java.util.List;
+import java.util.Set;
+import io.fenceline.flow.operator.LanguageVersion;
 
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.flow.check.FlowChecker;
@@ -26,11 +29,11 @@ public final class FlowCompiler {
     return new CompiledFlow(
         definition,
         FlowChecker.checkFlow(
-            source, parameters, new RecordingEnvironment(environment, definition)));
+            source, parameters, new RecordingEnvironment(environment, definition), LanguageVersion.CURRENT));
   }
 
   public static Plan compile(FlowDefinition definition) {
-    return FlowChecker.checkFlow(definition.source(), definition.parameters(), definition);
+    return FlowChecker.checkFlow(definition.source(), definition.parameters(), definition, LanguageVersion.of(definition.formatVersion()));
   }
 
   /** Copies each answer of {@code catalog} into {@code definition}. */
@@ -56,7 +59,10 @@ public final class FlowCompiler {
       return catalog.listDatasetNames();
     }
 
-    private static <T> Optional<T> recordAnswer(
+    @Override
+public Set<List<String>> listFeatureNames(String model) { return catalog.listFeatureNames(model); }
+
+private static <T> Optional<T> recordAnswer(
         Map<String, T> answers, String name, Optional<T> answer) {
       answer.ifPresent(value -> answers.put(name, value));
       return answer;

@@ -1,4 +1,5 @@
 package io.fenceline.flow;
+import io.fenceline.flow.operator.LanguageVersion;
 
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -10,6 +11,7 @@ import java.util.Optional;
 /**
  * Everything from which any node compiles the same plan, without access to the catalog.
  *
+ * @param formatVersion also the number of the {@link LanguageVersion} by which it is compiled
  * @param parameters the overrides of {@code param} values
  * @param calendars the flow's calendar by name, unless it is built in
  * @param plugins the content of each plug-in's jar by name
@@ -22,16 +24,16 @@ public record FlowDefinition(
     Map<String, Calendar> calendars,
     Map<String, byte[]> plugins)
     implements FlowEnvironment {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = LanguageVersion.CURRENT.getNumber();
 
   private record Header(int formatVersion) {}
 
   public static FlowDefinition decode(byte[] bytes) {
     int version = Codec.decode(bytes, Header.class).formatVersion();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new FencelineException(
           ErrorCode.UNSUPPORTED_FORMAT,
-          "Flow definition has formatVersion=%s, but this release reads only %s"
+          "Flow definition has formatVersion=%s, but this release reads only 1 to %s"
               .formatted(version, FORMAT_VERSION));
     }
     return Codec.decode(bytes, FlowDefinition.class);

@@ -1,4 +1,5 @@
 package io.fenceline.flow;
+import java.util.Set;
 
 import io.fenceline.core.schedule.Calendar;
 import java.util.Collection;
@@ -19,7 +20,10 @@ public interface FlowEnvironment {
     return Optional.empty();
   }
 
-  /** Lists the datasets. Called only to suggest a name in an error message. */
+  /** Lists the feature names of each version of a model. Called only to check their order. */
+default Set<List<String>> listFeatureNames(String model) { return Set.of(); }
+
+/** Lists the datasets. Called only to suggest a name in an error message. */
   default Collection<String> listDatasetNames() {
     return List.of();
   }

@@ -104,6 +104,8 @@ class FlowCompilerTest {
           c + 1                    | true  | false
           is_null(c)               | false | false
           coalesce(c, 0)           | false | false
+          c and c                  | true  | false
+          c or 1                   | false | false
           coalesce(c, c, null)     | true  | false
           if(c, 1, 0)              | true  | false
           if(1, c, 0)              | false | false
@@ -181,7 +183,7 @@ class FlowCompilerTest {
 
   @Test
   void refusesUnknownDefinitionFormat() {
-    assertThatThrownBy(() -> FlowDefinition.decode(Codec.encode(Map.of("format_version", 2))))
-        .hasMessageContaining("formatVersion=2");
+    assertThatThrownBy(() -> FlowDefinition.decode(Codec.encode(Map.of("format_version", 3))))
+        .hasMessageContaining("formatVersion=3");
   }
 }

@@ -64,7 +64,7 @@ class OperatorReferenceTest {
   private static String getIntroduction(OperatorDefinition operator) {
     return switch (operator.getFamily()) {
       case ELEMENTWISE ->
-          "Element-wise\n\nThese apply to records or to bars. Except for `if`, `coalesce` and `is_null`, each is null if any argument is null.";
+          "Element-wise\n\nThese apply to records or to bars. Except for `and`, `or`, `if`, `coalesce` and `is_null`, each is null if any argument is null.";
       case AGGREGATE ->
           "Aggregates\n\nThese turn one dataset's records into a value for each key and bar. They skip records whose e is null or whose `where` does not hold, order the others by (event_time, record_id), and are null if none remain.";
       case RECORD_JOIN ->

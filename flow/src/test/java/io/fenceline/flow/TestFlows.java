@@ -1,4 +1,7 @@
 package io.fenceline.flow;
+import io.fenceline.flow.model.ModelDataset;
+import java.util.List;
+import java.util.Set;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
@@ -21,8 +24,8 @@ final class TestFlows {
                   new Schema.Column("price", ColumnType.FLOAT64),
                   new Schema.Column("size", ColumnType.INT64),
                   new Schema.Column("venue", ColumnType.STRING)),
-          "quotes",
-              Schema.of(
+          "ranker", ModelDataset.SCHEMA,
+"quotes", Schema.of(
                   new Schema.Column("ask", ColumnType.FLOAT64),
                   new Schema.Column("Bid Price", ColumnType.FLOAT64)));
 
@@ -41,7 +44,9 @@ final class TestFlows {
         }
 
         @Override
-        public Collection<String> listDatasetNames() {
+public Set<List<String>> listFeatureNames(String model) { return Set.of(List.of("Price", "size", "ask")); }
+
+@Override public Collection<String> listDatasetNames() {
           return SCHEMAS.keySet();
         }
       };

@@ -1,4 +1,5 @@
 package io.fenceline.gateway;
+import io.fenceline.gateway.extensions.ModelFeatures;
 
 import io.fenceline.gateway.access.Tokens;
 import io.fenceline.gateway.access.UserRoutes;
@@ -59,7 +60,7 @@ public final class GatewayNode implements AutoCloseable {
   private void addAnalystRoutes(ClusterClients cluster) {
     var calendars = new CalendarRegistry(cluster.catalog());
     var plugins = new PluginRegistry(cluster.catalog());
-    var binder = new FlowBinder(calendars, plugins::findJar);
+    var binder = new FlowBinder(calendars, plugins::findJar, new ModelFeatures(cluster.catalog(), cluster.blobs()));
     var flowRegistry = new FlowRegistry(cluster);
     var scanner = new RecordScanner(cluster);
     routeGroups.add(calendars);

@@ -172,8 +172,7 @@ public final class LanguageBenchmark {
                 3,
                 0,
                 1,
-                TreeModel.Link.IDENTITY,
-                trees)
+                TreeModel.Link.IDENTITY, trees, List.of())
             .encode();
     return new TestDataset(
         "model",

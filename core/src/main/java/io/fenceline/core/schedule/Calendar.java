@@ -1,4 +1,5 @@
 package io.fenceline.core.schedule;
+import java.util.stream.IntStream;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -42,7 +43,11 @@ public record Calendar(long[] opens, long[] closes) {
     return opens.length;
   }
 
-  /** Hashes each session's open and close as big-endian 64-bit integers. Linear in the sessions. */
+  long findMaxSessionLength() {
+return IntStream.range(0, opens.length).mapToLong(session -> closes[session] - opens[session]).max().orElseThrow();
+}
+
+/** Hashes each session's open and close as big-endian 64-bit integers. Linear in the sessions. */
   public ContentHash getId() {
     ByteBuffer content = ByteBuffer.allocate(opens.length * 2 * Long.BYTES);
     for (int session = 0; session < opens.length; session++) {

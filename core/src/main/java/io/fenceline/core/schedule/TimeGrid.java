@@ -5,6 +5,8 @@ import java.util.Objects;
 
 /** An ascending sequence of end times, numbered by absolute index. Immutable. */
 sealed interface TimeGrid {
+long step();
+
   long getFirstIndex();
 
   long getLastIndex();

@@ -1,4 +1,6 @@
 package io.fenceline.flow.check;
+import java.util.Collection;
+import java.util.List;
 
 import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.RecordExpression;
@@ -7,8 +9,14 @@ import io.fenceline.flow.syntax.CompileException;
 import io.fenceline.flow.syntax.Position;
 import org.jspecify.annotations.Nullable;
 
-/** A checked value and where it was written. Each conversion refuses a value of another kind. */
-record Argument(Value value, Position position) {
+/**
+ * A checked value and where it was written. Each conversion refuses a value of another kind.
+ *
+ * @param name the definition or column that the expression is, or that a call has as its first argument; otherwise empty
+ */
+record Argument(Value value, Position position, String name) {
+boolean isUnboundByLogic() { return value instanceof Value.Bars bars && bars.isUnboundByLogic(); }
+
   Value.Operand requireOperand() {
     return switch (value) {
       case Value.Operand operand -> operand;
@@ -47,15 +55,14 @@ record Argument(Value value, Position position) {
   Term requireKeyBoundTerm(String description) {
     Term term = requireTerm();
     if (!term.getTyping().keyBound()) {
-      throw createKeyBindingError(position, description + " must be key-bound");
+      throw createKeyBindingError(position, description + " must be key-bound", List.of(this));
     }
     return term;
   }
 
-  static CompileException createKeyBindingError(Position position, String problem) {
-    return position.createError(
+  static CompileException createKeyBindingError(Position position, String problem, Collection<Argument> arguments) { return position.createError(
         problem + ": null for a key that has no records",
-        "Restrict it to the keys that have a value, as in if(is_null(close), null, 1) * x, where close is an aggregate.");
+        arguments.stream().anyMatch(Argument::isUnboundByLogic) ? "'and' and 'or' are key-bound only if both arguments are. With a key-bound a, write if(a, b, 0) for 'a and b', and if(a, 1, b) for 'a or b'." : "Restrict it to the keys that have a value, as in if(is_null(close), null, 1) * x, where close is an aggregate.");
   }
 
   Value.Records requireRecords() {

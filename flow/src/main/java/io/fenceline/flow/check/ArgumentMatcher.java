@@ -53,7 +53,7 @@ final class ArgumentMatcher {
       Parameter parameter = parameters.get(index);
       if (parameter.kind() == Parameter.Kind.VARIADIC) {
         var rest = new Value.Elements(arguments.subList(index, arguments.size()));
-        matched.put(parameter.name(), new Argument(rest, argument.position()));
+        matched.put(parameter.name(), new Argument(rest, argument.position(), ""));
         return;
       }
       matched.put(parameter.name(), argument);

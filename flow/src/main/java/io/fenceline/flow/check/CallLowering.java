@@ -1,4 +1,7 @@
 package io.fenceline.flow.check;
+import io.fenceline.flow.model.FeatureNames;
+import io.fenceline.flow.operator.LanguageVersion;
+import java.util.Set;
 
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.operator.OperatorCatalog;
@@ -23,8 +26,9 @@ import java.util.stream.Stream;
 final class CallLowering {
   private final PlanBuilder builder;
 
-  CallLowering(PlanBuilder builder) {
-    this.builder = builder;
+  private final Declarations declarations;
+
+CallLowering(PlanBuilder builder, Declarations declarations) { this.builder = builder; this.declarations = declarations;
   }
 
   Value.Bars lowerNumber(double number) {
@@ -42,6 +46,17 @@ final class CallLowering {
   }
 
   Value lowerCall(BoundCall call) {
+Value value = lowerByFamily(call);
+if (!(value instanceof Value.Bars bars) || !declarations.getVersion().isAtLeast(LanguageVersion.V2)) { return value; }
+return new Value.Bars(bars.term(), bars.constant(), Adjustment.checkCall(call, builder.getSchedule()), isUnboundByLogic(call, bars.term().getTyping()));
+}
+
+private static boolean isUnboundByLogic(BoundCall call, Typing typing) {
+boolean isLogical = Set.of("and", "or").contains(call.getOperator().getName());
+return !typing.keyBound() && call.getOperands().stream().anyMatch(operand -> operand.isUnboundByLogic() || (isLogical && operand.requireTerm().getTyping().keyBound()));
+}
+
+private Value lowerByFamily(BoundCall call) {
     return switch (call.getOperator().getFamily()) {
       case ELEMENTWISE -> lowerElementwise(call);
       case RECORD_JOIN -> RecordLowering.lowerJoin(call);
@@ -87,7 +102,7 @@ final class CallLowering {
     List<Term> values = getTerms(call);
     if (values.stream().noneMatch(value -> value.getTyping().keyBound())) {
       throw Argument.createKeyBindingError(
-          call.getPosition(), "'%s' needs a key-bound argument".formatted(call.getOperator()));
+          call.getPosition(), "'%s' needs a key-bound argument".formatted(call.getOperator()), call.getOperands());
     }
     Optional<Term> by = call.findArgument("by").map(Argument::requireTerm);
     if (by.isEmpty()) {
@@ -138,7 +153,9 @@ final class CallLowering {
     List<Term> features = getTerms(call);
     Typing typing = deriveTyping(call.getOperator().getTypingRule(), features);
     Typing unbound = Typing.ofNumber(false, typing.global());
-    Term model = lowerModel(call.findArgument("model").orElseThrow());
+    Argument modelArgument = call.findArgument("model").orElseThrow();
+Term model = lowerModel(modelArgument);
+checkFeatureOrder(call, ((Value.Dataset) modelArgument.value()).input().name());
     Term prediction =
         builder.createTerm(
             unbound,
@@ -160,7 +177,17 @@ final class CallLowering {
         .orElse(prediction);
   }
 
-  private Term lowerModel(Argument argument) {
+  private void checkFeatureOrder(BoundCall call, String model) {
+List<String> argumentNames = call.getOperands().stream().map(Argument::name).toList();
+for (List<String> featureNames : declarations.getEnvironment().listFeatureNames(model)) {
+if (FeatureNames.isReordered(argumentNames, featureNames)) {
+throw call.getPosition().createError("The features %s are in another order than in model '%s'".formatted(argumentNames, model),
+"List them in the model's order: %s.".formatted(featureNames));
+}
+}
+}
+
+private Term lowerModel(Argument argument) {
     var dataset = (Value.Dataset) argument.value();
     if (!dataset.schema().equals(ModelDataset.SCHEMA)) {
       throw argument

@@ -1,4 +1,5 @@
 package io.fenceline.flow.check;
+import io.fenceline.flow.operator.LanguageVersion;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
@@ -33,15 +34,14 @@ final class Declarations {
   private static final int MAX_INPUT_COUNT = 32;
 
   private final FlowEnvironment environment;
+private final LanguageVersion version;
   private final Map<String, Token> names = new HashMap<>();
   private final Map<String, Expression.DurationLiteral> durations = new HashMap<>();
   private final Map<String, Value.Dataset> datasets = new LinkedHashMap<>();
   private final Map<String, OperatorDefinition> operators = new HashMap<>();
   private final Set<ContentHash> pluginIds = new HashSet<>();
 
-  Declarations(List<Statement> statements, FlowEnvironment environment) {
-    this.environment = environment;
-    OperatorCatalog.getDefinitions()
+  Declarations(List<Statement> statements, FlowEnvironment environment, LanguageVersion version) { this.environment = environment; this.version = version; OperatorCatalog.listDefinitions(version)
         .forEach(operator -> operators.put(operator.getName(), operator));
     for (Statement statement : statements) {
       switch (statement) {
@@ -67,7 +67,11 @@ final class Declarations {
     }
   }
 
-  String getFlowName() {
+  LanguageVersion getVersion() { return version; }
+
+FlowEnvironment getEnvironment() { return environment; }
+
+String getFlowName() {
     Token name = names.get("flow");
     return name == null ? "unnamed" : name.text();
   }
@@ -94,7 +98,7 @@ final class Declarations {
                     .createError(
                         "Unknown plug-in '%s'".formatted(name.text()),
                         "Upload it with 'fenceline plugin add'."));
-    PluginJar plugin = PluginJar.verifyJar(jar);
+    PluginJar plugin = PluginJar.verifyJar(jar, version);
     if (!pluginIds.add(plugin.getId())) {
       return;
     }
@@ -178,7 +182,7 @@ final class Declarations {
         calendarName == null ? null : resolveCalendar(calendarName),
         bar.nanos(),
         window.nanos(),
-        delay == null ? 0 : delay.nanos());
+        delay == null ? 0 : delay.nanos(), version.isAtLeast(LanguageVersion.V2));
   }
 
   private Calendar resolveCalendar(Token name) {

@@ -1,4 +1,5 @@
 package io.fenceline.flow.check;
+import io.fenceline.flow.operator.LanguageVersion;
 
 import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.FlowSource;
@@ -42,12 +43,12 @@ public final class FlowChecker {
     this.overrides = overrides;
     this.declarations = declarations;
     this.builder = new PlanBuilder(declarations.createSchedule(flowStart));
-    this.lowering = new CallLowering(builder);
+    this.lowering = new CallLowering(builder, declarations);
     this.expressions = new ExpressionChecker(declarations, lowering);
   }
 
   public static Plan checkFlow(
-      FlowSource source, Map<String, Double> overrides, FlowEnvironment environment) {
+      FlowSource source, Map<String, Double> overrides, FlowEnvironment environment, LanguageVersion version) {
     List<Statement> statements =
         SourceExpander.parseWithIncludes(
             source.fileName(),
@@ -57,7 +58,7 @@ public final class FlowChecker {
         new FlowChecker(
             new Position(source.fileName(), source.text(), 0),
             overrides,
-            new Declarations(statements, environment));
+            new Declarations(statements, environment, version));
     statements.forEach(checker::checkStatement);
     checker.checkOverrides();
     checker.checkRows();
@@ -164,7 +165,7 @@ public final class FlowChecker {
       }
     } else if (typings.stream().noneMatch(Typing::keyBound)) {
       throw Argument.createKeyBindingError(
-          outputs.firstEntry().getValue().position(), "The flow needs a key-bound output");
+          outputs.firstEntry().getValue().position(), "The flow needs a key-bound output", outputs.values());
     }
   }
 

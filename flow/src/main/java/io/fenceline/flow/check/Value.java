@@ -20,8 +20,11 @@ sealed interface Value {
    *
    * @param constant the folded literal, if the expression is constant. The term is not folded,
    *     because {@code 1 / 0} and the literal {@code null} have different typings
+   * @param isUnboundByLogic whether only an {@code and} or {@code or} keeps it from being key-bound
    */
-  record Bars(Term term, @Nullable RecordExpression constant) implements Operand {
+record Bars(Term term, @Nullable RecordExpression constant, Adjustment adjustment, boolean isUnboundByLogic) implements Operand {
+Bars(Term term, @Nullable RecordExpression constant) { this(term, constant, Adjustment.NONE, false); }
+
     Bars(Term term) {
       this(term, null);
     }

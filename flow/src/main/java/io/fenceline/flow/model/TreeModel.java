@@ -1,4 +1,8 @@
 package io.fenceline.flow.model;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collection;
 
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -14,6 +18,8 @@ import java.util.stream.IntStream;
  * An ensemble of decision trees, whose prediction is link(scale * (bias + the trees' leaf values)).
  *
  * <p>Invariant: each child's index is greater than its parent's, so scoring terminates. Immutable.
+ *
+ * @param featureNames empty if the model file has none
  */
 public record TreeModel(
     int formatVersion,
@@ -22,7 +28,7 @@ public record TreeModel(
     double bias,
     double scale,
     Link link,
-    List<List<TreeNode>> trees) {
+    List<List<TreeNode>> trees, @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> featureNames) {
   public static final int FORMAT_VERSION = 1;
 
   /** The library that trained the model, which decides how features are rounded. */
@@ -105,7 +111,16 @@ public record TreeModel(
     }
   }
 
-  static void requireSupported(boolean supported, String feature) {
+  /** A field that a later release of a library added could change the scores. */
+static void requireKnownFields(String section, Collection<String> names, String knownNames) {
+for (String name : names) {
+if (!name.matches(knownNames)) {
+throw new IllegalArgumentException("%s has the unknown field '%s', which could affect the scores. Save the model with an earlier release of its library".formatted(section, name));
+}
+}
+}
+
+static void requireSupported(boolean supported, String feature) {
     if (!supported) {
       throw new IllegalArgumentException(feature + " is not supported");
     }

@@ -34,9 +34,9 @@ final class ElementwiseOperators {
           define("!=", "1 if two numbers or two strings differ, else 0.")
               .kernel(_ -> (ElementwiseKernel) LogicKernels::testUnequal)
               .anyValues("x", "y"),
-          defineBinary("and", "1 if both are non-zero, else 0; null if either is null.")
+          defineBinary("and", "0 if either is 0; otherwise null if either is null, else 1.").since(LanguageVersion.V2).typing(TypingRule.ALL_ARGUMENTS)
               .kernel(_ -> (ElementwiseKernel) LogicKernels::testBoth),
-          defineBinary("or", "1 if either is non-zero, else 0; null if either is null.")
+          defineBinary("or", "1 if either is non-zero; otherwise null if either is null, else 0.").since(LanguageVersion.V2).typing(TypingRule.ALL_ARGUMENTS)
               .kernel(_ -> (ElementwiseKernel) LogicKernels::testEither),
           defineUnary("not", "1 if x is 0, else 0.")
               .kernel(_ -> (ElementwiseKernel) LogicKernels::testZero),
@@ -86,7 +86,7 @@ final class ElementwiseOperators {
     return define(name, description).values("x");
   }
 
-  private static OperatorDefinition.Builder defineBinary(String name, String description) {
+  static OperatorDefinition.Builder defineBinary(String name, String description) {
     return define(name, description).values("x", "y");
   }
 }

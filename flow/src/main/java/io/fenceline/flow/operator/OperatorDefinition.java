@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class OperatorDefinition {
   private final String name;
   private final String canonicalName;
+private final LanguageVersion since;
   private final Family family;
   private final List<Parameter> parameters;
   private final TypingRule typingRule;
@@ -27,7 +28,8 @@ public final class OperatorDefinition {
 
   private OperatorDefinition(Builder builder) {
     name = builder.name;
-    canonicalName = builder.namespace + builder.name;
+    since = builder.since;
+ canonicalName = builder.namespace + builder.name + (since == LanguageVersion.V1 ? "" : "@" + since.getNumber());
     family = builder.family;
     parameters =
         builder.parameters.stream()
@@ -53,7 +55,11 @@ public final class OperatorDefinition {
     return name;
   }
 
-  /** Returns the name that flow ids hash. For a plug-in's operator it includes the jar's hash. */
+  LanguageVersion getSince() {
+return since;
+}
+
+/** Returns the name that flow ids hash, with the operator's version or the hash of its jar. */
   public String getCanonicalName() {
     return canonicalName;
   }
@@ -103,6 +109,7 @@ public final class OperatorDefinition {
     private final String description;
     private final List<Parameter> parameters = new ArrayList<>();
     private String namespace = "";
+private LanguageVersion since = LanguageVersion.V1;
     private TypingRule typingRule = TypingRule.ANY_ARGUMENT;
     private boolean keepsArgumentType;
     private ToIntFunction<Options> reach = _ -> 0;
@@ -149,7 +156,13 @@ public final class OperatorDefinition {
       return this;
     }
 
-    public Builder namespace(String prefix) {
+    /** Makes this the definition of its name from {@code version} on, with another hash. */
+Builder since(LanguageVersion version) {
+since = version;
+return this;
+}
+
+public Builder namespace(String prefix) {
       namespace = prefix + ":";
       return this;
     }

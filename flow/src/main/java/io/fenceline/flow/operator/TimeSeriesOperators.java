@@ -48,7 +48,7 @@ final class TimeSeriesOperators {
                   "x",
                   "y")
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.COVARIANCE)),
-          defineRolling("ts_corr", "Pearson's correlation; null if x or y is constant.", "x", "y")
+          defineRolling("ts_corr", "Pearson's correlation, within [-1, 1]; null if x or y is constant.", "x", "y").since(LanguageVersion.V2)
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.CORRELATION)),
           defineRolling("ts_beta", "cov(y, x) / var(x); null if x is constant.", "y", "x")
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.BETA)),
@@ -92,7 +92,7 @@ final class TimeSeriesOperators {
         .reach(options -> options.getInt("n"));
   }
 
-  private static OperatorDefinition.Builder defineRolling(
+  static OperatorDefinition.Builder defineRolling(
       String name, String description, String... valueNames) {
     return OperatorDefinition.define(Family.TIME_SERIES, name, description)
         .values(valueNames)

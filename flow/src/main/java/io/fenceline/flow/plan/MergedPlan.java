@@ -75,8 +75,8 @@ public record MergedPlan(Plan plan, List<Member> members) {
     Schedule schedule = plan.getSchedule();
     return List.of(
         Optional.ofNullable(schedule.getCalendar()),
-        schedule.getBarDuration(),
-        schedule.getWindowDuration(),
+        schedule.getBarStep(),
+        schedule.getWindowStep(),
         schedule.getDelay(),
         plan.getInputs(),
         plan.getAggregates().stream().map(Node.Aggregate::contentId).collect(Collectors.toSet()));

@@ -15,7 +15,7 @@ import java.util.OptionalInt;
  * two nodes are equal; an output or the filter reaches every node. Immutable and thread-safe.
  */
 public final class Plan {
-  /** Part of every flow id. Raise it whenever a kernel change can alter one bit of a result. */
+  /** Part of every flow id. A change of one operator gets a {@code LanguageVersion} instead. */
   public static final int KERNEL_VERSION = 1;
 
   record Header(
@@ -63,10 +63,7 @@ public final class Plan {
    * Returns this plan with another delay, for analysis. It has no flow id, so it cannot publish.
    */
   public Plan withDelay(long delay) {
-    Schedule current = getSchedule();
-    var schedule =
-        new Schedule(
-            current.getCalendar(), current.getBarDuration(), current.getWindowDuration(), delay);
+    Schedule schedule = getSchedule().withDelay(delay);
     return new Plan(
         new Header(getName(), ContentHash.ZERO, schedule, getInputs(), getParameters()), this);
   }

@@ -42,7 +42,7 @@ public final class PlanBuilder {
         new CanonicalHasher("bars")
             .addLong(Plan.KERNEL_VERSION)
             .addHash(calendar == null ? ContentHash.ZERO : calendar.getId())
-            .addLong(schedule.getBarDuration())
+            .addLong(schedule.getBarStep())
             .finishHash();
   }
 
@@ -132,7 +132,7 @@ public final class PlanBuilder {
     ContentHash flowId =
         new CanonicalHasher("flow")
             .addHash(barsId)
-            .addLong(schedule.getWindowDuration())
+            .addLong(schedule.getWindowStep())
             .addLong(schedule.getDelay())
             .addAll(
                 inputs.stream().map(this::getInputId).sorted().toList(), CanonicalHasher::addHash)

@@ -1,4 +1,5 @@
 package io.fenceline.flow.plugin;
+import io.fenceline.flow.operator.LanguageVersion;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -28,28 +29,31 @@ public final class PluginJar {
   private final Map<String, byte[]> classes;
   private final List<PluginOperator> operators = new ArrayList<>();
 
-  private PluginJar(byte[] content) throws IOException {
+  private PluginJar(byte[] content, LanguageVersion version) throws IOException {
     id = ContentHash.of(content);
     Map<String, byte[]> originals = readClasses(content);
     for (byte[] bytes : originals.values()) {
       ClassModel model = ClassFile.of().parse(bytes);
-      BytecodeVerifier.verifyClass(model, originals.keySet());
+      BytecodeVerifier.verifyClass(model, originals.keySet(), version);
       PluginOperator.findDeclaration(model).ifPresent(this::addOperator);
     }
     if (operators.isEmpty()) {
       throw createRejection("it has no class with the annotation io.fenceline.spi.Operator");
     }
-    classes = StrictMathRewriter.rewriteClasses(originals);
+    classes = CallRewriter.rewriteClasses(originals);
   }
 
   /** Verifies a jar. A refusal has the code {@link ErrorCode#OPERATOR_REJECTED}. */
-  public static PluginJar verifyJar(byte[] content) {
+  public static PluginJar verifyJar(byte[] content) { return verifyJar(content, LanguageVersion.CURRENT); }
+
+/** Verifies a jar against the allowlist of {@code version}. */
+public static PluginJar verifyJar(byte[] content, LanguageVersion version) {
     if (content.length > MAX_JAR_BYTES) {
       throw createRejection(
           "it has %s bytes, and the limit is %s".formatted(content.length, MAX_JAR_BYTES));
     }
     try {
-      return new PluginJar(content);
+      return new PluginJar(content, version);
     } catch (FencelineException e) {
       throw e;
     } catch (IOException | RuntimeException e) {

@@ -29,7 +29,7 @@ class TreeModelTest {
             .mapToObj(feature ->
                 Arrays.stream(expected.features()).mapToDouble(row -> row[feature]).toArray())
             .toArray(double[][]::new);
-    assertThat(expected.predictions()).hasSize(11);
+    assertThat(expected.predictions()).hasSize(12);
 
     for (var entry : expected.predictions().entrySet()) {
       TreeModel model = TreeModel.decode(TreeModel.parseFile(readFile(entry.getKey())).encode());
@@ -53,6 +53,11 @@ class TreeModelTest {
           xgboost_regression.json | "categories":[]   | "categories":[1]   | categorical split
           xgboost_regression.json | left_children":[1 | left_children":[0  | node 0 of a tree is invalid
           xgboost_regression.json | {"learner"        | {Llearner          | unknown file format
+          xgboost_weighted.json   | weight_drop       | tree_scale         | unknown field 'tree_scale'
+          xgboost_weighted.json   | weight_drop":[    | weight_drop":[1,   | 7 weights for 6 trees
+          xgboost_regression.json | "parents"         | "slopes"           | unknown field 'slopes'
+          xgboost_regression.json | "num_target"      | "offset"           | unknown field 'offset'
+          lightgbm_regression.txt | shrinkage=        | offset=            | unknown field 'offset'
           lightgbm_regression.txt | is_linear=0       | is_linear=1        | linear_tree
           lightgbm_regression.txt | =regression       | =regression sqrt   | objective=regression sqrt
           lightgbm_regression.txt | end of trees      | end                | ends before
@@ -68,7 +73,13 @@ class TreeModelTest {
   }
 
   @Test
-  void refusesWrongFeatureCount() throws IOException {
+void storesFeatureNames() throws IOException {
+assertThat(TreeModel.decode(TreeModel.parseFile(readFile("xgboost_weighted.json")).encode()).featureNames()).containsExactly("a", "b", "c");
+assertThat(TreeModel.parseFile(readFile("lightgbm_regression.txt")).featureNames()).containsExactly("Column_0", "Column_1", "Column_2");
+assertThat(TreeModel.decode(TreeModel.parseFile(readFile("xgboost_dart.json")).encode()).featureNames()).isEmpty();
+}
+
+@Test void refusesWrongFeatureCount() throws IOException {
     TreeModel model = TreeModel.parseFile(readFile("lightgbm_regression.txt"));
 
     assertThatThrownBy(() -> new TreeScorer(model).scoreRows(new double[2][1], new double[1], 1))

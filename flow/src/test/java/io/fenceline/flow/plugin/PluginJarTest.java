@@ -1,4 +1,6 @@
 package io.fenceline.flow.plugin;
+import io.fenceline.flow.operator.LanguageVersion;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +33,11 @@ class PluginJarTest {
           new Thread(() -> {}).start(); return 0;                             | java.lang.Thread
           return Arrays.stream(x).parallel().sum();                           | DoubleStream.parallel
           return Integer.getInteger("sample");                                | Integer.getInteger
+          return new SplittableRandom(1).nextDouble();                        | Use Random with a seed
+          return new Random(1).nextDouble(2);                                 | scale nextDouble()
+          return new PriorityQueue<Double>().size();                          | Sort a list
+          return Arrays.stream(x).summaryStatistics().getSum();               | Use DoubleStream.sum
+          return Arrays.stream(x).boxed().distinct().count();                 | a stream of numbers
           return hashCode();                                                  | hashCode
           return Double.valueOf("1" + x);                                     | String.valueOf
           return Set.of(1, 2).iterator().next();                              | java.util.Set.of
@@ -65,7 +72,13 @@ class PluginJarTest {
   }
 
   @Test
-  void refusesOversizedAndCorruptJars() throws IOException {
+void acceptsUnspecifiedMethodInAStoredFlow() throws IOException {
+byte[] jar = TestPlugins.buildTimeSeries(directory, "return new SplittableRandom(1).nextDouble();");
+
+assertThat(PluginJar.verifyJar(jar, LanguageVersion.V1).createDefinitions()).hasSize(1);
+}
+
+@Test void refusesOversizedAndCorruptJars() throws IOException {
     assertRefused(new byte[PluginJar.MAX_JAR_BYTES + 1], "the limit is 262144");
     assertRefused(zipClassFile(new byte[50_000_000]), "expands to more than");
     assertRefused(zipClassFile(new byte[100]), "not a valid jar");

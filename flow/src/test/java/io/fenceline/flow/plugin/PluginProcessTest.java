@@ -1,4 +1,5 @@
 package io.fenceline.flow.plugin;
+import java.nio.charset.StandardCharsets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,8 +32,28 @@ class PluginProcessTest {
         .containsExactly(Arrays.stream(values).map(StrictMath::log).toArray());
   }
 
-  @Test
-  void runsRecordsCollectionsAndSeededRandomness() throws IOException {
+  @ParameterizedTest
+@CsvSource(delimiter = '|', textBlock = """
+          Arrays.stream(new double[] {1e16, 1, 1}).sum() - 1e16                                         | 2
+          Arrays.stream(new double[] {1e308, 1e308, 1}).sum()                                           | Infinity
+          List.of(x).stream().map(Arrays::stream).map(java.util.stream.DoubleStream::sum).toList().get(0) | 1
+          Arrays.stream(new double[] {1, 2, 6}).average().orElseThrow()                                 | 3
+          Arrays.stream(new double[] {9, 2, 1}).reduce((a, b) -> a - b).orElseThrow()                   | 6
+          Arrays.stream(new int[] {1, 2, 3}).reduce(0, (a, b) -> 10 * a + b)                            | 123
+          List.of(-2, 2, 1).stream().max(Comparator.comparingInt(Math::abs)).orElseThrow()              | -2
+          Collections.min(List.of(2, -1, 1), Comparator.comparingInt(Math::abs))                        | -1
+          Collections.max(List.of(2, 7, 1))                                                             | 7
+          Arrays.binarySearch(new double[] {1, 1, 1, 1}, 1)                                             | 1
+          Arrays.binarySearch(new double[] {1, 2, 4, 5}, 3)                                             | -3
+          """)
+void pinsUnspecifiedMethods(String expression, double expected) throws IOException {
+PluginJar jar = loadOperator("return " + expression + ";");
+
+assertThat(jar.getClasses().get("sample/Sample")).asString(StandardCharsets.ISO_8859_1).contains("PinnedMethods");
+assertThat(callForEach(jar, 1)).containsExactly(expected);
+}
+
+@Test void runsRecordsCollectionsAndSeededRandomness() throws IOException {
     PluginJar jar =
         loadOperator(
             """

@@ -1,4 +1,6 @@
 package io.fenceline.gateway.extensions;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.flow.model.FeatureNames;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -27,9 +29,11 @@ public final class ModelRoutes implements RouteGroup {
   private static final int MAX_FILE_BYTES = 16 << 20;
 
   private final IngestContext context;
+private final ModelFeatures modelFeatures;
 
-  public ModelRoutes(IngestContext context) {
+public ModelRoutes(IngestContext context) {
     this.context = context;
+modelFeatures = new ModelFeatures(context.catalog(), context.blobs());
   }
 
   @Override
@@ -50,6 +54,7 @@ public final class ModelRoutes implements RouteGroup {
             .allMatch(dataset -> dataset.schema().equals(ModelDataset.SCHEMA)),
         "Dataset '%s' exists and is not a model".formatted(name));
     TreeModel model = TreeModel.parseFile(new String(file, UTF_8));
+context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset));
     if (knownTime == null) {
       knownTime = Times.toInstant(appendVersion(name, model.encode()));
     } else {
@@ -58,7 +63,15 @@ public final class ModelRoutes implements RouteGroup {
     return new ModelVersion(name, knownTime, model.trees().size(), model.featureCount());
   }
 
-  private void importVersion(String name, String model, long knownTime) {
+  /** A flow passes one list of features to all versions. */
+private void checkFeatureOrder(TreeModel model, DatasetInfo dataset) {
+for (List<String> storedNames : modelFeatures.listFeatureNames(dataset)) {
+Arguments.checkArgument(!FeatureNames.isReordered(model.featureNames(), storedNames),
+"The file's features %s are in another order than %s in the stored versions of '%s'. Train it in that order, or add it under another name".formatted(model.featureNames(), storedNames, dataset.name()));
+}
+}
+
+private void importVersion(String name, String model, long knownTime) {
     List<ContentHash> fileHashes = List.of(ContentHash.of(knownTime + model));
     try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
       session.stageSegment(SegmentWriter.write(ModelDataset.createVersion(model, knownTime)));

@@ -1,4 +1,5 @@
 package io.fenceline.gateway.flows;
+import io.fenceline.gateway.extensions.ModelFeatures;
 
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.core.schedule.Calendar;
@@ -24,12 +25,14 @@ public final class FlowBinder {
 
   private final CalendarRegistry calendars;
   private final Function<String, Optional<byte[]>> pluginFinder;
+private final ModelFeatures modelFeatures;
 
-  /** {@code pluginFinder} returns the content of the operator jar with a given name. */
-  public FlowBinder(CalendarRegistry calendars, Function<String, Optional<byte[]>> pluginFinder) {
+/** {@code pluginFinder} returns the content of the operator jar with a given name. */
+  public FlowBinder(CalendarRegistry calendars, Function<String, Optional<byte[]>> pluginFinder, ModelFeatures modelFeatures) {
 
     this.calendars = calendars;
     this.pluginFinder = pluginFinder;
+this.modelFeatures = modelFeatures;
   }
 
   /**
@@ -70,7 +73,9 @@ public final class FlowBinder {
           }
 
           @Override
-          public Set<String> listDatasetNames() {
+public Set<List<String>> listFeatureNames(String model) { return modelFeatures.listFeatureNames(Objects.requireNonNull(datasetsByName.get(model))); }
+
+@Override public Set<String> listDatasetNames() {
             return datasetsByName.keySet();
           }
         };

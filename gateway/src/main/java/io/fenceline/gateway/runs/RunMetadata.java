@@ -26,9 +26,9 @@ public record RunMetadata(
     long barDuration,
     long windowDuration,
     long delay,
-    ContentHash requestHash) {
+    ContentHash requestHash, boolean hasWholeSessionDays) {
 
-  static RunMetadata of(BoundFlow flow, ContentHash requestHash) {
+static RunMetadata of(BoundFlow flow, ContentHash requestHash) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     return new RunMetadata(
@@ -39,8 +39,7 @@ public record RunMetadata(
         schedule.getBarDuration(),
         schedule.getWindowDuration(),
         schedule.getDelay(),
-        requestHash);
-  }
+        requestHash, schedule.hasWholeSessionDays()); }
 
   public static RunMetadata decode(byte[] bytes) {
     return VersionedRecords.decode(bytes, RunMetadata.class);
@@ -49,6 +48,6 @@ public record RunMetadata(
   public Schedule createSchedule(CalendarRegistry calendars) {
     Calendar calendar =
         calendarName == null ? null : calendars.findCalendar(calendarName).orElseThrow();
-    return new Schedule(calendar, barDuration, windowDuration, delay);
+    return new Schedule(calendar, barDuration, windowDuration, delay, hasWholeSessionDays);
   }
 }

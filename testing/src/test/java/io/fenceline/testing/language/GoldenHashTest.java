@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Pins the flow ids and window hashes of the conformance cases. A change of any window hash needs a
- * new {@link Plan#KERNEL_VERSION}, because clusters hold results under the old flow ids.
+ * new version of the operator, because clusters hold results under the old flow ids.
  */
 class GoldenHashTest {
   private static final Path EXPECTED_FILE = Conformance.DIRECTORY.resolve("golden-hashes.txt");

@@ -82,7 +82,7 @@ final class LiveScan {
   int findAggregate(Node.Aggregate aggregate, Schedule other) {
     boolean hasSameSteps =
         other.getDelay() == schedule.getDelay()
-            && other.getBarDuration() == schedule.getBarDuration()
+            && other.getBarStep() == schedule.getBarStep()
             && Objects.equals(other.getCalendar(), schedule.getCalendar());
     return hasSameSteps ? aggregates.indexOf(aggregate) : -1;
   }

@@ -1,4 +1,12 @@
 package io.fenceline.flow.plugin;
+import java.lang.classfile.Opcode;
+import java.lang.constant.MethodTypeDesc;
+import java.util.stream.Collectors;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Modifier;
+import java.util.Optional;
+import java.util.Arrays;
+import java.util.Set;
 
 import java.io.ByteArrayInputStream;
 import java.lang.classfile.ClassFile;
@@ -18,13 +26,26 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Redirects calls of {@code Math}, whose results depend on the JVM and CPU, to {@code StrictMath}.
+ * Redirects calls of {@code Math}, whose results depend on the JVM and CPU, to {@code StrictMath}, and calls of methods with unspecified results to {@link PinnedMethods}.
  */
-final class StrictMathRewriter {
+final class CallRewriter {
   private static final ClassDesc MATH = ClassDesc.of("java.lang.Math");
   private static final ClassDesc STRICT_MATH = ClassDesc.of("java.lang.StrictMath");
 
-  private StrictMathRewriter() {}
+  private static final ClassDesc PINNED = ClassDesc.of(PinnedMethods.class.getName());
+private static final Set<String> PINNED_SIGNATURES = Arrays.stream(PinnedMethods.class.getDeclaredMethods())
+.filter(method -> Modifier.isPublic(method.getModifiers()))
+.map(method -> method.getName() + MethodType.methodType(method.getReturnType(), method.getParameterTypes()).descriptorString())
+.collect(Collectors.toUnmodifiableSet());
+
+private CallRewriter() {}
+
+/** Finds the static method that replaces a call. A receiver becomes its first parameter. */
+private static Optional<DirectMethodHandleDesc> findReplacement(ClassDesc owner, String name, MethodTypeDesc type, boolean isStatic) {
+MethodTypeDesc staticType = isStatic ? type : type.insertParameterTypes(0, owner);
+boolean isPinned = owner.descriptorString().startsWith("Ljava/") && PINNED_SIGNATURES.contains(name + staticType.descriptorString());
+return isPinned || owner.equals(MATH) ? Optional.of(MethodHandleDesc.ofMethod(DirectMethodHandleDesc.Kind.STATIC, isPinned ? PINNED : STRICT_MATH, name, staticType)) : Optional.empty();
+}
 
   /** Rewrites {@code classes}, the class files of one jar by internal name. */
   static SortedMap<String, byte[]> rewriteClasses(Map<String, byte[]> classes) {
@@ -38,7 +59,7 @@ final class StrictMathRewriter {
             .orElse(ClassHierarchyResolver.defaultResolver());
     ClassFile classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
     ClassTransform transform =
-        ClassTransform.transformingMethodBodies(StrictMathRewriter::rewriteElement);
+        ClassTransform.transformingMethodBodies(CallRewriter::rewriteElement);
     SortedMap<String, byte[]> rewritten = new TreeMap<>(classes);
     rewritten.replaceAll((_, bytes) -> classFile.transformClass(classFile.parse(bytes), transform));
     return rewritten;
@@ -46,8 +67,8 @@ final class StrictMathRewriter {
 
   private static void rewriteElement(CodeBuilder code, CodeElement element) {
     switch (element) {
-      case InvokeInstruction invoke when invoke.owner().asSymbol().equals(MATH) ->
-          code.invokestatic(STRICT_MATH, invoke.name().stringValue(), invoke.typeSymbol());
+      case InvokeInstruction invoke -> findReplacement(invoke.owner().asSymbol(), invoke.name().stringValue(), invoke.typeSymbol(), invoke.opcode() == Opcode.INVOKESTATIC)
+.ifPresentOrElse(method -> code.invokestatic(method.owner(), method.methodName(), method.invocationType()), () -> code.with(element));
       case InvokeDynamicInstruction invoke ->
           code.invokedynamic(
               invoke
@@ -55,16 +76,14 @@ final class StrictMathRewriter {
                   .asSymbol()
                   .withArgs(
                       invoke.bootstrapArgs().stream()
-                          .map(StrictMathRewriter::rewriteMethodReference)
+                          .map(CallRewriter::rewriteMethodReference)
                           .toArray(ConstantDesc[]::new)));
       default -> code.with(element);
     }
   }
 
   private static ConstantDesc rewriteMethodReference(ConstantDesc constant) {
-    return constant instanceof DirectMethodHandleDesc handle && handle.owner().equals(MATH)
-        ? MethodHandleDesc.of(
-            handle.kind(), STRICT_MATH, handle.methodName(), handle.lookupDescriptor())
-        : constant;
+    // The invocation type of a handle already starts with the receiver.
+return constant instanceof DirectMethodHandleDesc handle ? findReplacement(handle.owner(), handle.methodName(), handle.invocationType(), true).orElse(handle) : constant;
   }
 }

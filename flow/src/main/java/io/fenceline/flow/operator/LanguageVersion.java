@@ -1,0 +1,29 @@
+package io.fenceline.flow.operator;
+
+/**
+ * The rules by which a flow is compiled. A stored flow keeps the version under which it was
+ * submitted, so that its id and its published bytes stay reproducible.
+ */
+public enum LanguageVersion {
+  /** Releases up to 0.3.0. */
+  V1,
+  /**
+   * Three-valued {@code and} and {@code or}, correlations within [-1, 1], one {@code 1d} bar in a
+   * session of any length, and the refusal of stale adjusted values and of unspecified JDK methods.
+   */
+  V2;
+
+  public static final LanguageVersion CURRENT = V2;
+
+  public int getNumber() {
+    return ordinal() + 1;
+  }
+
+  public static LanguageVersion of(int number) {
+    return values()[number - 1];
+  }
+
+  public boolean isAtLeast(LanguageVersion other) {
+    return compareTo(other) >= 0;
+  }
+}

@@ -1,0 +1,23 @@
+package io.fenceline.flow.operator;
+import io.fenceline.flow.kernel.series.MomentKernel;
+import io.fenceline.flow.kernel.CrossSectionKernels;
+import io.fenceline.flow.kernel.MomentStatistic;
+import io.fenceline.flow.kernel.LogicKernels;
+import io.fenceline.flow.kernel.ElementwiseKernel;
+import java.util.List;
+
+/** Defines the earlier versions of operators, which only stored flows use. */
+final class SupersededOperators {
+  static final List<OperatorDefinition> DEFINITIONS =
+      OperatorDefinition.buildAll(
+          ElementwiseOperators.defineBinary("and", "Null if either argument is null.")
+              .kernel(_ -> (ElementwiseKernel) LogicKernels::testBothOrNull),
+          ElementwiseOperators.defineBinary("or", "Null if either argument is null.")
+              .kernel(_ -> (ElementwiseKernel) LogicKernels::testEitherOrNull),
+          TimeSeriesOperators.defineRolling("ts_corr", "Can exceed 1 by rounding.", "x", "y")
+              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.UNCLAMPED_CORRELATION)),
+          CrossSectionOperators.defineStatistic("cs_corr", "Can exceed 1 by rounding.", "x", "y")
+              .kernel(_ -> CrossSectionKernels.createMomentStatistic(MomentStatistic.UNCLAMPED_CORRELATION)));
+
+  private SupersededOperators() {}
+}
