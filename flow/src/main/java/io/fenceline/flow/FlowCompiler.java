@@ -1,14 +1,14 @@
 package io.fenceline.flow;
-import java.util.List;
-import java.util.Set;
-import io.fenceline.flow.operator.LanguageVersion;
 
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.flow.check.FlowChecker;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.plan.Plan;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The compiler's entry point. An error in a flow is a {@code CompileException}. Thread-safe. */
@@ -29,11 +29,18 @@ public final class FlowCompiler {
     return new CompiledFlow(
         definition,
         FlowChecker.checkFlow(
-            source, parameters, new RecordingEnvironment(environment, definition), LanguageVersion.CURRENT));
+            source,
+            parameters,
+            new RecordingEnvironment(environment, definition),
+            LanguageVersion.CURRENT));
   }
 
   public static Plan compile(FlowDefinition definition) {
-    return FlowChecker.checkFlow(definition.source(), definition.parameters(), definition, LanguageVersion.of(definition.formatVersion()));
+    return FlowChecker.checkFlow(
+        definition.source(),
+        definition.parameters(),
+        definition,
+        LanguageVersion.of(definition.formatVersion()));
   }
 
   /** Copies each answer of {@code catalog} into {@code definition}. */
@@ -60,9 +67,11 @@ public final class FlowCompiler {
     }
 
     @Override
-public Set<List<String>> listFeatureNames(String model) { return catalog.listFeatureNames(model); }
+    public Set<List<String>> listFeatureNames(String model) {
+      return catalog.listFeatureNames(model);
+    }
 
-private static <T> Optional<T> recordAnswer(
+    private static <T> Optional<T> recordAnswer(
         Map<String, T> answers, String name, Optional<T> answer) {
       answer.ifPresent(value -> answers.put(name, value));
       return answer;

@@ -1,10 +1,10 @@
 package io.fenceline.flow;
-import io.fenceline.flow.operator.LanguageVersion;
 
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.flow.operator.LanguageVersion;
 import java.util.Map;
 import java.util.Optional;
 

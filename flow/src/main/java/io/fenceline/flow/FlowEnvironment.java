@@ -1,10 +1,10 @@
 package io.fenceline.flow;
-import java.util.Set;
 
 import io.fenceline.core.schedule.Calendar;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Resolves the names that a flow takes from the catalog. */
 public interface FlowEnvironment {
@@ -21,9 +21,11 @@ public interface FlowEnvironment {
   }
 
   /** Lists the feature names of each version of a model. Called only to check their order. */
-default Set<List<String>> listFeatureNames(String model) { return Set.of(); }
+  default Set<List<String>> listFeatureNames(String model) {
+    return Set.of();
+  }
 
-/** Lists the datasets. Called only to suggest a name in an error message. */
+  /** Lists the datasets. Called only to suggest a name in an error message. */
   default Collection<String> listDatasetNames() {
     return List.of();
   }

@@ -1,31 +1,35 @@
 package io.fenceline.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.core.schedule.Schedule;
-import io.fenceline.core.schedule.Calendar;
-import io.fenceline.core.record.ColumnType;
-import io.fenceline.core.record.Schema;
-import io.fenceline.core.Times;
-import io.fenceline.core.ContentHash;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
 import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LanguageVersionTest {
   private static final long[] OPENS = {0, 25 * Times.HOUR, 49 * Times.HOUR};
   private static final long[] CLOSES = {25 * Times.HOUR, 49 * Times.HOUR, 74 * Times.HOUR};
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           bar 1d; output x = ts_beta(c, c, 3)                       | true
           bar 1d; output x = c and c                                | false
           bar 1d; output x = sum(t.price, where = t.price or 0)     | false
@@ -37,17 +41,35 @@ class LanguageVersionTest {
           bar 1h; output x = c; calendar FX; window 1d              | false
           """)
   void changesOnlyTheIdsOfAffectedFlows(String body, boolean isIdKept) {
-    assertThat(compileBody(body, 1).getFlowId().equals(compileBody(body, 2).getFlowId())).isEqualTo(isIdKept);
+    assertThat(compileBody(body, 1).getFlowId().equals(compileBody(body, 2).getFlowId()))
+        .isEqualTo(isIdKept);
   }
 
   @ParameterizedTest
-  @CsvSource({"1, and, 0, NaN, NaN", "1, or, 1, NaN, NaN", "2, and, 0, NaN, 0", "2, and, NaN, 0, 0", "2, and, -2, NaN, NaN", "2, and, -2, 1e-300, 1", "2, and, 3, 0, 0", "2, and, NaN, NaN, NaN",
-    "2, or, NaN, -2, 1", "2, or, 1e-300, NaN, 1", "2, or, 0, NaN, NaN", "2, or, 0, 0, 0", "2, or, 2, 3, 1", "2, or, NaN, NaN, NaN"})
+  @CsvSource({
+    "1, and, 0, NaN, NaN",
+    "1, or, 1, NaN, NaN",
+    "2, and, 0, NaN, 0",
+    "2, and, NaN, 0, 0",
+    "2, and, -2, NaN, NaN",
+    "2, and, -2, 1e-300, 1",
+    "2, and, 3, 0, 0",
+    "2, and, NaN, NaN, NaN",
+    "2, or, NaN, -2, 1",
+    "2, or, 1e-300, NaN, 1",
+    "2, or, 0, NaN, NaN",
+    "2, or, 0, 0, 0",
+    "2, or, 2, 3, 1",
+    "2, or, NaN, NaN, NaN"
+  })
   void evaluatesLogicByVersion(int version, String name, double x, double y, double expected) {
     Plan plan = compileBody("bar 1d; output x = c " + name + " c", version);
     double[] result = new double[1];
 
-    ((Node.Elementwise) plan.getNodes().getLast()).operator().createKernel(Options.NONE, ElementwiseKernel.class).apply(new double[][] {{x}, {y}}, result, 1);
+    ((Node.Elementwise) plan.getNodes().getLast())
+        .operator()
+        .createKernel(Options.NONE, ElementwiseKernel.class)
+        .apply(new double[][] {{x}, {y}}, result, 1);
 
     assertThat(Double.valueOf(result[0])).isEqualTo(Double.valueOf(expected));
   }
@@ -59,20 +81,31 @@ class LanguageVersionTest {
   }
 
   private static double computeMaxCorrelation(int version) {
-    var call = (Node.CrossSection) compileBody("bar 1d; output x = cs_corr(c, c)", version).getNodes().getLast();
+    var call =
+        (Node.CrossSection)
+            compileBody("bar 1d; output x = cs_corr(c, c)", version).getNodes().getLast();
     var kernel = call.operator().createKernel(call.options(), CrossSectionKernel.Statistic.class);
     return IntStream.range(2, 100)
-        .mapToDouble(x -> Math.abs(kernel.computeValue(new double[][] {{0, 1, x}, {0, x % 2 * 6 - 3, (x % 2 * 6 - 3) * x}}, 3)))
-        .max().orElseThrow();
+        .mapToDouble(x ->
+            Math.abs(
+                kernel.computeValue(
+                    new double[][] {{0, 1, x}, {0, x % 2 * 6 - 3, (x % 2 * 6 - 3) * x}}, 3)))
+        .max()
+        .orElseThrow();
   }
 
   @Test
   void givesALongSessionOneDailyBar() {
     Schedule schedule = compileBody("bar 1d; calendar FX; output x = c", 2).getSchedule();
 
-    assertThat(LongStream.rangeClosed(0, schedule.getLastBar()).map(schedule::getBarEnd).toArray()).isEqualTo(CLOSES);
+    assertThat(LongStream.rangeClosed(0, schedule.getLastBar()).map(schedule::getBarEnd).toArray())
+        .isEqualTo(CLOSES);
     assertThat(schedule.findBar(Times.MINUTE)).isZero();
-    assertThat(compileBody("bar 1h; window 1d; calendar FX; output x = c", 2).getSchedule().getLastBarOfWindow(0)).isEqualTo(24);
+    assertThat(
+            compileBody("bar 1h; window 1d; calendar FX; output x = c", 2)
+                .getSchedule()
+                .getLastBarOfWindow(0))
+        .isEqualTo(24);
   }
 
   @Test
@@ -84,8 +117,17 @@ class LanguageVersionTest {
   }
 
   private static Plan compileBody(String body, int version) {
-    var dataset = new DatasetBinding(ContentHash.of("t"), Schema.of(new Schema.Column("price", ColumnType.FLOAT64)));
-    var definition = new FlowDefinition(version, FlowSource.of(("input t; let c = last(t.price); " + body).replace(';', '\n')), Map.of(), Map.of("t", dataset), Map.of("FX", new Calendar(OPENS, CLOSES)), Map.of());
+    var dataset =
+        new DatasetBinding(
+            ContentHash.of("t"), Schema.of(new Schema.Column("price", ColumnType.FLOAT64)));
+    var definition =
+        new FlowDefinition(
+            version,
+            FlowSource.of(("input t; let c = last(t.price); " + body).replace(';', '\n')),
+            Map.of(),
+            Map.of("t", dataset),
+            Map.of("FX", new Calendar(OPENS, CLOSES)),
+            Map.of());
     return FlowCompiler.compile(FlowDefinition.decode(definition.encode()));
   }
 }

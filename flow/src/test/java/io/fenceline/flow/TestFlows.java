@@ -1,17 +1,17 @@
 package io.fenceline.flow;
-import io.fenceline.flow.model.ModelDataset;
-import java.util.List;
-import java.util.Set;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.plan.Plan;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Compiles flows against the datasets {@code trades} and {@code quotes}. */
 final class TestFlows {
@@ -20,14 +20,16 @@ final class TestFlows {
   private static final Map<String, Schema> SCHEMAS =
       Map.of(
           "trades",
-              Schema.of(
-                  new Schema.Column("price", ColumnType.FLOAT64),
-                  new Schema.Column("size", ColumnType.INT64),
-                  new Schema.Column("venue", ColumnType.STRING)),
-          "ranker", ModelDataset.SCHEMA,
-"quotes", Schema.of(
-                  new Schema.Column("ask", ColumnType.FLOAT64),
-                  new Schema.Column("Bid Price", ColumnType.FLOAT64)));
+          Schema.of(
+              new Schema.Column("price", ColumnType.FLOAT64),
+              new Schema.Column("size", ColumnType.INT64),
+              new Schema.Column("venue", ColumnType.STRING)),
+          "ranker",
+          ModelDataset.SCHEMA,
+          "quotes",
+          Schema.of(
+              new Schema.Column("ask", ColumnType.FLOAT64),
+              new Schema.Column("Bid Price", ColumnType.FLOAT64)));
 
   private static final FlowEnvironment ENVIRONMENT =
       new FlowEnvironment() {
@@ -44,9 +46,12 @@ final class TestFlows {
         }
 
         @Override
-public Set<List<String>> listFeatureNames(String model) { return Set.of(List.of("Price", "size", "ask")); }
+        public Set<List<String>> listFeatureNames(String model) {
+          return Set.of(List.of("Price", "size", "ask"));
+        }
 
-@Override public Collection<String> listDatasetNames() {
+        @Override
+        public Collection<String> listDatasetNames() {
           return SCHEMAS.keySet();
         }
       };

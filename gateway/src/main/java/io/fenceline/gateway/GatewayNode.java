@@ -1,5 +1,4 @@
 package io.fenceline.gateway;
-import io.fenceline.gateway.extensions.ModelFeatures;
 
 import io.fenceline.gateway.access.Tokens;
 import io.fenceline.gateway.access.UserRoutes;
@@ -9,6 +8,7 @@ import io.fenceline.gateway.console.ConsoleRoutes;
 import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.gateway.datasets.RecordRoutes;
 import io.fenceline.gateway.datasets.RecordScanner;
+import io.fenceline.gateway.extensions.ModelFeatures;
 import io.fenceline.gateway.extensions.PluginRegistry;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowBinder;
@@ -60,7 +60,9 @@ public final class GatewayNode implements AutoCloseable {
   private void addAnalystRoutes(ClusterClients cluster) {
     var calendars = new CalendarRegistry(cluster.catalog());
     var plugins = new PluginRegistry(cluster.catalog());
-    var binder = new FlowBinder(calendars, plugins::findJar, new ModelFeatures(cluster.catalog(), cluster.blobs()));
+    var binder =
+        new FlowBinder(
+            calendars, plugins::findJar, new ModelFeatures(cluster.catalog(), cluster.blobs()));
     var flowRegistry = new FlowRegistry(cluster);
     var scanner = new RecordScanner(cluster);
     routeGroups.add(calendars);

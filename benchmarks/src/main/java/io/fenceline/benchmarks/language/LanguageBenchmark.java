@@ -172,7 +172,9 @@ public final class LanguageBenchmark {
                 3,
                 0,
                 1,
-                TreeModel.Link.IDENTITY, trees, List.of())
+                TreeModel.Link.IDENTITY,
+                trees,
+                List.of())
             .encode();
     return new TestDataset(
         "model",

@@ -1,5 +1,4 @@
 package io.fenceline.core.schedule;
-import java.util.stream.IntStream;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -7,6 +6,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * An immutable table of sessions. Session {@code i} lasts from {@code opens[i]} to {@code
@@ -44,10 +44,13 @@ public record Calendar(long[] opens, long[] closes) {
   }
 
   long findMaxSessionLength() {
-return IntStream.range(0, opens.length).mapToLong(session -> closes[session] - opens[session]).max().orElseThrow();
-}
+    return IntStream.range(0, opens.length)
+        .mapToLong(session -> closes[session] - opens[session])
+        .max()
+        .orElseThrow();
+  }
 
-/** Hashes each session's open and close as big-endian 64-bit integers. Linear in the sessions. */
+  /** Hashes each session's open and close as big-endian 64-bit integers. Linear in the sessions. */
   public ContentHash getId() {
     ByteBuffer content = ByteBuffer.allocate(opens.length * 2 * Long.BYTES);
     for (int session = 0; session < opens.length; session++) {

@@ -21,22 +21,27 @@ public final class Schedule {
   private final long barDuration;
   private final long windowDuration;
   private final long delay;
-private final boolean hasWholeSessionDays;
+  private final boolean hasWholeSessionDays;
   private final TimeGrid bars;
   private final TimeGrid windows;
   private final int maxBarsPerSession;
 
   public Schedule(@Nullable Calendar calendar, long barDuration, long windowDuration, long delay) {
-this(calendar, barDuration, windowDuration, delay, true);
-}
+    this(calendar, barDuration, windowDuration, delay, true);
+  }
 
-/**
- * Creates a schedule.
- *
- * @param hasWholeSessionDays whether a duration of one day covers a session of any length. It is
- *     false for stored flows that split a longer session after every 24 hours
- */
-public Schedule(@Nullable Calendar calendar, long barDuration, long windowDuration, long delay, boolean hasWholeSessionDays) {
+  /**
+   * Creates a schedule.
+   *
+   * @param hasWholeSessionDays whether a duration of one day covers a session of any length. It is
+   *     false for stored flows that split a longer session after every 24 hours
+   */
+  public Schedule(
+      @Nullable Calendar calendar,
+      long barDuration,
+      long windowDuration,
+      long delay,
+      boolean hasWholeSessionDays) {
     if (barDuration <= 0 || windowDuration <= 0 || windowDuration % barDuration != 0 || delay < 0) {
       throw new IllegalArgumentException(
           "Invalid schedule: barDuration=%d, windowDuration=%d, delay=%d"
@@ -46,9 +51,12 @@ public Schedule(@Nullable Calendar calendar, long barDuration, long windowDurati
     this.barDuration = barDuration;
     this.windowDuration = windowDuration;
     this.delay = delay;
-this.hasWholeSessionDays = hasWholeSessionDays;
+    this.hasWholeSessionDays = hasWholeSessionDays;
     this.bars = createGrid(calendar, barDuration, hasWholeSessionDays);
-    this.windows = windowDuration == barDuration ? bars : createGrid(calendar, windowDuration, hasWholeSessionDays);
+    this.windows =
+        windowDuration == barDuration
+            ? bars
+            : createGrid(calendar, windowDuration, hasWholeSessionDays);
     this.maxBarsPerSession =
         IntStream.range(0, calendar == null ? 0 : calendar.getSessionCount())
             .map(this::getBarCount)
@@ -56,26 +64,37 @@ this.hasWholeSessionDays = hasWholeSessionDays;
             .orElse(0);
   }
 
-  private static TimeGrid createGrid(@Nullable Calendar calendar, long duration, boolean hasWholeSessionDays) {
-if (calendar == null) { return new TimeGrid.Uniform(duration); }
-boolean isWholeSession = hasWholeSessionDays && duration == Times.DAY;
-return TimeGrid.Sessions.of(calendar, isWholeSession ? Math.max(duration, calendar.findMaxSessionLength()) : duration);
-}
+  private static TimeGrid createGrid(
+      @Nullable Calendar calendar, long duration, boolean hasWholeSessionDays) {
+    if (calendar == null) {
+      return new TimeGrid.Uniform(duration);
+    }
+    boolean isWholeSession = hasWholeSessionDays && duration == Times.DAY;
+    return TimeGrid.Sessions.of(
+        calendar, isWholeSession ? Math.max(duration, calendar.findMaxSessionLength()) : duration);
+  }
 
-public Schedule withDelay(long newDelay) {
-return new Schedule(calendar, barDuration, windowDuration, newDelay, hasWholeSessionDays);
-}
+  public Schedule withDelay(long newDelay) {
+    return new Schedule(calendar, barDuration, windowDuration, newDelay, hasWholeSessionDays);
+  }
 
-public boolean hasWholeSessionDays() { return hasWholeSessionDays; }
+  public boolean hasWholeSessionDays() {
+    return hasWholeSessionDays;
+  }
 
-/**
- * Returns the distance between the bar ends inside a session, which with the calendar identifies the
- * bars. It is the bar duration, or the longest session's length if that is one bar of over a day.
- */
-public long getBarStep() { return bars.step(); }
+  /**
+   * Returns the distance between the bar ends inside a session, which with the calendar identifies
+   * the bars. It is the bar duration, or the longest session's length if that is one bar of over a
+   * day.
+   */
+  public long getBarStep() {
+    return bars.step();
+  }
 
-/** Equals {@link #getBarStep} for the windows. */
-public long getWindowStep() { return windows.step(); }
+  /** Equals {@link #getBarStep} for the windows. */
+  public long getWindowStep() {
+    return windows.step();
+  }
 
   /** Returns {@code time - duration}, or {@link Long#MIN_VALUE} on underflow. */
   public static long subtractSaturating(long time, long duration) {
@@ -112,7 +131,9 @@ public long getWindowStep() { return windows.step(); }
 
   /** Returns the exclusive lower bound of the event times of {@code bar}. */
   public long getBarStart(long bar) {
-    return calendar != null && bar == 0 ? Math.min(bars.getEnd(0) - Times.DAY, calendar.opens()[0]) : bars.getEnd(bar - 1);
+    return calendar != null && bar == 0
+        ? Math.min(bars.getEnd(0) - Times.DAY, calendar.opens()[0])
+        : bars.getEnd(bar - 1);
   }
 
   /**

@@ -5,7 +5,7 @@ import java.util.Objects;
 
 /** An ascending sequence of end times, numbered by absolute index. Immutable. */
 sealed interface TimeGrid {
-long step();
+  long step();
 
   long getFirstIndex();
 

@@ -1,4 +1,5 @@
 package io.fenceline.flow.check;
+
 import io.fenceline.core.schedule.Schedule;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -26,7 +27,8 @@ enum Adjustment {
   static Adjustment checkCall(BoundCall call, Schedule schedule) {
     String name = call.getOperator().getName();
     return switch (call.getOperator().getFamily()) {
-      case AGGREGATE -> name.equals("latest") && canReachEarlierBar(call, schedule) ? CARRIED_FORWARD : NONE;
+      case AGGREGATE ->
+          name.equals("latest") && canReachEarlierBar(call, schedule) ? CARRIED_FORWARD : NONE;
       case ELEMENTWISE -> CONDITION_OPERATORS.contains(name) ? NONE : checkElementwise(call);
       case TIME_SERIES -> {
         Adjustment argument = getAdjustment(call.getOperands().getFirst());
@@ -45,7 +47,8 @@ enum Adjustment {
 
   /** With a calendar, a session's last bar can be shorter than the bar duration. */
   private static boolean canReachEarlierBar(BoundCall call, Schedule schedule) {
-    return schedule.getCalendar() != null || call.getOptions().getDuration("max_age") > schedule.getBarDuration();
+    return schedule.getCalendar() != null
+        || call.getOptions().getDuration("max_age") > schedule.getBarDuration();
   }
 
   private static Adjustment checkElementwise(BoundCall call) {
@@ -53,7 +56,8 @@ enum Adjustment {
     var operands = EnumSet.noneOf(Adjustment.class);
     call.getOperands().stream()
         .skip(isConditional ? 1 : 0)
-        .filter(operand -> getAdjustment(operand) != NONE || !operand.requireTerm().getTyping().global())
+        .filter(operand ->
+            getAdjustment(operand) != NONE || !operand.requireTerm().getTyping().global())
         .forEach(operand -> operands.add(getAdjustment(operand)));
     if (operands.containsAll(Set.of(FACTOR, CARRIED_FORWARD))) {
       throw call.getPosition()

@@ -1,21 +1,24 @@
 package io.fenceline.flow.check;
-import java.util.Collection;
-import java.util.List;
 
 import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.RecordExpression;
 import io.fenceline.flow.plan.Term;
 import io.fenceline.flow.syntax.CompileException;
 import io.fenceline.flow.syntax.Position;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A checked value and where it was written. Each conversion refuses a value of another kind.
  *
- * @param name the definition or column that the expression is, or that a call has as its first argument; otherwise empty
+ * @param name the definition or column that the expression is, or that a call has as its first
+ *     argument; otherwise empty
  */
 record Argument(Value value, Position position, String name) {
-boolean isUnboundByLogic() { return value instanceof Value.Bars bars && bars.isUnboundByLogic(); }
+  boolean isUnboundByLogic() {
+    return value instanceof Value.Bars bars && bars.isUnboundByLogic();
+  }
 
   Value.Operand requireOperand() {
     return switch (value) {
@@ -60,9 +63,13 @@ boolean isUnboundByLogic() { return value instanceof Value.Bars bars && bars.isU
     return term;
   }
 
-  static CompileException createKeyBindingError(Position position, String problem, Collection<Argument> arguments) { return position.createError(
+  static CompileException createKeyBindingError(
+      Position position, String problem, Collection<Argument> arguments) {
+    return position.createError(
         problem + ": null for a key that has no records",
-        arguments.stream().anyMatch(Argument::isUnboundByLogic) ? "'and' and 'or' are key-bound only if both arguments are. With a key-bound a, write if(a, b, 0) for 'a and b', and if(a, 1, b) for 'a or b'." : "Restrict it to the keys that have a value, as in if(is_null(close), null, 1) * x, where close is an aggregate.");
+        arguments.stream().anyMatch(Argument::isUnboundByLogic)
+            ? "'and' and 'or' are key-bound only if both arguments are. With a key-bound a, write if(a, b, 0) for 'a and b', and if(a, 1, b) for 'a or b'."
+            : "Restrict it to the keys that have a value, as in if(is_null(close), null, 1) * x, where close is an aggregate.");
   }
 
   Value.Records requireRecords() {

@@ -1,9 +1,8 @@
 package io.fenceline.flow.check;
-import io.fenceline.flow.model.FeatureNames;
-import io.fenceline.flow.operator.LanguageVersion;
-import java.util.Set;
 
+import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.ModelDataset;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Typing;
@@ -17,6 +16,7 @@ import io.fenceline.flow.syntax.Position;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -28,7 +28,9 @@ final class CallLowering {
 
   private final Declarations declarations;
 
-CallLowering(PlanBuilder builder, Declarations declarations) { this.builder = builder; this.declarations = declarations;
+  CallLowering(PlanBuilder builder, Declarations declarations) {
+    this.builder = builder;
+    this.declarations = declarations;
   }
 
   Value.Bars lowerNumber(double number) {
@@ -46,17 +48,28 @@ CallLowering(PlanBuilder builder, Declarations declarations) { this.builder = bu
   }
 
   Value lowerCall(BoundCall call) {
-Value value = lowerByFamily(call);
-if (!(value instanceof Value.Bars bars) || !declarations.getVersion().isAtLeast(LanguageVersion.V2)) { return value; }
-return new Value.Bars(bars.term(), bars.constant(), Adjustment.checkCall(call, builder.getSchedule()), isUnboundByLogic(call, bars.term().getTyping()));
-}
+    Value value = lowerByFamily(call);
+    if (!(value instanceof Value.Bars bars)
+        || !declarations.getVersion().isAtLeast(LanguageVersion.V2)) {
+      return value;
+    }
+    return new Value.Bars(
+        bars.term(),
+        bars.constant(),
+        Adjustment.checkCall(call, builder.getSchedule()),
+        isUnboundByLogic(call, bars.term().getTyping()));
+  }
 
-private static boolean isUnboundByLogic(BoundCall call, Typing typing) {
-boolean isLogical = Set.of("and", "or").contains(call.getOperator().getName());
-return !typing.keyBound() && call.getOperands().stream().anyMatch(operand -> operand.isUnboundByLogic() || (isLogical && operand.requireTerm().getTyping().keyBound()));
-}
+  private static boolean isUnboundByLogic(BoundCall call, Typing typing) {
+    boolean isLogical = Set.of("and", "or").contains(call.getOperator().getName());
+    return !typing.keyBound()
+        && call.getOperands().stream()
+            .anyMatch(operand ->
+                operand.isUnboundByLogic()
+                    || (isLogical && operand.requireTerm().getTyping().keyBound()));
+  }
 
-private Value lowerByFamily(BoundCall call) {
+  private Value lowerByFamily(BoundCall call) {
     return switch (call.getOperator().getFamily()) {
       case ELEMENTWISE -> lowerElementwise(call);
       case RECORD_JOIN -> RecordLowering.lowerJoin(call);
@@ -102,7 +115,9 @@ private Value lowerByFamily(BoundCall call) {
     List<Term> values = getTerms(call);
     if (values.stream().noneMatch(value -> value.getTyping().keyBound())) {
       throw Argument.createKeyBindingError(
-          call.getPosition(), "'%s' needs a key-bound argument".formatted(call.getOperator()), call.getOperands());
+          call.getPosition(),
+          "'%s' needs a key-bound argument".formatted(call.getOperator()),
+          call.getOperands());
     }
     Optional<Term> by = call.findArgument("by").map(Argument::requireTerm);
     if (by.isEmpty()) {
@@ -154,8 +169,8 @@ private Value lowerByFamily(BoundCall call) {
     Typing typing = deriveTyping(call.getOperator().getTypingRule(), features);
     Typing unbound = Typing.ofNumber(false, typing.global());
     Argument modelArgument = call.findArgument("model").orElseThrow();
-Term model = lowerModel(modelArgument);
-checkFeatureOrder(call, ((Value.Dataset) modelArgument.value()).input().name());
+    Term model = lowerModel(modelArgument);
+    checkFeatureOrder(call, ((Value.Dataset) modelArgument.value()).input().name());
     Term prediction =
         builder.createTerm(
             unbound,
@@ -178,16 +193,19 @@ checkFeatureOrder(call, ((Value.Dataset) modelArgument.value()).input().name());
   }
 
   private void checkFeatureOrder(BoundCall call, String model) {
-List<String> argumentNames = call.getOperands().stream().map(Argument::name).toList();
-for (List<String> featureNames : declarations.getEnvironment().listFeatureNames(model)) {
-if (FeatureNames.isReordered(argumentNames, featureNames)) {
-throw call.getPosition().createError("The features %s are in another order than in model '%s'".formatted(argumentNames, model),
-"List them in the model's order: %s.".formatted(featureNames));
-}
-}
-}
+    List<String> argumentNames = call.getOperands().stream().map(Argument::name).toList();
+    for (List<String> featureNames : declarations.getEnvironment().listFeatureNames(model)) {
+      if (FeatureNames.isReordered(argumentNames, featureNames)) {
+        throw call.getPosition()
+            .createError(
+                "The features %s are in another order than in model '%s'"
+                    .formatted(argumentNames, model),
+                "List them in the model's order: %s.".formatted(featureNames));
+      }
+    }
+  }
 
-private Term lowerModel(Argument argument) {
+  private Term lowerModel(Argument argument) {
     var dataset = (Value.Dataset) argument.value();
     if (!dataset.schema().equals(ModelDataset.SCHEMA)) {
       throw argument

@@ -1,5 +1,4 @@
 package io.fenceline.flow.check;
-import io.fenceline.flow.operator.LanguageVersion;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
@@ -8,6 +7,7 @@ import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowEnvironment;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.plan.Input;
@@ -34,14 +34,17 @@ final class Declarations {
   private static final int MAX_INPUT_COUNT = 32;
 
   private final FlowEnvironment environment;
-private final LanguageVersion version;
+  private final LanguageVersion version;
   private final Map<String, Token> names = new HashMap<>();
   private final Map<String, Expression.DurationLiteral> durations = new HashMap<>();
   private final Map<String, Value.Dataset> datasets = new LinkedHashMap<>();
   private final Map<String, OperatorDefinition> operators = new HashMap<>();
   private final Set<ContentHash> pluginIds = new HashSet<>();
 
-  Declarations(List<Statement> statements, FlowEnvironment environment, LanguageVersion version) { this.environment = environment; this.version = version; OperatorCatalog.listDefinitions(version)
+  Declarations(List<Statement> statements, FlowEnvironment environment, LanguageVersion version) {
+    this.environment = environment;
+    this.version = version;
+    OperatorCatalog.listDefinitions(version)
         .forEach(operator -> operators.put(operator.getName(), operator));
     for (Statement statement : statements) {
       switch (statement) {
@@ -67,11 +70,15 @@ private final LanguageVersion version;
     }
   }
 
-  LanguageVersion getVersion() { return version; }
+  LanguageVersion getVersion() {
+    return version;
+  }
 
-FlowEnvironment getEnvironment() { return environment; }
+  FlowEnvironment getEnvironment() {
+    return environment;
+  }
 
-String getFlowName() {
+  String getFlowName() {
     Token name = names.get("flow");
     return name == null ? "unnamed" : name.text();
   }
@@ -182,7 +189,8 @@ String getFlowName() {
         calendarName == null ? null : resolveCalendar(calendarName),
         bar.nanos(),
         window.nanos(),
-        delay == null ? 0 : delay.nanos(), version.isAtLeast(LanguageVersion.V2));
+        delay == null ? 0 : delay.nanos(),
+        version.isAtLeast(LanguageVersion.V2));
   }
 
   private Calendar resolveCalendar(Token name) {

@@ -106,17 +106,23 @@ final class ExpressionChecker {
       countExpressions(getExpandedSize(value), position);
     }
     depth--;
-    return new Argument(value, position, findName(expression, frame)); }
+    return new Argument(value, position, findName(expression, frame));
+  }
 
-private static String findName(Expression expression, Frame frame) {
-return switch (expression) {
-case Expression.Name reference when frame.arguments().get(reference.name()) instanceof Argument passed -> passed.name();
-case Expression.Name reference -> reference.name();
-case Expression.ColumnReference reference -> reference.column().text();
-case Expression.Call call when Character.isJavaIdentifierStart(call.name().charAt(0)) && !call.arguments().isEmpty() -> findName(call.arguments().getFirst().value(), frame);
-default -> "";
-};
-}
+  private static String findName(Expression expression, Frame frame) {
+    return switch (expression) {
+      case Expression.Name reference
+          when frame.arguments().get(reference.name()) instanceof Argument passed ->
+          passed.name();
+      case Expression.Name reference -> reference.name();
+      case Expression.ColumnReference reference -> reference.column().text();
+      case Expression.Call call
+          when Character.isJavaIdentifierStart(call.name().charAt(0))
+              && !call.arguments().isEmpty() ->
+          findName(call.arguments().getFirst().value(), frame);
+      default -> "";
+    };
+  }
 
   private void countExpressions(long count, Position position) {
     expressionCount += count;

@@ -1,8 +1,8 @@
 package io.fenceline.flow.check;
-import io.fenceline.flow.operator.LanguageVersion;
 
 import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.Typing;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
@@ -48,7 +48,10 @@ public final class FlowChecker {
   }
 
   public static Plan checkFlow(
-      FlowSource source, Map<String, Double> overrides, FlowEnvironment environment, LanguageVersion version) {
+      FlowSource source,
+      Map<String, Double> overrides,
+      FlowEnvironment environment,
+      LanguageVersion version) {
     List<Statement> statements =
         SourceExpander.parseWithIncludes(
             source.fileName(),
@@ -165,7 +168,9 @@ public final class FlowChecker {
       }
     } else if (typings.stream().noneMatch(Typing::keyBound)) {
       throw Argument.createKeyBindingError(
-          outputs.firstEntry().getValue().position(), "The flow needs a key-bound output", outputs.values());
+          outputs.firstEntry().getValue().position(),
+          "The flow needs a key-bound output",
+          outputs.values());
     }
   }
 

@@ -22,8 +22,15 @@ sealed interface Value {
    *     because {@code 1 / 0} and the literal {@code null} have different typings
    * @param isUnboundByLogic whether only an {@code and} or {@code or} keeps it from being key-bound
    */
-record Bars(Term term, @Nullable RecordExpression constant, Adjustment adjustment, boolean isUnboundByLogic) implements Operand {
-Bars(Term term, @Nullable RecordExpression constant) { this(term, constant, Adjustment.NONE, false); }
+  record Bars(
+      Term term,
+      @Nullable RecordExpression constant,
+      Adjustment adjustment,
+      boolean isUnboundByLogic)
+      implements Operand {
+    Bars(Term term, @Nullable RecordExpression constant) {
+      this(term, constant, Adjustment.NONE, false);
+    }
 
     Bars(Term term) {
       this(term, null);

@@ -28,34 +28,34 @@ public final class LogicKernels {
   }
 
   /** SQL's {@code and}: 0 if either argument is 0, even if the other is null. */
-public static void testBoth(double[][] arguments, double[] result, int count) {
-double[] x = arguments[0];
-double[] y = arguments[1];
-for (int index = 0; index < count; index++) {
-double trueCount = countIfTrue(x[index]) * countIfTrue(y[index]);
-result[index] = trueCount / (trueCount + countIfFalse(x[index]) + countIfFalse(y[index]));
-}
-}
+  public static void testBoth(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    double[] y = arguments[1];
+    for (int index = 0; index < count; index++) {
+      double trueCount = countIfTrue(x[index]) * countIfTrue(y[index]);
+      result[index] = trueCount / (trueCount + countIfFalse(x[index]) + countIfFalse(y[index]));
+    }
+  }
 
-/** SQL's {@code or}: 1 if either argument is non-zero, even if the other is null. */
-public static void testEither(double[][] arguments, double[] result, int count) {
-double[] x = arguments[0];
-double[] y = arguments[1];
-for (int index = 0; index < count; index++) {
-double trueCount = countIfTrue(x[index]) + countIfTrue(y[index]);
-result[index] = trueCount / (trueCount + countIfFalse(x[index]) * countIfFalse(y[index]));
-}
-}
+  /** SQL's {@code or}: 1 if either argument is non-zero, even if the other is null. */
+  public static void testEither(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    double[] y = arguments[1];
+    for (int index = 0; index < count; index++) {
+      double trueCount = countIfTrue(x[index]) + countIfTrue(y[index]);
+      result[index] = trueCount / (trueCount + countIfFalse(x[index]) * countIfFalse(y[index]));
+    }
+  }
 
-private static double countIfTrue(double value) {
-return (int) Math.signum(Math.abs(value));
-}
+  private static double countIfTrue(double value) {
+    return (int) Math.signum(Math.abs(value));
+  }
 
-private static double countIfFalse(double value) {
-return (int) (1 - Math.signum(Math.abs(value)));
-}
+  private static double countIfFalse(double value) {
+    return (int) (1 - Math.signum(Math.abs(value)));
+  }
 
-public static void testBothOrNull(double[][] arguments, double[] result, int count) {
+  public static void testBothOrNull(double[][] arguments, double[] result, int count) {
     double[] x = arguments[0];
     double[] y = arguments[1];
     for (int index = 0; index < count; index++) {
@@ -63,7 +63,11 @@ public static void testBothOrNull(double[][] arguments, double[] result, int cou
     }
   }
 
-  public static void testEitherOrNull(double[][] arguments, double[] result, int count) { double[] x = arguments[0]; double[] y = arguments[1]; for (int index = 0; index < count; index++) { result[index] = Math.signum(Math.abs(x[index]) + Math.abs(y[index]));
+  public static void testEitherOrNull(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    double[] y = arguments[1];
+    for (int index = 0; index < count; index++) {
+      result[index] = Math.signum(Math.abs(x[index]) + Math.abs(y[index]));
     }
   }
 

@@ -6,8 +6,8 @@ public enum MomentStatistic {
   DEVIATION(1),
   COVARIANCE(2),
   CORRELATION(2),
-/** The correlation as rounded, which can lie just outside [-1, 1]. */
-UNCLAMPED_CORRELATION(2),
+  /** The correlation as rounded, which can lie just outside [-1, 1]. */
+  UNCLAMPED_CORRELATION(2),
   /** The slope of the first variable on the second. */
   BETA(2);
 
@@ -26,7 +26,10 @@ UNCLAMPED_CORRELATION(2),
       case VARIANCE, COVARIANCE -> divideByDegreesOfFreedom(values, state[0], count);
       case DEVIATION -> computeDeviations(values, state[0], count);
       case UNCLAMPED_CORRELATION -> divideByNorms(values, moments, state, count);
-case CORRELATION -> { divideByNorms(values, moments, state, count); clampCorrelations(values, count); }
+      case CORRELATION -> {
+        divideByNorms(values, moments, state, count);
+        clampCorrelations(values, count);
+      }
       case BETA ->
           Rows.divideRows(values, moments.computeComoments(state, 1, 1, workspace), values, count);
     }
@@ -46,13 +49,13 @@ case CORRELATION -> { divideByNorms(values, moments, state, count); clampCorrela
   }
 
   /** An infinity becomes null, not a bound. */
-private static void clampCorrelations(double[] values, int count) {
-for (int index = 0; index < count; index++) {
-values[index] = Math.min(Math.max(values[index], -1), 1) + values[index] * 0.0;
-}
-}
+  private static void clampCorrelations(double[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] = Math.min(Math.max(values[index], -1), 1) + values[index] * 0.0;
+    }
+  }
 
-private static void divideByNorms(double[] values, Moments moments, double[][] state, int count) {
+  private static void divideByNorms(double[] values, Moments moments, double[][] state, int count) {
     double[] counts = state[0];
     double[] xSums = state[moments.getSumIndex(0)];
     double[] ySums = state[moments.getSumIndex(1)];

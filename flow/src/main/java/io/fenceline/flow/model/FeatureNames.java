@@ -1,7 +1,8 @@
 package io.fenceline.flow.model;
-import java.util.stream.IntStream;
-import java.util.Locale;
+
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** Compares lists of feature names, ignoring letter case. */
 public final class FeatureNames {

@@ -20,11 +20,13 @@ final class LightGbmReader {
   private static final int MISSING_ZERO = 1;
   private static final String BINARY_OBJECTIVE = "binary sigmoid:";
 
-  private static final String HEADER_FIELDS = "|tree|version|num_(class|tree_per_iteration)|label_index|max_feature_idx|objective|average_output|feature_(names|infos)|monotone_constraints|tree_sizes";
-// A tree's section starts with its number.
-private static final String TREE_FIELDS = "\\d*|num_(leaves|cat)|split_(feature|gain)|threshold|decision_type|(left|right)_child|(leaf|internal)_(value|weight|count)|is_linear|shrinkage";
+  private static final String HEADER_FIELDS =
+      "|tree|version|num_(class|tree_per_iteration)|label_index|max_feature_idx|objective|average_output|feature_(names|infos)|monotone_constraints|tree_sizes";
+  // A tree's section starts with its number.
+  private static final String TREE_FIELDS =
+      "\\d*|num_(leaves|cat)|split_(feature|gain)|threshold|decision_type|(left|right)_child|(leaf|internal)_(value|weight|count)|is_linear|shrinkage";
 
-private record Section(Map<String, String> fields) {
+  private record Section(Map<String, String> fields) {
     static Section parse(String text) {
       Map<String, String> fields = new HashMap<>();
       text.lines()
@@ -63,7 +65,7 @@ private record Section(Map<String, String> fields) {
         header.getText("num_class").equals("1"), "a model with several outputs");
     List<List<TreeNode>> trees = sections.stream().skip(1).map(LightGbmReader::readNodes).toList();
     TreeModel.requireKnownFields("the header", header.fields().keySet(), HEADER_FIELDS);
-String objective = header.getText("objective");
+    String objective = header.getText("objective");
     boolean isBinary = objective.startsWith(BINARY_OBJECTIVE);
     double sigmoidScale =
         isBinary ? Double.parseDouble(objective.substring(BINARY_OBJECTIVE.length())) : 1;
@@ -73,7 +75,9 @@ String objective = header.getText("objective");
         Integer.parseInt(header.getText("max_feature_idx")) + 1,
         0,
         sigmoidScale / (header.fields().containsKey("average_output") ? trees.size() : 1),
-        isBinary ? TreeModel.Link.LOGISTIC : findLink(objective), trees, List.of(header.getText("feature_names").split(" ", -1)));
+        isBinary ? TreeModel.Link.LOGISTIC : findLink(objective),
+        trees,
+        List.of(header.getText("feature_names").split(" ", -1)));
   }
 
   private static TreeModel.Link findLink(String objective) {
@@ -124,7 +128,7 @@ String objective = header.getText("objective");
               missingType == MISSING_ZERO));
     }
     TreeModel.requireKnownFields("a tree", tree.fields().keySet(), TREE_FIELDS);
-Arrays.stream(tree.getNumbers("leaf_value")).mapToObj(TreeNode::createLeaf).forEach(nodes::add);
+    Arrays.stream(tree.getNumbers("leaf_value")).mapToObj(TreeNode::createLeaf).forEach(nodes::add);
     return nodes;
   }
 }

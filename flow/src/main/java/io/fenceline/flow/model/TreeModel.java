@@ -1,13 +1,13 @@
 package io.fenceline.flow.model;
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Collection;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.flow.operator.Parameter;
+import java.util.Collection;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +28,9 @@ public record TreeModel(
     double bias,
     double scale,
     Link link,
-    List<List<TreeNode>> trees, @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> featureNames) {
+    List<List<TreeNode>> trees,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> featureNames) {
   public static final int FORMAT_VERSION = 1;
 
   /** The library that trained the model, which decides how features are rounded. */
@@ -112,15 +114,17 @@ public record TreeModel(
   }
 
   /** A field that a later release of a library added could change the scores. */
-static void requireKnownFields(String section, Collection<String> names, String knownNames) {
-for (String name : names) {
-if (!name.matches(knownNames)) {
-throw new IllegalArgumentException("%s has the unknown field '%s', which could affect the scores. Save the model with an earlier release of its library".formatted(section, name));
-}
-}
-}
+  static void requireKnownFields(String section, Collection<String> names, String knownNames) {
+    for (String name : names) {
+      if (!name.matches(knownNames)) {
+        throw new IllegalArgumentException(
+            "%s has the unknown field '%s', which could affect the scores. Save the model with an earlier release of its library"
+                .formatted(section, name));
+      }
+    }
+  }
 
-static void requireSupported(boolean supported, String feature) {
+  static void requireSupported(boolean supported, String feature) {
     if (!supported) {
       throw new IllegalArgumentException(feature + " is not supported");
     }

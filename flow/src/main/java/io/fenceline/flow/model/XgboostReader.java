@@ -1,9 +1,9 @@
 package io.fenceline.flow.model;
-import java.util.Map;
 
 import io.fenceline.core.Codec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -17,37 +17,42 @@ final class XgboostReader {
       boolean[] defaultLeft,
       int @Nullable [] categories) {}
 
-/** The pattern of the known fields of each object, by its JSON pointer from the learner. */
-private static final Map<String, String> LEARNER_FIELDS = Map.of(
-"", "attributes|feature_(names|types)|gradient_booster|learner_model_param|objective",
-"/learner_model_param", "base_score|boost_from_average|num_(class|feature|target)",
-// Except for the name, an objective's fields only affect training.
-"/objective", "name|(reg_loss|pseudo_huber|quantile_loss|poisson_regression|tweedie_regression|lambda_?rank)_param|ti\\+|tj-",
-"/gradient_booster", "name|model|gbtree|weight_drop",
-"/gradient_booster/gbtree", "name|model");
+  /** The pattern of the known fields of each object, by its JSON pointer from the learner. */
+  private static final Map<String, String> LEARNER_FIELDS =
+      Map.of(
+          "", "attributes|feature_(names|types)|gradient_booster|learner_model_param|objective",
+          "/learner_model_param", "base_score|boost_from_average|num_(class|feature|target)",
+          // Except for the name, an objective's fields only affect training.
+          "/objective",
+              "name|(reg_loss|pseudo_huber|quantile_loss|poisson_regression|tweedie_regression|lambda_?rank)_param|ti\\+|tj-",
+          "/gradient_booster", "name|model|gbtree|weight_drop",
+          "/gradient_booster/gbtree", "name|model");
 
-private static final Map<String, String> ENSEMBLE_FIELDS = Map.of(
-"", "cats|gbtree_model_param|iteration_indptr|tree_info|trees|weight_drop",
-"/gbtree_model_param", "num_(parallel_tree|trees)|size_leaf_vector");
+  private static final Map<String, String> ENSEMBLE_FIELDS =
+      Map.of(
+          "", "cats|gbtree_model_param|iteration_indptr|tree_info|trees|weight_drop",
+          "/gbtree_model_param", "num_(parallel_tree|trees)|size_leaf_vector");
 
-private static final Map<String, String> TREE_FIELDS = Map.of(
-"", "base_weights|categories(_nodes|_segments|_sizes)?|default_left|id|leaf_child_counts|(left|right)_children|loss_changes|parents|split_(conditions|indices|type)|sum_hessian|tree_param",
-"/tree_param", "num_(deleted|feature|nodes)|size_leaf_vector");
+  private static final Map<String, String> TREE_FIELDS =
+      Map.of(
+          "",
+              "base_weights|categories(_nodes|_segments|_sizes)?|default_left|id|leaf_child_counts|(left|right)_children|loss_changes|parents|split_(conditions|indices|type)|sum_hessian|tree_param",
+          "/tree_param", "num_(deleted|feature|nodes)|size_leaf_vector");
 
   private XgboostReader() {}
 
   static TreeModel readModel(String text) {
     JsonNode file = Codec.getJsonMapper().readTree(text);
-JsonNode learner = file.required("learner");
+    JsonNode learner = file.required("learner");
     JsonNode parameters = learner.required("learner_model_param");
     TreeModel.requireSupported(
         parameters.path("num_class").asInt(0) <= 1 && parameters.path("num_target").asInt(1) == 1,
         "a model with several outputs");
     TreeModel.Link link = findLink(learner.requiredAt("/objective/name").asString());
     JsonNode booster = learner.required("gradient_booster");
-requireKnownFields("the file", file, Map.of("", "learner|version"));
-requireKnownFields("learner", learner, LEARNER_FIELDS);
-// Newer releases put base_score in brackets. It is a prediction, so the link is inverted.
+    requireKnownFields("the file", file, Map.of("", "learner|version"));
+    requireKnownFields("learner", learner, LEARNER_FIELDS);
+    // Newer releases put base_score in brackets. It is a prediction, so the link is inverted.
     double baseScore =
         Float.parseFloat(parameters.required("base_score").asString().replaceAll("[\\[\\]]", ""));
     double bias =
@@ -63,11 +68,16 @@ requireKnownFields("learner", learner, LEARNER_FIELDS);
         bias,
         1,
         link,
-        readTrees(booster), learner.path("feature_names").valueStream().map(JsonNode::asString).toList()); }
+        readTrees(booster),
+        learner.path("feature_names").valueStream().map(JsonNode::asString).toList());
+  }
 
-private static void requireKnownFields(String section, JsonNode object, Map<String, String> patterns) {
-patterns.forEach((pointer, pattern) -> TreeModel.requireKnownFields(section + pointer, object.at(pointer).propertyNames(), pattern));
-}
+  private static void requireKnownFields(
+      String section, JsonNode object, Map<String, String> patterns) {
+    patterns.forEach((pointer, pattern) ->
+        TreeModel.requireKnownFields(
+            section + pointer, object.at(pointer).propertyNames(), pattern));
+  }
 
   private static TreeModel.Link findLink(String objective) {
     return switch (objective) {
@@ -91,17 +101,25 @@ patterns.forEach((pointer, pattern) -> TreeModel.requireKnownFields(section + po
     boolean isDart = name.equals("dart");
     TreeModel.requireSupported(isDart || name.equals("gbtree"), "booster=" + name);
     JsonNode ensemble = booster.requiredAt(isDart ? "/gbtree/model" : "/model");
-requireKnownFields("model", ensemble, ENSEMBLE_FIELDS);
-// From XGBoost 3.3 on, a dart model is a gbtree whose ensemble has the weights.
-JsonNode weights = isDart || booster.has("weight_drop") ? booster.required("weight_drop") : ensemble.path("weight_drop");
-int treeCount = ensemble.required("trees").size();
-TreeModel.requireSupported(weights.size() == treeCount || (weights.isEmpty() && !isDart), "weight_drop with %s weights for %s trees".formatted(weights.size(), treeCount));
-List<List<TreeNode>> trees = new ArrayList<>();
-for (JsonNode tree : ensemble.required("trees")) {
-requireKnownFields("tree", tree, TREE_FIELDS);
-TreeModel.requireSupported(tree.at("/tree_param/size_leaf_vector").asInt(1) <= 1, "a model with several outputs");
-TreeModel.requireSupported(tree.path("split_type").valueStream().allMatch(type -> type.asInt() == 0), "a categorical split");
-double weight = weights.isEmpty() ? 1 : weights.required(trees.size()).asDouble();
+    requireKnownFields("model", ensemble, ENSEMBLE_FIELDS);
+    // From XGBoost 3.3 on, a dart model is a gbtree whose ensemble has the weights.
+    JsonNode weights =
+        isDart || booster.has("weight_drop")
+            ? booster.required("weight_drop")
+            : ensemble.path("weight_drop");
+    int treeCount = ensemble.required("trees").size();
+    TreeModel.requireSupported(
+        weights.size() == treeCount || (weights.isEmpty() && !isDart),
+        "weight_drop with %s weights for %s trees".formatted(weights.size(), treeCount));
+    List<List<TreeNode>> trees = new ArrayList<>();
+    for (JsonNode tree : ensemble.required("trees")) {
+      requireKnownFields("tree", tree, TREE_FIELDS);
+      TreeModel.requireSupported(
+          tree.at("/tree_param/size_leaf_vector").asInt(1) <= 1, "a model with several outputs");
+      TreeModel.requireSupported(
+          tree.path("split_type").valueStream().allMatch(type -> type.asInt() == 0),
+          "a categorical split");
+      double weight = weights.isEmpty() ? 1 : weights.required(trees.size()).asDouble();
       trees.add(readNodes(Codec.getJsonMapper().treeToValue(tree, Tree.class), weight));
     }
     return trees;

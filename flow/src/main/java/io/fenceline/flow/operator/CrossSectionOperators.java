@@ -28,7 +28,12 @@ final class CrossSectionOperators {
                   "cs_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
               .kernel(CrossSectionKernels::createQuantile)
               .parameters(Parameter.QUANTILE),
-          defineStatistic("cs_corr", "Pearson's correlation, within [-1, 1]; null if x or y is constant.", "x", "y").since(LanguageVersion.V2)
+          defineStatistic(
+                  "cs_corr",
+                  "Pearson's correlation, within [-1, 1]; null if x or y is constant.",
+                  "x",
+                  "y")
+              .since(LanguageVersion.V2)
               .kernel(_ -> CrossSectionKernels.createMomentStatistic(MomentStatistic.CORRELATION)),
           defineStatistic("cs_slope", "Slope i, from 1, of the regression of y on the x.", "y")
               .kernel(CrossSectionKernels::createSlope)

@@ -34,9 +34,13 @@ final class ElementwiseOperators {
           define("!=", "1 if two numbers or two strings differ, else 0.")
               .kernel(_ -> (ElementwiseKernel) LogicKernels::testUnequal)
               .anyValues("x", "y"),
-          defineBinary("and", "0 if either is 0; otherwise null if either is null, else 1.").since(LanguageVersion.V2).typing(TypingRule.ALL_ARGUMENTS)
+          defineBinary("and", "0 if either is 0; otherwise null if either is null, else 1.")
+              .since(LanguageVersion.V2)
+              .typing(TypingRule.ALL_ARGUMENTS)
               .kernel(_ -> (ElementwiseKernel) LogicKernels::testBoth),
-          defineBinary("or", "1 if either is non-zero; otherwise null if either is null, else 0.").since(LanguageVersion.V2).typing(TypingRule.ALL_ARGUMENTS)
+          defineBinary("or", "1 if either is non-zero; otherwise null if either is null, else 0.")
+              .since(LanguageVersion.V2)
+              .typing(TypingRule.ALL_ARGUMENTS)
               .kernel(_ -> (ElementwiseKernel) LogicKernels::testEither),
           defineUnary("not", "1 if x is 0, else 0.")
               .kernel(_ -> (ElementwiseKernel) LogicKernels::testZero),

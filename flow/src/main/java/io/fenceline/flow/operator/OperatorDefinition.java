@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class OperatorDefinition {
   private final String name;
   private final String canonicalName;
-private final LanguageVersion since;
+  private final LanguageVersion since;
   private final Family family;
   private final List<Parameter> parameters;
   private final TypingRule typingRule;
@@ -29,7 +29,10 @@ private final LanguageVersion since;
   private OperatorDefinition(Builder builder) {
     name = builder.name;
     since = builder.since;
- canonicalName = builder.namespace + builder.name + (since == LanguageVersion.V1 ? "" : "@" + since.getNumber());
+    canonicalName =
+        builder.namespace
+            + builder.name
+            + (since == LanguageVersion.V1 ? "" : "@" + since.getNumber());
     family = builder.family;
     parameters =
         builder.parameters.stream()
@@ -56,10 +59,10 @@ private final LanguageVersion since;
   }
 
   LanguageVersion getSince() {
-return since;
-}
+    return since;
+  }
 
-/** Returns the name that flow ids hash, with the operator's version or the hash of its jar. */
+  /** Returns the name that flow ids hash, with the operator's version or the hash of its jar. */
   public String getCanonicalName() {
     return canonicalName;
   }
@@ -109,7 +112,7 @@ return since;
     private final String description;
     private final List<Parameter> parameters = new ArrayList<>();
     private String namespace = "";
-private LanguageVersion since = LanguageVersion.V1;
+    private LanguageVersion since = LanguageVersion.V1;
     private TypingRule typingRule = TypingRule.ANY_ARGUMENT;
     private boolean keepsArgumentType;
     private ToIntFunction<Options> reach = _ -> 0;
@@ -157,12 +160,12 @@ private LanguageVersion since = LanguageVersion.V1;
     }
 
     /** Makes this the definition of its name from {@code version} on, with another hash. */
-Builder since(LanguageVersion version) {
-since = version;
-return this;
-}
+    Builder since(LanguageVersion version) {
+      since = version;
+      return this;
+    }
 
-public Builder namespace(String prefix) {
+    public Builder namespace(String prefix) {
       namespace = prefix + ":";
       return this;
     }

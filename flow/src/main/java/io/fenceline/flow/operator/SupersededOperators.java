@@ -1,9 +1,10 @@
 package io.fenceline.flow.operator;
-import io.fenceline.flow.kernel.series.MomentKernel;
+
 import io.fenceline.flow.kernel.CrossSectionKernels;
-import io.fenceline.flow.kernel.MomentStatistic;
-import io.fenceline.flow.kernel.LogicKernels;
 import io.fenceline.flow.kernel.ElementwiseKernel;
+import io.fenceline.flow.kernel.LogicKernels;
+import io.fenceline.flow.kernel.MomentStatistic;
+import io.fenceline.flow.kernel.series.MomentKernel;
 import java.util.List;
 
 /** Defines the earlier versions of operators, which only stored flows use. */
@@ -17,7 +18,9 @@ final class SupersededOperators {
           TimeSeriesOperators.defineRolling("ts_corr", "Can exceed 1 by rounding.", "x", "y")
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.UNCLAMPED_CORRELATION)),
           CrossSectionOperators.defineStatistic("cs_corr", "Can exceed 1 by rounding.", "x", "y")
-              .kernel(_ -> CrossSectionKernels.createMomentStatistic(MomentStatistic.UNCLAMPED_CORRELATION)));
+              .kernel(_ ->
+                  CrossSectionKernels.createMomentStatistic(
+                      MomentStatistic.UNCLAMPED_CORRELATION)));
 
   private SupersededOperators() {}
 }

@@ -48,7 +48,12 @@ final class TimeSeriesOperators {
                   "x",
                   "y")
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.COVARIANCE)),
-          defineRolling("ts_corr", "Pearson's correlation, within [-1, 1]; null if x or y is constant.", "x", "y").since(LanguageVersion.V2)
+          defineRolling(
+                  "ts_corr",
+                  "Pearson's correlation, within [-1, 1]; null if x or y is constant.",
+                  "x",
+                  "y")
+              .since(LanguageVersion.V2)
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.CORRELATION)),
           defineRolling("ts_beta", "cov(y, x) / var(x); null if x is constant.", "y", "x")
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.BETA)),

@@ -1,8 +1,8 @@
 package io.fenceline.flow.plugin;
-import java.util.Optional;
-import java.util.Map;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -50,23 +50,35 @@ final class Allowlist {
           Pattern.compile("java/util/(Splittable)?Random\\.<init>:\\(J\\)V"),
           Pattern.compile("java/util/Random\\.nextGaussian:\\(\\)D"));
 
-  /** The {@link #MEMBERS} whose results are unspecified, with remedies. Only stored flows have them. */
-private static final Map<Pattern, String> UNSPECIFIED_MEMBERS = Map.of(
-allowMembers("java/util/SplittableRandom", ".*"), "Use Random with a seed",
-Pattern.compile("java/util/Random\\.next(Int:\\(II|Long:\\(J|Double:\\(D).*"), "Use nextInt(bound), or scale nextDouble()",
-allowMembers("java/util/PriorityQueue", ".*"), "Sort a list or an array: the sort is stable",
-allowMembers("java/util/DoubleSummaryStatistics", "get(Sum|Average)"), "Use DoubleStream.sum or average",
-allowMembers("java/util/stream/Stream", "distinct"), "Use distinct on a stream of numbers",
-Pattern.compile("java/util/stream/Stream\\.reduce:.*BiFunction.*"), "Use reduce with two arguments, or a loop",
-Pattern.compile("java/util/Arrays\\.binarySearch:\\(\\[[^D].*"), "Search a double[], or write a loop");
+  /**
+   * The {@link #MEMBERS} whose results are unspecified, with remedies. Only stored flows have them.
+   */
+  private static final Map<Pattern, String> UNSPECIFIED_MEMBERS =
+      Map.of(
+          allowMembers("java/util/SplittableRandom", ".*"), "Use Random with a seed",
+          Pattern.compile("java/util/Random\\.next(Int:\\(II|Long:\\(J|Double:\\(D).*"),
+              "Use nextInt(bound), or scale nextDouble()",
+          allowMembers("java/util/PriorityQueue", ".*"),
+              "Sort a list or an array: the sort is stable",
+          allowMembers("java/util/DoubleSummaryStatistics", "get(Sum|Average)"),
+              "Use DoubleStream.sum or average",
+          allowMembers("java/util/stream/Stream", "distinct"),
+              "Use distinct on a stream of numbers",
+          Pattern.compile("java/util/stream/Stream\\.reduce:.*BiFunction.*"),
+              "Use reduce with two arguments, or a loop",
+          Pattern.compile("java/util/Arrays\\.binarySearch:\\(\\[[^D].*"),
+              "Search a double[], or write a loop");
 
-private Allowlist() {}
+  private Allowlist() {}
 
-/** Returns what to use instead of a member, if its result is unspecified and not pinned. */
-static Optional<String> findReplacement(String owner, String name, String descriptor) {
-String member = owner + "." + name + ":" + descriptor;
-return UNSPECIFIED_MEMBERS.entrySet().stream().filter(entry -> entry.getKey().matcher(member).matches()).map(Map.Entry::getValue).findFirst();
-}
+  /** Returns what to use instead of a member, if its result is unspecified and not pinned. */
+  static Optional<String> findReplacement(String owner, String name, String descriptor) {
+    String member = owner + "." + name + ":" + descriptor;
+    return UNSPECIFIED_MEMBERS.entrySet().stream()
+        .filter(entry -> entry.getKey().matcher(member).matches())
+        .map(Map.Entry::getValue)
+        .findFirst();
+  }
 
   private static Pattern allowMembers(String owners, String names) {
     return Pattern.compile("(" + owners + ")\\.(" + names + "):.*");

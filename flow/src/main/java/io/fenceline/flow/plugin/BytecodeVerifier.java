@@ -1,6 +1,6 @@
 package io.fenceline.flow.plugin;
-import io.fenceline.flow.operator.LanguageVersion;
 
+import io.fenceline.flow.operator.LanguageVersion;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.FieldModel;
@@ -26,10 +26,10 @@ import java.util.stream.Stream;
 final class BytecodeVerifier {
   private final Set<String> ownClassNames;
   private final String location;
-private final LanguageVersion version;
+  private final LanguageVersion version;
 
   private BytecodeVerifier(Set<String> ownClassNames, String location, LanguageVersion version) {
-this.version = version;
+    this.version = version;
     this.ownClassNames = ownClassNames;
     this.location = location;
   }
@@ -39,7 +39,8 @@ this.version = version;
     String className = model.thisClass().asInternalName();
     new BytecodeVerifier(ownClassNames, className, version).verifyDeclaration(model);
     for (MethodModel method : model.methods()) {
-      new BytecodeVerifier(ownClassNames, className + "." + method.methodName(), version).verifyMethod(method);
+      new BytecodeVerifier(ownClassNames, className + "." + method.methodName(), version)
+          .verifyMethod(method);
     }
   }
 
@@ -121,10 +122,15 @@ this.version = version;
                 || Allowlist.allowsMember(owner, name, member.type().stringValue())),
         "uses %s.%s, which is not on the allowlist of deterministic JDK members"
             .formatted(owner, name));
-if (version.isAtLeast(LanguageVersion.V2)) {
-Allowlist.findReplacement(owner, name, member.type().stringValue()).ifPresent(replacement -> require(false, "uses %s.%s, whose result the JDK does not specify. %s".formatted(owner, name, replacement)));
-}
-}
+    if (version.isAtLeast(LanguageVersion.V2)) {
+      Allowlist.findReplacement(owner, name, member.type().stringValue())
+          .ifPresent(replacement ->
+              require(
+                  false,
+                  "uses %s.%s, whose result the JDK does not specify. %s"
+                      .formatted(owner, name, replacement)));
+    }
+  }
 
   private static boolean isImmutable(ClassDesc type) {
     return type.isPrimitive() || type.equals(ConstantDescs.CD_String);

@@ -1,24 +1,25 @@
 package io.fenceline.flow.plugin;
-import java.util.function.LongConsumer;
-import java.util.function.LongBinaryOperator;
-import java.util.stream.LongStream;
-import java.util.function.IntConsumer;
-import java.util.function.IntBinaryOperator;
-import java.util.stream.IntStream;
-import java.util.function.DoubleConsumer;
-import java.util.function.DoubleBinaryOperator;
-import java.util.stream.DoubleStream;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import java.util.function.BinaryOperator;
-import java.util.Objects;
-import java.util.Comparator;
+
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.OptionalInt;
-import java.util.OptionalDouble;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleConsumer;
+import java.util.function.IntBinaryOperator;
+import java.util.function.IntConsumer;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongConsumer;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Fixed implementations of JDK methods whose order of evaluation, rounding or choice among ties is
@@ -50,7 +51,9 @@ public final class PinnedMethods {
 
     /** An infinite term makes the error NaN. */
     double getTotal() {
-      return Double.isNaN(total - error) && Double.isInfinite(plainTotal) ? plainTotal : total - error;
+      return Double.isNaN(total - error) && Double.isInfinite(plainTotal)
+          ? plainTotal
+          : total - error;
     }
   }
 
@@ -74,7 +77,9 @@ public final class PinnedMethods {
 
   public static <T> Optional<T> reduce(Stream<T> stream, BinaryOperator<T> operator) {
     List<T> values = stream.toList();
-    return values.isEmpty() ? Optional.empty() : Optional.of(reduce(values.stream().skip(1), values.getFirst(), operator));
+    return values.isEmpty()
+        ? Optional.empty()
+        : Optional.of(reduce(values.stream().skip(1), values.getFirst(), operator));
   }
 
   public static <T> void forEach(Stream<T> stream, Consumer<? super T> action) {
@@ -88,7 +93,9 @@ public final class PinnedMethods {
   }
 
   public static OptionalDouble reduce(DoubleStream stream, DoubleBinaryOperator operator) {
-    return reduce(stream.boxed(), operator::applyAsDouble).map(OptionalDouble::of).orElse(OptionalDouble.empty());
+    return reduce(stream.boxed(), operator::applyAsDouble)
+        .map(OptionalDouble::of)
+        .orElse(OptionalDouble.empty());
   }
 
   public static void forEach(DoubleStream stream, DoubleConsumer action) {
@@ -102,7 +109,9 @@ public final class PinnedMethods {
   }
 
   public static OptionalInt reduce(IntStream stream, IntBinaryOperator operator) {
-    return reduce(stream.boxed(), operator::applyAsInt).map(OptionalInt::of).orElse(OptionalInt.empty());
+    return reduce(stream.boxed(), operator::applyAsInt)
+        .map(OptionalInt::of)
+        .orElse(OptionalInt.empty());
   }
 
   public static void forEach(IntStream stream, IntConsumer action) {
@@ -116,7 +125,9 @@ public final class PinnedMethods {
   }
 
   public static OptionalLong reduce(LongStream stream, LongBinaryOperator operator) {
-    return reduce(stream.boxed(), operator::applyAsLong).map(OptionalLong::of).orElse(OptionalLong.empty());
+    return reduce(stream.boxed(), operator::applyAsLong)
+        .map(OptionalLong::of)
+        .orElse(OptionalLong.empty());
   }
 
   public static void forEach(LongStream stream, LongConsumer action) {
@@ -133,11 +144,15 @@ public final class PinnedMethods {
   }
 
   public static <T> T min(Collection<T> values, Comparator<? super T> comparator) {
-    return reduce(values.stream(), (best, value) -> comparator.compare(value, best) < 0 ? value : best).orElseThrow();
+    return reduce(
+            values.stream(), (best, value) -> comparator.compare(value, best) < 0 ? value : best)
+        .orElseThrow();
   }
 
   public static <T> T max(Collection<T> values, Comparator<? super T> comparator) {
-    return reduce(values.stream(), (best, value) -> comparator.compare(value, best) > 0 ? value : best).orElseThrow();
+    return reduce(
+            values.stream(), (best, value) -> comparator.compare(value, best) > 0 ? value : best)
+        .orElseThrow();
   }
 
   public static <T extends Object & Comparable<? super T>> T min(Collection<T> values) {

@@ -1,9 +1,9 @@
 package io.fenceline.flow.plugin;
-import io.fenceline.flow.operator.LanguageVersion;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import java.io.ByteArrayInputStream;
@@ -44,10 +44,12 @@ public final class PluginJar {
   }
 
   /** Verifies a jar. A refusal has the code {@link ErrorCode#OPERATOR_REJECTED}. */
-  public static PluginJar verifyJar(byte[] content) { return verifyJar(content, LanguageVersion.CURRENT); }
+  public static PluginJar verifyJar(byte[] content) {
+    return verifyJar(content, LanguageVersion.CURRENT);
+  }
 
-/** Verifies a jar against the allowlist of {@code version}. */
-public static PluginJar verifyJar(byte[] content, LanguageVersion version) {
+  /** Verifies a jar against the allowlist of {@code version}. */
+  public static PluginJar verifyJar(byte[] content, LanguageVersion version) {
     if (content.length > MAX_JAR_BYTES) {
       throw createRejection(
           "it has %s bytes, and the limit is %s".formatted(content.length, MAX_JAR_BYTES));

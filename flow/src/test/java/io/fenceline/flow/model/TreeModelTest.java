@@ -73,13 +73,21 @@ class TreeModelTest {
   }
 
   @Test
-void storesFeatureNames() throws IOException {
-assertThat(TreeModel.decode(TreeModel.parseFile(readFile("xgboost_weighted.json")).encode()).featureNames()).containsExactly("a", "b", "c");
-assertThat(TreeModel.parseFile(readFile("lightgbm_regression.txt")).featureNames()).containsExactly("Column_0", "Column_1", "Column_2");
-assertThat(TreeModel.decode(TreeModel.parseFile(readFile("xgboost_dart.json")).encode()).featureNames()).isEmpty();
-}
+  void storesFeatureNames() throws IOException {
+    assertThat(
+            TreeModel.decode(TreeModel.parseFile(readFile("xgboost_weighted.json")).encode())
+                .featureNames())
+        .containsExactly("a", "b", "c");
+    assertThat(TreeModel.parseFile(readFile("lightgbm_regression.txt")).featureNames())
+        .containsExactly("Column_0", "Column_1", "Column_2");
+    assertThat(
+            TreeModel.decode(TreeModel.parseFile(readFile("xgboost_dart.json")).encode())
+                .featureNames())
+        .isEmpty();
+  }
 
-@Test void refusesWrongFeatureCount() throws IOException {
+  @Test
+  void refusesWrongFeatureCount() throws IOException {
     TreeModel model = TreeModel.parseFile(readFile("lightgbm_regression.txt"));
 
     assertThatThrownBy(() -> new TreeScorer(model).scoreRows(new double[2][1], new double[1], 1))

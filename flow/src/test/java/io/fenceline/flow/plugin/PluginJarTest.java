@@ -1,10 +1,10 @@
 package io.fenceline.flow.plugin;
-import io.fenceline.flow.operator.LanguageVersion;
-import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.ErrorCode;
+import io.fenceline.flow.operator.LanguageVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,13 +72,15 @@ class PluginJarTest {
   }
 
   @Test
-void acceptsUnspecifiedMethodInAStoredFlow() throws IOException {
-byte[] jar = TestPlugins.buildTimeSeries(directory, "return new SplittableRandom(1).nextDouble();");
+  void acceptsUnspecifiedMethodInAStoredFlow() throws IOException {
+    byte[] jar =
+        TestPlugins.buildTimeSeries(directory, "return new SplittableRandom(1).nextDouble();");
 
-assertThat(PluginJar.verifyJar(jar, LanguageVersion.V1).createDefinitions()).hasSize(1);
-}
+    assertThat(PluginJar.verifyJar(jar, LanguageVersion.V1).createDefinitions()).hasSize(1);
+  }
 
-@Test void refusesOversizedAndCorruptJars() throws IOException {
+  @Test
+  void refusesOversizedAndCorruptJars() throws IOException {
     assertRefused(new byte[PluginJar.MAX_JAR_BYTES + 1], "the limit is 262144");
     assertRefused(zipClassFile(new byte[50_000_000]), "expands to more than");
     assertRefused(zipClassFile(new byte[100]), "not a valid jar");

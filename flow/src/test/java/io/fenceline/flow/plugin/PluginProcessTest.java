@@ -1,11 +1,11 @@
 package io.fenceline.flow.plugin;
-import java.nio.charset.StandardCharsets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.ErrorCode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -33,7 +33,10 @@ class PluginProcessTest {
   }
 
   @ParameterizedTest
-@CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           Arrays.stream(new double[] {1e16, 1, 1}).sum() - 1e16                                         | 2
           Arrays.stream(new double[] {1e308, 1e308, 1}).sum()                                           | Infinity
           List.of(x).stream().map(Arrays::stream).map(java.util.stream.DoubleStream::sum).toList().get(0) | 1
@@ -46,14 +49,17 @@ class PluginProcessTest {
           Arrays.binarySearch(new double[] {1, 1, 1, 1}, 1)                                             | 1
           Arrays.binarySearch(new double[] {1, 2, 4, 5}, 3)                                             | -3
           """)
-void pinsUnspecifiedMethods(String expression, double expected) throws IOException {
-PluginJar jar = loadOperator("return " + expression + ";");
+  void pinsUnspecifiedMethods(String expression, double expected) throws IOException {
+    PluginJar jar = loadOperator("return " + expression + ";");
 
-assertThat(jar.getClasses().get("sample/Sample")).asString(StandardCharsets.ISO_8859_1).contains("PinnedMethods");
-assertThat(callForEach(jar, 1)).containsExactly(expected);
-}
+    assertThat(jar.getClasses().get("sample/Sample"))
+        .asString(StandardCharsets.ISO_8859_1)
+        .contains("PinnedMethods");
+    assertThat(callForEach(jar, 1)).containsExactly(expected);
+  }
 
-@Test void runsRecordsCollectionsAndSeededRandomness() throws IOException {
+  @Test
+  void runsRecordsCollectionsAndSeededRandomness() throws IOException {
     PluginJar jar =
         loadOperator(
             """

@@ -1,18 +1,19 @@
 package io.fenceline.gateway.extensions;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.core.segment.SegmentRef;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.flow.model.TreeModel;
-import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
+import io.fenceline.rpc.blob.BlobClient;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Reads the feature names of the stored versions of models. Thread-safe. */
 public final class ModelFeatures {
@@ -23,8 +24,13 @@ public final class ModelFeatures {
 
   public ModelFeatures(CatalogClient catalog, BlobClient blobs) {
     this.catalog = catalog;
-    namesBySegment = Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_SEGMENT_COUNT)
-        .build(segment -> readNames(Segment.open(blobs.read(segment.blob()), segment.statistics()).readBatch()));
+    namesBySegment =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_CACHED_SEGMENT_COUNT)
+            .build(segment ->
+                readNames(
+                    Segment.open(blobs.read(segment.blob()), segment.statistics()).readBatch()));
   }
 
   public Set<List<String>> listFeatureNames(DatasetInfo model) {

@@ -1,6 +1,4 @@
 package io.fenceline.gateway.extensions;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.flow.model.FeatureNames;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +9,7 @@ import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.model.TreeModel;
 import io.fenceline.gateway.http.Arguments;
@@ -20,6 +19,7 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.DatasetInfo;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -29,11 +29,11 @@ public final class ModelRoutes implements RouteGroup {
   private static final int MAX_FILE_BYTES = 16 << 20;
 
   private final IngestContext context;
-private final ModelFeatures modelFeatures;
+  private final ModelFeatures modelFeatures;
 
-public ModelRoutes(IngestContext context) {
+  public ModelRoutes(IngestContext context) {
     this.context = context;
-modelFeatures = new ModelFeatures(context.catalog(), context.blobs());
+    modelFeatures = new ModelFeatures(context.catalog(), context.blobs());
   }
 
   @Override
@@ -54,7 +54,7 @@ modelFeatures = new ModelFeatures(context.catalog(), context.blobs());
             .allMatch(dataset -> dataset.schema().equals(ModelDataset.SCHEMA)),
         "Dataset '%s' exists and is not a model".formatted(name));
     TreeModel model = TreeModel.parseFile(new String(file, UTF_8));
-context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset));
+    context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset));
     if (knownTime == null) {
       knownTime = Times.toInstant(appendVersion(name, model.encode()));
     } else {
@@ -64,14 +64,16 @@ context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset)
   }
 
   /** A flow passes one list of features to all versions. */
-private void checkFeatureOrder(TreeModel model, DatasetInfo dataset) {
-for (List<String> storedNames : modelFeatures.listFeatureNames(dataset)) {
-Arguments.checkArgument(!FeatureNames.isReordered(model.featureNames(), storedNames),
-"The file's features %s are in another order than %s in the stored versions of '%s'. Train it in that order, or add it under another name".formatted(model.featureNames(), storedNames, dataset.name()));
-}
-}
+  private void checkFeatureOrder(TreeModel model, DatasetInfo dataset) {
+    for (List<String> storedNames : modelFeatures.listFeatureNames(dataset)) {
+      Arguments.checkArgument(
+          !FeatureNames.isReordered(model.featureNames(), storedNames),
+          "The file's features %s are in another order than %s in the stored versions of '%s'. Train it in that order, or add it under another name"
+              .formatted(model.featureNames(), storedNames, dataset.name()));
+    }
+  }
 
-private void importVersion(String name, String model, long knownTime) {
+  private void importVersion(String name, String model, long knownTime) {
     List<ContentHash> fileHashes = List.of(ContentHash.of(knownTime + model));
     try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
       session.stageSegment(SegmentWriter.write(ModelDataset.createVersion(model, knownTime)));

@@ -1,5 +1,4 @@
 package io.fenceline.gateway.flows;
-import io.fenceline.gateway.extensions.ModelFeatures;
 
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.core.schedule.Calendar;
@@ -9,6 +8,7 @@ import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.plan.Input;
+import io.fenceline.gateway.extensions.ModelFeatures;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import java.util.List;
@@ -25,14 +25,17 @@ public final class FlowBinder {
 
   private final CalendarRegistry calendars;
   private final Function<String, Optional<byte[]>> pluginFinder;
-private final ModelFeatures modelFeatures;
+  private final ModelFeatures modelFeatures;
 
-/** {@code pluginFinder} returns the content of the operator jar with a given name. */
-  public FlowBinder(CalendarRegistry calendars, Function<String, Optional<byte[]>> pluginFinder, ModelFeatures modelFeatures) {
+  /** {@code pluginFinder} returns the content of the operator jar with a given name. */
+  public FlowBinder(
+      CalendarRegistry calendars,
+      Function<String, Optional<byte[]>> pluginFinder,
+      ModelFeatures modelFeatures) {
 
     this.calendars = calendars;
     this.pluginFinder = pluginFinder;
-this.modelFeatures = modelFeatures;
+    this.modelFeatures = modelFeatures;
   }
 
   /**
@@ -73,9 +76,13 @@ this.modelFeatures = modelFeatures;
           }
 
           @Override
-public Set<List<String>> listFeatureNames(String model) { return modelFeatures.listFeatureNames(Objects.requireNonNull(datasetsByName.get(model))); }
+          public Set<List<String>> listFeatureNames(String model) {
+            return modelFeatures.listFeatureNames(
+                Objects.requireNonNull(datasetsByName.get(model)));
+          }
 
-@Override public Set<String> listDatasetNames() {
+          @Override
+          public Set<String> listDatasetNames() {
             return datasetsByName.keySet();
           }
         };

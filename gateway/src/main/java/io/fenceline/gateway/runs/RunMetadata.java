@@ -26,9 +26,10 @@ public record RunMetadata(
     long barDuration,
     long windowDuration,
     long delay,
-    ContentHash requestHash, boolean hasWholeSessionDays) {
+    ContentHash requestHash,
+    boolean hasWholeSessionDays) {
 
-static RunMetadata of(BoundFlow flow, ContentHash requestHash) {
+  static RunMetadata of(BoundFlow flow, ContentHash requestHash) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     return new RunMetadata(
@@ -39,7 +40,9 @@ static RunMetadata of(BoundFlow flow, ContentHash requestHash) {
         schedule.getBarDuration(),
         schedule.getWindowDuration(),
         schedule.getDelay(),
-        requestHash, schedule.hasWholeSessionDays()); }
+        requestHash,
+        schedule.hasWholeSessionDays());
+  }
 
   public static RunMetadata decode(byte[] bytes) {
     return VersionedRecords.decode(bytes, RunMetadata.class);

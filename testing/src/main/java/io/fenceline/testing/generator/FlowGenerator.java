@@ -200,7 +200,8 @@ public final class FlowGenerator {
           quantizeValue(
               choose(
                   "adjustment_factor(splits.ratio)",
-                  "(%s / adjustment_factor(splits.ratio))".formatted(name)));
+                  // is_null adds 0, and lets the compiler accept a carried-forward value.
+                  "(%s / (adjustment_factor(splits.ratio) + is_null(%s)))".formatted(name, name)));
       case 7 ->
           "(%s %s %s)"
               .formatted(

@@ -28,9 +28,11 @@ final class ReferenceElementwise {
       case "is_null" -> Double.isNaN(arguments[0]) ? 1 : 0;
       case "coalesce" ->
           Arrays.stream(arguments).filter(Double::isFinite).findFirst().orElse(Double.NaN);
-      case "and" -> arguments[0] == 0 || arguments[1] == 0 ? 0 : isComplete(arguments) ? 1 : Double.NaN;
-case "or" -> isTrue(arguments[0]) || isTrue(arguments[1]) ? 1 : isComplete(arguments) ? 0 : Double.NaN;
-case "if" ->
+      case "and" ->
+          arguments[0] == 0 || arguments[1] == 0 ? 0 : isComplete(arguments) ? 1 : Double.NaN;
+      case "or" ->
+          isTrue(arguments[0]) || isTrue(arguments[1]) ? 1 : isComplete(arguments) ? 0 : Double.NaN;
+      case "if" ->
           Double.isNaN(arguments[0]) ? Double.NaN : arguments[isTrue(arguments[0]) ? 1 : 2];
       default ->
           isComplete(arguments) ? toFiniteOrNull(evaluateComplete(name, arguments)) : Double.NaN;
@@ -69,7 +71,7 @@ case "if" ->
       case ">=" -> x >= y;
       case "==" -> x == y;
       case "!=" -> x != y;
-      
+
       case "not" -> x == 0;
       default -> throw new UnsupportedOperationException(name + " has no reference");
     };

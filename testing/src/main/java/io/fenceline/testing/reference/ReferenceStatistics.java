@@ -20,7 +20,13 @@ final class ReferenceStatistics {
       case "quantile" -> computeQuantile(x, options.getDouble("q"));
       case "cov" -> computeCovariance(x, getColumn(rows, 1));
       case "corr" ->
-          Math.clamp(ReferenceElementwise.toFiniteOrNull(computeCovariance(x, getColumn(rows, 1)) / reduceValues("std", x) / reduceValues("std", getColumn(rows, 1))), -1, 1);
+          Math.clamp(
+              ReferenceElementwise.toFiniteOrNull(
+                  computeCovariance(x, getColumn(rows, 1))
+                      / reduceValues("std", x)
+                      / reduceValues("std", getColumn(rows, 1))),
+              -1,
+              1);
       case "beta" ->
           computeCovariance(x, getColumn(rows, 1)) / reduceValues("var", getColumn(rows, 1));
       default -> reduceValues(name, x);
