@@ -111,10 +111,10 @@ final class ExpressionChecker {
 
   private static String findName(Expression expression, Frame frame) {
     return switch (expression) {
-      case Expression.Name reference
-          when frame.arguments().get(reference.name()) instanceof Argument passed ->
-          passed.name();
-      case Expression.Name reference -> reference.name();
+      case Expression.Name reference ->
+          Optional.ofNullable(frame.arguments().get(reference.name()))
+              .map(Argument::name)
+              .orElse(reference.name());
       case Expression.ColumnReference reference -> reference.column().text();
       case Expression.Call call
           when Character.isJavaIdentifierStart(call.name().charAt(0))

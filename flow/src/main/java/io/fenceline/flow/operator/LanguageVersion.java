@@ -1,29 +1,40 @@
 package io.fenceline.flow.operator;
 
+import java.util.Arrays;
+
 /**
  * The rules by which a flow is compiled. A stored flow keeps the version under which it was
  * submitted, so that its id and its published bytes stay reproducible.
  */
 public enum LanguageVersion {
   /** Releases up to 0.3.0. */
-  V1,
+  V1(1),
   /**
    * Three-valued {@code and} and {@code or}, correlations within [-1, 1], one {@code 1d} bar in a
    * session of any length, and the refusal of stale adjusted values and of unspecified JDK methods.
    */
-  V2;
+  V2(2);
 
   public static final LanguageVersion CURRENT = V2;
 
+  private final int number;
+
+  LanguageVersion(int number) {
+    this.number = number;
+  }
+
   public int getNumber() {
-    return ordinal() + 1;
+    return number;
   }
 
   public static LanguageVersion of(int number) {
-    return values()[number - 1];
+    return Arrays.stream(values())
+        .filter(version -> version.number == number)
+        .findFirst()
+        .orElseThrow();
   }
 
   public boolean isAtLeast(LanguageVersion other) {
-    return compareTo(other) >= 0;
+    return number >= other.number;
   }
 }

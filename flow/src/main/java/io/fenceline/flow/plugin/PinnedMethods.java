@@ -155,10 +155,12 @@ public final class PinnedMethods {
         .orElseThrow();
   }
 
+  @SuppressWarnings("ExtendsObject") // The erased signature must equal that in Collections.
   public static <T extends Object & Comparable<? super T>> T min(Collection<T> values) {
     return min(values, Comparator.<T>naturalOrder());
   }
 
+  @SuppressWarnings("ExtendsObject") // The erased signature must equal that in Collections.
   public static <T extends Object & Comparable<? super T>> T max(Collection<T> values) {
     return max(values, Comparator.<T>naturalOrder());
   }
