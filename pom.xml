@@ -12,7 +12,9 @@
     <module>spi</module>
     <module>flow</module>
     <module>engine</module>
-    <module>rpc</module>
+    <module>transport</module>
+    <module>protocol</module>
+    <module>cluster-client</module>
     <module>coordinator</module>
     <module>store</module>
     <module>worker</module>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-rpc</artifactId>
+      <artifactId>fenceline-cluster-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-rpc</artifactId>
+      <artifactId>fenceline-cluster-client</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>
