@@ -68,7 +68,7 @@ for column in run.measure_drift()["columns"]:
     print(f"{column['column']}: {column['changed_count']} of {column['value_count']} would change")
 
 # %% Run the same flow live. The cluster stamps each row's known time on arrival.
-with client.open_producer("ticks", "tutorial") as producer:
+with client.open_producer("ticks", "tutorial", repeats="records") as producer:
     stream = client.start_live(FLOW_FILE)
     for window in itertools.islice(client.subscribe_results(stream), 6):
         print(f"{window.window_end}: {len(window.keys)} rows, hash {window.content_hash[:12]}")

@@ -56,6 +56,22 @@ def test_producer_splits_large_frames_and_continues_after_a_refused_one(client):
     assert client.read_history("large_feed", "A").to_arrow().num_rows == 300_000
 
 
+def test_rows_without_record_ids_need_repeats(client):
+    rows = create_rows(2)
+    del rows["record_id"]
+    with (
+        client.open_producer("unnumbered_feed", "test") as producer,
+        pytest.raises(fenceline.InvalidRequestError, match="--repeats"),
+    ):
+        producer.append_frame(rows)
+    with client.open_producer("unnumbered_feed", "test", repeats="records") as producer:
+        producer.append_frame(rows)
+        producer.append_frame(rows)
+
+    record_ids = client.read_history("unnumbered_feed", "A").to_arrow()["record_id"]
+    assert record_ids.to_pylist() == [0, 1, 2, 3]
+
+
 def test_new_producer_fences_the_old_one(client):
     with (
         client.open_producer("fenced_feed", "test") as old_producer,

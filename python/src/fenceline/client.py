@@ -12,7 +12,7 @@ from fenceline.encoding import Json, Time, build_path
 from fenceline.errors import InvalidRequestError
 from fenceline.flow_source import Flow, load_flow
 from fenceline.frames import Frame, Rows, convert_to_table, encode_table
-from fenceline.imports import ImportOptions, ReadOptions, encode_bundle, upload_history
+from fenceline.imports import ImportOptions, ReadOptions, Repeats, encode_bundle, upload_history
 from fenceline.producer import Producer
 from fenceline.results import Download, Results, list_keys
 from fenceline.run import (
@@ -96,10 +96,13 @@ class Client:
         self._transport.post_json(build_path("datasets", dataset, "open"), {})
 
     def open_producer(
-        self, dataset: str, producer_id: str, **options: Unpack[ReadOptions]
+        self, dataset: str, producer_id: str, *, repeats: Repeats | None = None, **options: Unpack[ReadOptions]
     ) -> Producer:
-        """Start a live producer, fencing any other process that uses `producer_id`."""
-        return Producer(self._transport, dataset, producer_id, options)
+        """Start a live producer, fencing any other process that uses `producer_id`.
+
+        Rows without record ids need `repeats`, unless the dataset was given it before.
+        """
+        return Producer(self._transport, dataset, producer_id, repeats, options)
 
     def read_dataset(
         self,

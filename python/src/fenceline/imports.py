@@ -12,7 +12,10 @@ _CHUNK_BYTE_COUNT = 1 << 20
 _IMPORT_TIMEOUT_SECONDS = 3_600
 _LIST_OPTIONS = {"key", "columns", "null_values", "column_names"}
 _TIME_COLUMN_OPTIONS = {"event_time", "known_time"}
-_REQUEST_OPTIONS = {"known_delay", "repeats", "backfill"}
+_REQUEST_OPTIONS = {"known_delay", "repeats", "ties", "overlap", "missing_columns", "backfill", "sparse"}
+
+
+Repeats = Literal["revisions", "records"]
 
 
 class ReadOptions(TypedDict, total=False):
@@ -51,8 +54,12 @@ class ImportOptions(ReadOptions, total=False):
     known_at: Time
     known_time_from_filename: str
     known_delay: str
-    repeats: Literal["revisions", "records"]
+    repeats: Repeats
+    ties: Literal["last"]
+    overlap: Literal["skip", "keep"]
+    missing_columns: Literal["keep", "null"]
     backfill: bool
+    sparse: bool
 
 
 def encode_read_options(options: Mapping[str, Any]) -> Json:

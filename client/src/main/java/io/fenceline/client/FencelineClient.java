@@ -1,5 +1,6 @@
 package io.fenceline.client;
 
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.cluster.ClusterApi;
@@ -77,6 +78,11 @@ public final class FencelineClient {
   /** Opens an exactly-once producer, which fences any other that has {@code producerId}. */
   public FeedProducer openProducer(String dataset, String producerId) {
     return new FeedProducer(connection, dataset, producerId);
+  }
+
+  /** Opens a producer whose rows without record ids have {@code repeats}, not the dataset's. */
+  public FeedProducer openProducer(String dataset, String producerId, @Nullable Repeats repeats) {
+    return new FeedProducer(connection, dataset, producerId, repeats);
   }
 
   public ClusterStatus getClusterStatus() {

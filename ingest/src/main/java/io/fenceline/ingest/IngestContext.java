@@ -1,5 +1,8 @@
 package io.fenceline.ingest;
 
+import io.fenceline.rpc.catalog.RepeatRule;
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import org.jspecify.annotations.Nullable;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.Segment;
@@ -43,6 +46,16 @@ public record IngestContext(
   /** Returns a dataset's value columns, or none if it does not exist. */
   public Schema getSchema(String datasetName) {
     return findDataset(datasetName).map(DatasetInfo::schema).orElse(Schema.of());
+  }
+
+  /** Returns what the repeats of a producer, or else of its dataset, are, if that was stated. */
+  public @Nullable Repeats findRepeats(String datasetName, @Nullable String producerId) {
+    RepeatRule rule = catalog.call(new CatalogQuery.GetRepeatRule(datasetName, producerId));
+    return rule == RepeatRule.UNSTATED ? null : Repeats.valueOf(rule.name());
+  }
+
+  public static @Nullable RepeatRule toRepeatRule(@Nullable Repeats repeats) {
+    return repeats == null ? null : RepeatRule.valueOf(repeats.name());
   }
 
   public Segment loadSegment(SegmentRef segment) {

@@ -1,5 +1,7 @@
 package io.fenceline.cli.ingest;
 
+import io.fenceline.ingest.feed.RecordNumbering;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.cli.ClientCommand;
@@ -59,6 +61,8 @@ public final class FeedSendCommand extends ClientCommand {
       description = "Fences any other process that sends under this id. Default: a new id.")
   private String producerId = "send-" + UUID.randomUUID();
 
+  @Mixin private RepeatsOption repeats;
+
   @Mixin private ReadFlags readFlags;
 
   @Override
@@ -73,12 +77,10 @@ public final class FeedSendCommand extends ClientCommand {
     ReadOptions options = readFlags.toOptions();
     var feed = new LazyFeed(createClient());
     try (feed) {
-      var decoder = new FeedDecoder(feed.readDatasetSchema(), options);
+      var decoder = new FeedDecoder(new Schema(feed.schema.columns()), options);
       Consumer<RecordBatch> consumer = rate == null ? feed : new RatePacer(rate, feed);
       readInput(options, source -> decoder.decodeFile(source, consumer));
-      if (decoder.lacksRecordIds()) {
-        printStatus("Note: without --record-id, a repeated key and event time is a revision");
-      }
+      
     } finally {
       printStatus(String.format(Locale.ROOT, "Sent %,d rows to %s", feed.getRowCount(), dataset));
     }
@@ -118,14 +120,12 @@ public final class FeedSendCommand extends ClientCommand {
   /** Opens the producer at the first valid rows, so that a wrong file makes no dataset live. */
   private final class LazyFeed implements Consumer<RecordBatch>, AutoCloseable {
     private final FencelineClient client;
-    private @Nullable FeedProducer producer;
+    private final FeedApi.FeedSchema schema;
+private @Nullable FeedProducer producer;
 
     LazyFeed(FencelineClient client) {
       this.client = client;
-    }
-
-    Schema readDatasetSchema() {
-      return client.getConnection().call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest(dataset));
+ schema = client.getConnection().call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest(dataset));
     }
 
     long getRowCount() {
@@ -135,7 +135,10 @@ public final class FeedSendCommand extends ClientCommand {
     @Override
     public void accept(RecordBatch batch) {
       if (producer == null) {
-        producer = client.openProducer(dataset, producerId);
+        if (batch.recordIds()[0] == RecordBatch.NO_RECORD_ID && repeats.getValue() == null) {
+          RecordNumbering.requireRepeats(schema.repeats(), dataset);
+        }
+        producer = client.openProducer(dataset, producerId, repeats.getValue());
       }
       producer.appendBatch(batch);
     }

@@ -1,5 +1,8 @@
 package io.fenceline.cli.ingest;
 
+import io.fenceline.client.ingest.ImportApi.MissingColumns;
+import io.fenceline.client.ingest.ImportApi.Overlap;
+import io.fenceline.client.ingest.ImportApi.Ties;
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
@@ -36,16 +39,35 @@ public final class ImportCommand extends ClientCommand {
           "For files without known times: assume that each row was known this long after its event time, such as 15m or 1d.")
   private @Nullable String knownDelay;
 
+  @Mixin private RepeatsOption repeats;
+
   @Option(
-      names = "--repeats",
-      paramLabel = "revisions|records",
-      description = "What a repeated key and event time means, without a record id column.")
-  private @Nullable Repeats repeats;
+      names = "--ties",
+      paramLabel = "last",
+      description = "Of revisions with one key, event time and known time, keep the last.")
+  private @Nullable Ties ties;
+
+  @Option(
+      names = "--overlap",
+      paramLabel = "skip|keep",
+      description = "With --repeats records: skip rows that equal stored ones, or store them again.")
+  private @Nullable Overlap overlap;
+
+  @Option(
+      names = "--missing-columns",
+      paramLabel = "keep|null",
+      description = "What a revision does to the columns that its file omits.")
+  private @Nullable MissingColumns missingColumns;
 
   @Option(
       names = "--backfill",
       description = "Accept versions known at or before the frontier, into a new generation.")
   private boolean isBackfill;
+
+  @Option(
+      names = "--sparse",
+      description = "The dataset has few records, such as splits or sectors: each seal gives it the greatest frontier of the datasets sealed with it.")
+  private boolean isSparse;
 
   @Option(names = "--json", description = "Print the outcome as JSON.")
   private boolean isJson;
@@ -54,10 +76,13 @@ public final class ImportCommand extends ClientCommand {
   protected void execute() throws IOException {
     var request =
         new ImportRequest(
-            dataset, null, true, readFlags.toOptions(), knownDelay, repeats, isBackfill);
+            dataset, null, true, readFlags.toOptions(), knownDelay, repeats.getValue(), isBackfill).withTies(ties).withOverlap(overlap).withMissingColumns(missingColumns).withSparse(isSparse);
     ImportResult result = createClient().importFiles(request, files);
     result.notes().forEach(note -> printStatus("Note: " + note));
     result.skippedFiles().forEach(file -> printStatus("Skipped " + file + ": already imported"));
+    if (result.skippedRowCount() > 0) {
+      printStatus(String.format(Locale.ROOT, "Skipped %,d rows that equal stored ones", result.skippedRowCount()));
+    }
     printStatus(describeResult(result));
     if (isJson) {
       printJson(result);

@@ -58,7 +58,8 @@ public final class KafkaCommands {
         description = "Drop and count invalid records, instead of stopping at the first.")
     private boolean skipsInvalid;
 
-    @Mixin private ReadFlags readFlags;
+    @Mixin private RepeatsOption repeats;
+@Mixin private ReadFlags readFlags;
 
     @Override
     protected void execute() {
@@ -70,7 +71,7 @@ public final class KafkaCommands {
               topic,
               readFlags.toOptions(),
               propertiesFile == null ? null : propertiesFile.toAbsolutePath().toString(),
-              skipsInvalid);
+              skipsInvalid, repeats.getValue());
       callEndpoint(KafkaApi.ADD, source);
       printStatus("Source %s feeds %s from topic %s".formatted(source.name(), dataset, topic));
     }

@@ -1,5 +1,7 @@
 package io.fenceline.client.ingest;
 
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import java.util.List;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
@@ -37,13 +39,13 @@ public final class FeedApi {
   public static final Endpoint<ProducerLease, Empty> CLOSE =
       createEndpoint("close", "Release a producer's lease", ProducerLease.class, Empty.class);
 
-  public static final Endpoint<SchemaRequest, Schema> GET_SCHEMA =
+  public static final Endpoint<SchemaRequest, FeedSchema> GET_SCHEMA =
       Endpoint.get(
           "/v1/datasets/{dataset}/schema",
           Permission.FEED,
           "Get the value columns that batches must agree with; none for a new dataset",
           SchemaRequest.class,
-          Schema.class);
+          FeedSchema.class);
 
   private FeedApi() {}
 
@@ -52,14 +54,22 @@ public final class FeedApi {
    *
    * @param sessionId a random value that the producer's process keeps for its lifetime
    * @param resume fail with {@code STALE_FENCE_TOKEN} instead of fencing another session
+   * @param repeats what a repeated key and event time means in rows without record ids. Default: the dataset's, which is the first that it was given
    */
   public record OpenProducerRequest(
-      String dataset, String producerId, String sessionId, boolean resume) {}
+      String dataset, String producerId, String sessionId, boolean resume, @Nullable Repeats repeats) {
+    public OpenProducerRequest(String dataset, String producerId, String sessionId, boolean resume) {
+      this(dataset, producerId, sessionId, resume, null);
+    }
+  }
 
   /** Every sequence below {@code nextSequence} is committed. */
   public record ProducerState(long fenceToken, long nextSequence) {}
 
   public record SchemaRequest(String dataset) {}
+
+  /** A dataset's value columns, and the meaning of its repeats if that was stated. */
+  public record FeedSchema(List<Schema.Column> columns, @Nullable Repeats repeats) {}
 
   public record AppendRequest(
       String dataset,

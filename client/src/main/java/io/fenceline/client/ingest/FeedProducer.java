@@ -1,5 +1,6 @@
 package io.fenceline.client.ingest;
 
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.RowQueue.Slice;
 import io.fenceline.core.FencelineException;
@@ -41,7 +42,12 @@ public final class FeedProducer implements AutoCloseable {
    * uses {@code producerId} on this dataset is fenced.
    */
   public FeedProducer(GatewayConnection connection, String dataset, String producerId) {
-    session = new ProducerSession(connection, dataset, producerId);
+    this(connection, dataset, producerId, null);
+  }
+
+  /** {@code repeats} applies to the rows with {@link RecordBatch#NO_RECORD_ID}. */
+  public FeedProducer(GatewayConnection connection, String dataset, String producerId, @Nullable Repeats repeats) {
+    session = new ProducerSession(connection, dataset, producerId, repeats);
 
     sender =
         CompletableFuture.runAsync(

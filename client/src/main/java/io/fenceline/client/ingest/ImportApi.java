@@ -1,5 +1,7 @@
 package io.fenceline.client.ingest;
 
+import tools.jackson.databind.node.ObjectNode;
+import io.fenceline.core.Codec;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.core.record.Schema;
@@ -48,6 +50,23 @@ public final class ImportApi {
     RECORDS
   }
 
+  /** Which of the revisions with one key, event time and known time is visible. */
+  public enum Ties {
+    LAST
+  }
+
+  /** What becomes of rows that equal stored ones under {@link Repeats#RECORDS}. */
+  public enum Overlap {
+    SKIP,
+    KEEP
+  }
+
+  /** What a revision does to the columns that its file omits. */
+  public enum MissingColumns {
+    KEEP,
+    NULL
+  }
+
   /**
    * The body is one file, or with {@code bundle}, several: each a {@link BundleEntry} as a line of
    * JSON, followed by the file's bytes.
@@ -65,7 +84,10 @@ public final class ImportApi {
       @Nullable String knownDelay,
       @Nullable Repeats repeats,
       boolean backfill,
-      @Nullable Long tailFirstByteCount) {
+      @Nullable Long tailFirstByteCount,
+      @Nullable Ties ties,
+      @Nullable Overlap overlap,
+      @Nullable MissingColumns missingColumns, boolean sparse) {
 
     /** Creates the request for files that are sent in order. */
     public ImportRequest(
@@ -76,12 +98,35 @@ public final class ImportApi {
         @Nullable String knownDelay,
         @Nullable Repeats repeats,
         boolean backfill) {
-      this(dataset, fileName, bundle, options, knownDelay, repeats, backfill, null);
+      this(dataset, fileName, bundle, options, knownDelay, repeats, backfill, null, null, null, null, false); }
+
+    public ImportRequest withTies(@Nullable Ties value) {
+      return withComponent("ties", value);
     }
 
-    ImportRequest withTailFirstFile(String name, long byteCount) {
-      return new ImportRequest(
-          dataset, name, false, options, knownDelay, repeats, backfill, byteCount);
+    public ImportRequest withOverlap(@Nullable Overlap value) {
+      return withComponent("overlap", value);
+    }
+
+    public ImportRequest withMissingColumns(@Nullable MissingColumns value) {
+      return withComponent("missing_columns", value);
+    }
+
+    public ImportRequest withSparse(boolean value) {
+      return withComponent("sparse", value);
+    }
+
+    /** Returns the request for a single file that is sent tail first. */
+    public ImportRequest withTailFirstFile(String name, long byteCount) {
+      return withComponent("file_name", name)
+          .withComponent("bundle", false)
+          .withComponent("tail_first_byte_count", byteCount);
+    }
+
+    private ImportRequest withComponent(String name, @Nullable Object value) {
+      ObjectNode tree = Codec.getJsonMapper().valueToTree(this);
+      tree.set(name, Codec.getJsonMapper().valueToTree(value));
+      return Codec.getJsonMapper().treeToValue(tree, ImportRequest.class);
     }
 
     /** Creates the request for a bundle of files with the default column names. */
@@ -96,6 +141,7 @@ public final class ImportApi {
    * The outcome of an import.
    *
    * @param rowCount the versions that this request added
+   * @param skippedRowCount the rows that equal stored ones, and were not added again
    * @param skippedFiles the files whose content the dataset already had
    * @param columns the value columns of the added files
    * @param notes what the importer assumed or renamed
@@ -106,5 +152,6 @@ public final class ImportApi {
       int fileCount,
       List<String> skippedFiles,
       List<Schema.Column> columns,
-      List<String> notes) {}
+      List<String> notes,
+ long skippedRowCount) {}
 }

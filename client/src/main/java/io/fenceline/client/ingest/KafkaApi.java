@@ -1,5 +1,6 @@
 package io.fenceline.client.ingest;
 
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
@@ -58,7 +59,12 @@ public final class KafkaApi {
       String topic,
       @Nullable ReadOptions options,
       @Nullable String propertiesFile,
-      boolean skipInvalid) {}
+      boolean skipInvalid, @Nullable Repeats repeats) {
+    /** Creates a source whose rows have record ids, or whose dataset knows its repeats. */
+    public KafkaSource(String dataset, String name, String bootstrapServers, String topic, @Nullable ReadOptions options, @Nullable String propertiesFile, boolean skipInvalid) {
+      this(dataset, name, bootstrapServers, topic, options, propertiesFile, skipInvalid, null);
+    }
+  }
 
   public record KafkaSourceName(String dataset, String name) {}
 

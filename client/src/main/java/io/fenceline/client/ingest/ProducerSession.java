@@ -1,5 +1,7 @@
 package io.fenceline.client.ingest;
 
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import org.jspecify.annotations.Nullable;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
@@ -20,11 +22,13 @@ final class ProducerSession {
   private final GatewayConnection connection;
   private final String dataset;
   private final String producerId;
-  private final String sessionId = UUID.randomUUID().toString();
+  private final @Nullable Repeats repeats;
+private final String sessionId = UUID.randomUUID().toString();
   private ProducerState state;
   private long nextSequence;
 
-  ProducerSession(GatewayConnection connection, String dataset, String producerId) {
+  ProducerSession(GatewayConnection connection, String dataset, String producerId, @Nullable Repeats repeats) {
+this.repeats = repeats;
     this.connection = connection;
     this.dataset = dataset;
     this.producerId = producerId;
@@ -78,6 +82,6 @@ final class ProducerSession {
 
   private ProducerState openProducer(boolean isResume) {
     return connection.call(
-        FeedApi.OPEN, new OpenProducerRequest(dataset, producerId, sessionId, isResume));
+        FeedApi.OPEN, new OpenProducerRequest(dataset, producerId, sessionId, isResume, repeats));
   }
 }

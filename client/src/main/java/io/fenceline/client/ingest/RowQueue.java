@@ -23,6 +23,10 @@ final class RowQueue {
       return toRow == batch.rowCount();
     }
 
+    private boolean hasRecordIds() {
+      return batch.recordIds()[fromRow] != RecordBatch.NO_RECORD_ID;
+    }
+
     private Slice withRows(int newFromRow, int newToRow) {
       return new Slice(batch, newFromRow, newToRow, acknowledgement);
     }
@@ -39,7 +43,7 @@ final class RowQueue {
     return slices.isEmpty();
   }
 
-  /** Returns the first rows of equal schema, up to {@code rowLimit} and the limit of one append. */
+  /** Returns the first rows that fit one batch, up to {@code rowLimit} and the limit of one append. */
   List<Slice> peekSlices(long rowLimit) {
     if (slices.isEmpty()) {
       return List.of();
@@ -48,7 +52,7 @@ final class RowQueue {
     int freeRowCount = (int) Math.min(rowLimit, FeedApi.getMaxBatchRowCount(schema));
     List<Slice> selected = new ArrayList<>();
     for (Slice slice : slices) {
-      if (freeRowCount == 0 || !slice.batch.schema().equals(schema)) {
+      if (freeRowCount == 0 || !slice.batch.schema().equals(schema) || slice.hasRecordIds() != slices.getFirst().hasRecordIds()) {
         break;
       }
       int rowCount = Math.min(freeRowCount, slice.getRowCount());

@@ -19,7 +19,10 @@ final class CatalogKeys {
   static final Key REGISTRY = Key.of(26);
   static final Key NODES = Key.of(27);
 
-  private CatalogKeys() {}
+  static final Key IMPORT_DETAILS = Key.of(40);
+static final Key REPEAT_RULES = Key.of(41);
+
+private CatalogKeys() {}
 
   /** Refuses text that cannot be a key component. */
   static void checkName(String parameter, String value) {

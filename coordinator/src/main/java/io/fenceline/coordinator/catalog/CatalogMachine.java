@@ -1,5 +1,8 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.rpc.catalog.CatalogQuery.GetRepeatRule;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.RepeatRule;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
@@ -52,6 +55,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final BlobLedger blobs;
   private final DatasetTable datasets;
   private final SegmentCommits commits;
+private final RepeatRuleTable repeatRules;
   private final ProducerTable producers;
   private final SnapshotTable snapshots;
   private final Registry registry;
@@ -63,8 +67,9 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     leases = new LeaseTable(GroupId.CATALOG, store);
     blobs = new BlobLedger(store, leases, receiptPolicy);
     datasets = new DatasetTable(records);
-    commits = new SegmentCommits(records, datasets, leases, blobs);
-    producers = new ProducerTable(records, datasets, leases, blobs);
+    repeatRules = new RepeatRuleTable(records);
+commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules);
+    producers = new ProducerTable(records, datasets, leases, blobs, repeatRules);
     snapshots = new SnapshotTable(records, datasets);
     registry = new Registry(records);
     nodes = new NodeTable(records);
@@ -124,7 +129,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case ListSnapshots request -> snapshots.listSnapshots(request.maxCount());
       case FindImportedFiles request ->
           commits.findImportedFiles(request.datasetName(), request.fileHashes());
-      case GetProducer request ->
+      case GetRepeatRule request -> datasets.findDataset(request.datasetName()).map(dataset -> repeatRules.getRule(dataset, request.producerId())).orElse(RepeatRule.UNSTATED);
+case GetProducer request ->
           producers.getProducer(request.datasetName(), request.producerId());
       case GetAppendResult request ->
           producers.getAppendResult(
@@ -167,15 +173,18 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CommitImport request -> commits.commitImport(request, time);
       case CommitCompaction request -> commits.commitCompaction(request, time);
       case SealSnapshot request -> snapshots.sealSnapshot(request);
-      case OpenDataset request ->
-          datasets.saveDataset(
-              datasets.getDataset(request.datasetName()).withFrontier(time.wallNanos(), true));
+      case OpenDataset request -> openDataset(datasets.getDataset(request.datasetName()), time);
       case OpenProducer request -> producers.openProducer(request, time);
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
       case PutEntry request -> registry.putEntry(request, time.policy().catalog());
       case DeleteEntry request -> registry.deleteEntry(request.namespace(), request.key());
     };
+  }
+
+  private DatasetInfo openDataset(Dataset dataset, LogTime time) {
+    repeatRules.rememberRule(dataset, null, time);
+    return datasets.saveDataset(dataset.withFrontier(time.wallNanos(), true));
   }
 
   private Lease acquireLease(AcquireCatalogLease request, LogTime time) {

@@ -62,6 +62,10 @@ final class DatasetTable {
     return dataset;
   }
 
+  Optional<Dataset> findDataset(String name) {
+    return Optional.ofNullable(datasetsByName.get(name));
+  }
+
   boolean hasGeneration(ContentHash datasetId) {
     return generationsById.containsKey(datasetId);
   }

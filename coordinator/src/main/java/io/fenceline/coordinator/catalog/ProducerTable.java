@@ -44,12 +44,14 @@ final class ProducerTable {
   private final DatasetTable datasets;
   private final LeaseTable leases;
   private final BlobLedger blobs;
+private final RepeatRuleTable repeatRules;
 
-  ProducerTable(RecordStore records, DatasetTable datasets, LeaseTable leases, BlobLedger blobs) {
+  ProducerTable(RecordStore records, DatasetTable datasets, LeaseTable leases, BlobLedger blobs, RepeatRuleTable repeatRules) {
     this.records = records;
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
+this.repeatRules = repeatRules;
   }
 
   ProducerInfo getProducer(String datasetName, String producerId) {
@@ -101,6 +103,8 @@ final class ProducerTable {
       lease = leases.grantLease(lease.resource(), lease.holder(), time);
       closeAbandonedProducers(dataset.name(), time);
     }
+    repeatRules.rememberRule(dataset, request.repeatRule(), time);
+    repeatRules.setProducerRule(dataset, request.producerId(), request.repeatRule());
     datasets.saveDataset(dataset.withContent(content).withFrontier(time.wallNanos(), true));
     var producer =
         new ProducerInfo(
@@ -170,6 +174,11 @@ final class ProducerTable {
             .statistics()
             .shiftOrdinals(content.statistics().rowCount())
             .withKnownTime(time.wallNanos());
+    if (statistics.recordIdOffset() == SegmentStatistics.UNSTAMPED) {
+      // A record id that the cluster assigned is below the row count.
+      boolean isAfterAllRows = statistics.minEventTime() > content.statistics().maxEventTime();
+      statistics = statistics.withRecordIdOffset(isAfterAllRows ? 0 : statistics.minOrdinal());
+    }
     datasets.appendSegments(
         dataset.withContent(content),
         List.of(new SegmentRef(staged.blob().toBlobRef(), statistics)));

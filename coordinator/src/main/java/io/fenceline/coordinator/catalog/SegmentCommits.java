@@ -1,5 +1,7 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.rpc.catalog.ImportDetails;
+import io.fenceline.rpc.catalog.ImportedFile;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.state.Key;
@@ -31,18 +33,21 @@ final class SegmentCommits {
   private final DatasetTable datasets;
   private final LeaseTable leases;
   private final BlobLedger blobs;
+private final RepeatRuleTable repeatRules;
 
-  SegmentCommits(RecordStore records, DatasetTable datasets, LeaseTable leases, BlobLedger blobs) {
+  SegmentCommits(RecordStore records, DatasetTable datasets, LeaseTable leases, BlobLedger blobs, RepeatRuleTable repeatRules) {
     this.records = records;
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
+this.repeatRules = repeatRules;
   }
 
-  List<ContentHash> findImportedFiles(String datasetName, List<ContentHash> fileHashes) {
+  List<ImportedFile> findImportedFiles(String datasetName, List<ContentHash> fileHashes) {
     Key prefix = CatalogKeys.IMPORTED_FILES.add(datasetName);
     return fileHashes.stream()
         .filter(hash -> records.find(prefix.add(hash), Ack.class).isPresent())
+ .map(hash -> new ImportedFile(hash, records.find(CatalogKeys.IMPORT_DETAILS.add(datasetName).add(hash), ImportDetails.class).orElse(null)))
         .toList();
   }
 
@@ -90,7 +95,11 @@ final class SegmentCommits {
 
     for (ContentHash fileHash : commit.fileHashes()) {
       records.put(CatalogKeys.IMPORTED_FILES.add(dataset.name()).add(fileHash), Ack.INSTANCE);
+      if (commit.details() != null) {
+        records.put(CatalogKeys.IMPORT_DETAILS.add(dataset.name()).add(fileHash), commit.details());
+      }
     }
+    repeatRules.rememberRule(dataset, commit.repeatRule(), time);
     List<SegmentRef> segments =
         commit.segments().stream()
             .map(staged ->

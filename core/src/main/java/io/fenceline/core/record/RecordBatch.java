@@ -23,6 +23,9 @@ public record RecordBatch(
     boolean[] deleted,
     List<ValueColumn> columns) {
 
+  /** The record id of a feed's row that has none. The producer's or dataset's repeats decide it. */
+  public static final long NO_RECORD_ID = Long.MIN_VALUE;
+
   public RecordBatch {
     List<ColumnType> expectedTypes = schema.columns().stream().map(Schema.Column::type).toList();
     List<ColumnType> actualTypes = columns.stream().map(ValueColumn::type).toList();
@@ -30,6 +33,10 @@ public record RecordBatch(
       throw new IllegalArgumentException(
           "columns have types %s, but schema has %s".formatted(actualTypes, expectedTypes));
     }
+  }
+
+  public RecordBatch withRecordIds(long[] newRecordIds) {
+    return new RecordBatch(schema, rowCount, keys, keyCodes, eventTimes, newRecordIds, knownTimes, ordinals, deleted, columns);
   }
 
   public String getKey(int row) {

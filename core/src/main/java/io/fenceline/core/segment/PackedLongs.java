@@ -18,7 +18,8 @@ public final class PackedLongs {
 
   private final MemorySegment exceptions;
   private final MemorySegment codes;
-  private final long base;
+  private final long valueOffset;
+private final long base;
   private final long multiplier;
   private final int bitWidth;
   private final long mask;
@@ -26,7 +27,13 @@ public final class PackedLongs {
   private final boolean hasSmallValues;
 
   public PackedLongs(MemorySegment memory) {
-    base = memory.getAtIndex(JAVA_LONG_UNALIGNED, 0);
+    this(memory, 0);
+  }
+
+  /** Adds {@code valueOffset} to every value. */
+  PackedLongs(MemorySegment memory, long valueOffset) {
+    this.valueOffset = valueOffset;
+    base = memory.getAtIndex(JAVA_LONG_UNALIGNED, 0) + valueOffset;
     multiplier = memory.getAtIndex(JAVA_LONG_UNALIGNED, 1);
     bitWidth = (int) memory.getAtIndex(JAVA_LONG_UNALIGNED, 2);
     exceptionCount = (int) memory.getAtIndex(JAVA_LONG_UNALIGNED, 3);
@@ -168,6 +175,6 @@ public final class PackedLongs {
   }
 
   private long getExceptionValue(int index) {
-    return exceptions.getAtIndex(JAVA_LONG_UNALIGNED, 2L * index + 1);
+    return exceptions.getAtIndex(JAVA_LONG_UNALIGNED, 2L * index + 1) + valueOffset;
   }
 }

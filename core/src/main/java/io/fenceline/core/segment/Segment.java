@@ -58,7 +58,7 @@ public final class Segment {
     keys = new StringTable(sections.next());
     keyStarts = sections.next();
     eventTimes = new PackedLongs(sections.next());
-    recordIds = new PackedLongs(sections.next());
+    recordIds = new PackedLongs(sections.next(), statistics.recordIdOffset());
     deletedRows = new Bitmap(sections.next());
     MemorySegment delays = sections.next();
     knownDelays = delays.byteSize() == 0 ? null : new PackedLongs(delays);

@@ -5,6 +5,8 @@ package io.fenceline.core.segment;
  *
  * <p>A segment is written before its commit decides its position in the append order and, for a
  * feed batch, its known time. The commit stamps them here, and {@link Segment#open} applies them.
+ *
+ * @param recordIdOffset added to every record id that the segment holds
  */
 public record SegmentStatistics(
     int rowCount,
@@ -14,7 +16,19 @@ public record SegmentStatistics(
     long minKnownTime,
     long maxKnownTime,
     long minOrdinal,
-    long maxOrdinal) {
+    long maxOrdinal, long recordIdOffset) {
+  /** The {@code recordIdOffset} of a feed batch whose commit must choose it. */
+  public static final long UNSTAMPED = -1;
+
+  /** Describes a segment that holds its final record ids. */
+  public SegmentStatistics(int rowCount, int keyCount, long minEventTime, long maxEventTime, long minKnownTime, long maxKnownTime, long minOrdinal, long maxOrdinal) {
+    this(rowCount, keyCount, minEventTime, maxEventTime, minKnownTime, maxKnownTime, minOrdinal, maxOrdinal, 0);
+  }
+
+  public SegmentStatistics withRecordIdOffset(long offset) {
+    return new SegmentStatistics(rowCount, keyCount, minEventTime, maxEventTime, minKnownTime, maxKnownTime, minOrdinal, maxOrdinal, offset);
+  }
+
 
   /** Adds {@code offset}, the dataset's row count before the commit, to every ordinal. */
   public SegmentStatistics shiftOrdinals(long offset) {
@@ -26,7 +40,7 @@ public record SegmentStatistics(
         minKnownTime,
         maxKnownTime,
         minOrdinal + offset,
-        maxOrdinal + offset);
+        maxOrdinal + offset, recordIdOffset);
   }
 
   /** Stamps every row of a feed batch with {@code knownTime}. */
@@ -37,9 +51,7 @@ public record SegmentStatistics(
         minEventTime,
         maxEventTime,
         knownTime,
-        knownTime,
-        minOrdinal,
-        maxOrdinal);
+        knownTime, minOrdinal, maxOrdinal, recordIdOffset);
   }
 
   /** Tells whether a row can have an event time in (afterTime, throughTime]. */

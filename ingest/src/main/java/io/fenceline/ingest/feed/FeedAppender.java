@@ -71,7 +71,7 @@ public final class FeedAppender {
       RecordBatch batch,
       @Nullable String checkpoint,
       @Nullable ContentHash requestHash) {
-    EncodedSegment segment = SegmentWriter.writeFeedBatch(batch);
+    EncodedSegment segment = RecordNumbering.encodeBatch(batch, producer.dataset(), () -> context.findRepeats(producer.dataset(), producer.producerId()));
     Lease lease =
         CatalogClient.getProducerLease(
             producer.dataset(), producer.producerId(), producer.fenceToken());

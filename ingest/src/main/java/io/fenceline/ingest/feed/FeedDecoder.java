@@ -1,5 +1,6 @@
 package io.fenceline.ingest.feed;
 
+import java.util.Arrays;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
@@ -28,7 +29,7 @@ import java.util.function.Consumer;
 public final class FeedDecoder {
   private final ReadOptions options;
   private final Set<Schema.Column> knownColumns;
-  private boolean lacksRecordIds;
+  
 
   public FeedDecoder(Schema datasetSchema, ReadOptions options) {
     this.options = options;
@@ -39,7 +40,7 @@ public final class FeedDecoder {
   public void decodeFile(SourceFile file, Consumer<RecordBatch> consumer) {
     try (TableReader table = TableReader.open(file, options)) {
       ColumnMapping mapping = ColumnMapping.resolve(table, options);
-      lacksRecordIds |= mapping.recordIdIndex() < 0;
+      
       var resolver = new SchemaResolver(new Schema(List.copyOf(knownColumns)), options);
       Map<String, Integer> valueIndexes = resolver.addFile(file, mapping);
       List<Integer> selectedIndexes = mapping.listSelectedIndexes();
@@ -51,16 +52,17 @@ public final class FeedDecoder {
         var converter =
             new RecordConverter(
                 mapping, valueIndexes, schema, new KnownTimeRule.Arrival(), options);
-        consumer.accept(converter.convertChunk(chunk, 0));
+        RecordBatch batch = converter.convertChunk(chunk, 0);
+        if (mapping.recordIdIndex() < 0) {
+          Arrays.fill(batch.recordIds(), RecordBatch.NO_RECORD_ID);
+        }
+        consumer.accept(batch);
         knownColumns.addAll(schema.columns());
       }
     }
   }
 
-  /** Tells whether a file so far had no record id column. */
-  public boolean lacksRecordIds() {
-    return lacksRecordIds;
-  }
+  
 
   /** Decodes all of {@code file} as one batch, which must have rows and fit the batch limit. */
   public RecordBatch decodeBatch(SourceFile file) {

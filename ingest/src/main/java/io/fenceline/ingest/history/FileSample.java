@@ -32,10 +32,10 @@ record FileSample(
 
   /** Does not change {@code resolver}, so files can be read in parallel. */
   static FileSample read(
-      SourceFile file, ImportRules rules, SchemaResolver resolver, long frontier) {
+      SourceFile file, ImportRules rules, SchemaResolver resolver) {
     try (TableReader table = TableReader.open(file, rules.options())) {
       ColumnMapping mapping = ColumnMapping.resolve(table, rules.options());
-      FileTimes times = rules.createFileTimes(file, mapping, frontier);
+      FileTimes times = rules.createFileTimes(file, mapping);
       SourceChunk chunk = table.readChunk(mapping.listSelectedIndexes());
       if (chunk == null) {
         return new FileSample(file, mapping, times, Map.of(), List.of(), OptionalInt.of(0));

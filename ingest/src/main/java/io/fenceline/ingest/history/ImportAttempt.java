@@ -1,5 +1,12 @@
 package io.fenceline.ingest.history;
 
+import io.fenceline.ingest.mapping.TimeZoneRules;
+import io.fenceline.rpc.catalog.ImportDetails;
+import io.fenceline.rpc.catalog.ImportedFile;
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.Map;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.core.ContentHash;
@@ -10,7 +17,6 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
-import io.fenceline.ingest.history.RepeatResolver.Policy;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
@@ -30,8 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One attempt to import received files, against the dataset as it is when the attempt starts.
  *
- * <p>Invariant: if repeats matter, the commit succeeds only if every stored row in the import's
- * event time range was checked. Otherwise the attempt fails with {@code SEQUENCE_CONFLICT}.
+ * <p>Invariant: the commit succeeds only if every stored row with a key and event time of the import was checked, unless it adds revisions to a live dataset. Otherwise the attempt fails with {@code SEQUENCE_CONFLICT}.
  */
 final class ImportAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportAttempt.class);
@@ -44,7 +49,8 @@ final class ImportAttempt {
   private final Optional<DatasetInfo> dataset;
   private final List<Upload> newUploads = new ArrayList<>();
   private final List<String> skippedFileNames = new ArrayList<>();
-  private boolean hasUnconfirmedFiles;
+  private final Set<String> notes = new LinkedHashSet<>();
+private boolean hasUnconfirmedFiles;
 
   ImportAttempt(IngestContext context, ImportRequest request, TimeContext timeContext) {
     this.context = context;
@@ -59,7 +65,7 @@ final class ImportAttempt {
     List<SegmentRef> storedSegments = listSegments(dataset);
     selectNewFiles(uploads);
     if (newUploads.isEmpty()) {
-      return createResult(0, Schema.of(), List.of());
+      return createResult(0, 0, Schema.of());
     }
     try {
       return importNewFiles(storedSegments, uploadSpace);
@@ -71,6 +77,7 @@ final class ImportAttempt {
   }
 
   private ImportResult importNewFiles(List<SegmentRef> storedSegments, ScratchSpace uploadSpace) {
+    Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
     long frontier =
         dataset
             .filter(_ -> !request.backfill())
@@ -82,24 +89,62 @@ final class ImportAttempt {
           new ImportSources(
               newUploads.stream().map(Upload::file).toList(),
               rules,
-              dataset.map(DatasetInfo::schema).orElse(Schema.of()),
-              frontier,
-              tasks);
+              datasetSchema, tasks);
     }
-    try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
-      Policy policy = Policy.select(rules, sources.hasRecordIds());
-      var repeats =
-          new RepeatResolver(
-              policy, new StoredRecords(storedSegments, context::loadSegment), sources::locateRow);
-      long rowCount = stageRows(sources, repeats, session);
-      uploadSpace.verifyBlocks();
-      if (rowCount > 0 && policy == Policy.ACCEPT_AS_REVISION) {
-        commitImport(session, sources.getSchema(), null);
-      } else if (rowCount > 0) {
-        commitUnlessOverlapped(session, sources.getSchema(), countRows(storedSegments));
+    notes.addAll(sources.getNotes());
+    Repeats meaning = request.repeats() == null ? context.findRepeats(request.dataset(), null) : request.repeats();
+    var repeats =
+        new RepeatResolver(
+            RepeatPolicy.select(rules, meaning, sources.hasRecordIds()),
+            request,
+            sources,
+            new StoredRecords(datasetSchema, frontier, storedSegments, context::loadSegment));
+    Workspace workspace = context.workspace();
+    try (var sorter =
+        new ImportSorter(sources, workspace.createScratchSpace(), workspace.createTaskGroup())) {
+      long startNanos = System.nanoTime();
+      long readRowCount = sorter.readRows();
+      confirmNewFiles();
+      long readNanos = System.nanoTime();
+      long checkedRowCount = countRows(storedSegments);
+      while (!storeRows(sorter, repeats, sources.getSchema(), checkedRowCount, uploadSpace)) {
+        repeats.startSecondPass();
       }
+      LOGGER.info(
+          "Import into {} read {} rows in {} ms and stored them in {} ms",
+          request.dataset(),
+          readRowCount,
+          (readNanos - startNanos) / Times.MILLISECOND,
+          (System.nanoTime() - readNanos) / Times.MILLISECOND);
+      long rowCount = readRowCount - repeats.getSkippedRowCount();
       context.addToCounter("imported_row_count", rowCount);
-      return createResult(rowCount, sources.getSchema(), sources.getNotes());
+      return createResult(rowCount, repeats.getSkippedRowCount(), sources.getSchema());
+    }
+  }
+
+  /** Returns false, and commits nothing, if {@code repeats} needs a second pass. */
+  private boolean storeRows(
+      ImportSorter sorter,
+      RepeatResolver repeats,
+      Schema schema,
+      long checkedRowCount,
+      ScratchSpace uploadSpace) {
+    try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
+      sorter.writeSegments(repeats, SEGMENT_ROW_COUNT, session::stageSegment);
+      uploadSpace.verifyBlocks();
+      if (repeats.needsSecondPass()) {
+        return false;
+      }
+      if (!repeats.hasNewRows()) {
+        return true;
+      }
+      // A feed's late rows would make an import of revisions start again without end.
+      if (repeats.acceptsRevisions() && dataset.filter(DatasetInfo::isLive).isPresent()) {
+        commitImport(session, schema, null);
+      } else {
+        commitUnlessOverlapped(session, repeats, schema, checkedRowCount);
+      }
+      return true;
     }
   }
 
@@ -110,13 +155,30 @@ final class ImportAttempt {
       hasUnconfirmedFiles = true;
       return;
     }
-    Set<ContentHash> knownIds = new HashSet<>(findImportedFiles(uploads));
+    Map<ContentHash, ImportedFile> filesById = new HashMap<>();
+    findImportedFiles(uploads).forEach(file -> filesById.put(file.fileId(), file));
+    Set<ContentHash> newIds = new HashSet<>();
     for (Upload upload : uploads) {
-      if (knownIds.add(rules.computeFileId(upload))) {
+      ContentHash fileId = rules.computeFileId(upload);
+      ImportedFile earlier = filesById.get(fileId);
+      if (earlier != null) {
+        checkSameFlags(upload.file().name(), earlier.details());
+      }
+      if (earlier == null && newIds.add(fileId)) {
         newUploads.add(upload);
       } else {
         skippedFileNames.add(upload.file().name());
       }
+    }
+  }
+
+  private void checkSameFlags(String fileName, @Nullable ImportDetails earlier) {
+    if (earlier == null) {
+      notes.add(
+          "A skipped file was imported by a release that recorded no flags. If they were wrong,"
+              + " run `dataset revert` and import it again");
+    } else {
+      ImportFlags.of(request).checkSameFlags(earlier.flags(), request.dataset(), fileName);
     }
   }
 
@@ -127,7 +189,7 @@ final class ImportAttempt {
     hasUnconfirmedFiles = false;
   }
 
-  private List<ContentHash> findImportedFiles(List<Upload> uploads) {
+  private List<ImportedFile> findImportedFiles(List<Upload> uploads) {
     return context
         .catalog()
         .call(new CatalogQuery.FindImportedFiles(request.dataset(), listFileIds(uploads)));
@@ -137,27 +199,8 @@ final class ImportAttempt {
     return uploads.stream().map(rules::computeFileId).toList();
   }
 
-  private long stageRows(ImportSources sources, RepeatResolver repeats, StagingSession session) {
-    Workspace workspace = context.workspace();
-    try (var sorter =
-        new ImportSorter(sources, workspace.createScratchSpace(), workspace.createTaskGroup())) {
-      long startNanos = System.nanoTime();
-      long rowCount = sorter.readRows();
-      confirmNewFiles();
-      long readNanos = System.nanoTime();
-      sorter.writeSegments(repeats, SEGMENT_ROW_COUNT, session::stageSegment);
-      LOGGER.info(
-          "Import into {} read {} rows in {} ms and staged them in {} ms",
-          request.dataset(),
-          rowCount,
-          (readNanos - startNanos) / Times.MILLISECOND,
-          (System.nanoTime() - readNanos) / Times.MILLISECOND);
-      return rowCount;
-    }
-  }
-
-  /** Commits past concurrent appends, as long as they lie outside this import's event times. */
-  private void commitUnlessOverlapped(StagingSession session, Schema schema, long checkedRowCount) {
+  /** Commits past concurrent appends, as long as they have other keys or event times. */
+  private void commitUnlessOverlapped(StagingSession session, RepeatResolver repeats, Schema schema, long checkedRowCount) {
     long expectedRowCount = checkedRowCount;
     for (int commitCount = 1; ; commitCount++) {
       try {
@@ -168,11 +211,11 @@ final class ImportAttempt {
           throw e;
         }
         List<SegmentRef> segments = listSegments(context.findDataset(request.dataset()));
+        long firstUncheckedOrdinal = expectedRowCount;
         if (countRows(segments) == expectedRowCount
             || segments.stream()
-                .map(SegmentRef::statistics)
-                .filter(statistics -> statistics.maxOrdinal() >= checkedRowCount)
-                .anyMatch(session::overlapsEventTimes)) {
+                .filter(segment -> segment.statistics().maxOrdinal() >= firstUncheckedOrdinal)
+                .anyMatch(repeats::overlapsSegment)) {
           throw e;
         }
         expectedRowCount = countRows(segments);
@@ -190,8 +233,9 @@ final class ImportAttempt {
             segments,
             listFileIds(newUploads),
             request.backfill(),
-            rules.knownDelayNanos(),
-            expectedRowCount));
+            rules.knownDelayNanos(), expectedRowCount,
+ new ImportDetails(ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
+ IngestContext.toRepeatRule(request.repeats())));
   }
 
   private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {
@@ -203,8 +247,8 @@ final class ImportAttempt {
     return segments.stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
   }
 
-  private ImportResult createResult(long rowCount, Schema schema, List<String> notes) {
+  private ImportResult createResult(long rowCount, long skippedRowCount, Schema schema) {
     return new ImportResult(
-        request.dataset(), rowCount, newUploads.size(), skippedFileNames, schema.columns(), notes);
+        request.dataset(), rowCount, newUploads.size(), skippedFileNames, schema.columns(), List.copyOf(notes), skippedRowCount);
   }
 }

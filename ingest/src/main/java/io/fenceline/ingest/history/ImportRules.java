@@ -38,9 +38,9 @@ record ImportRules(
         request.repeats());
   }
 
-  FileTimes createFileTimes(SourceFile file, ColumnMapping mapping, long frontier) {
+  FileTimes createFileTimes(SourceFile file, ColumnMapping mapping) {
     return new FileTimes(
-        times, mapping, times.selectKnownTimeRule(file, mapping, knownDelayNanos, frontier));
+        times, mapping, times.selectKnownTimeRule(file, mapping, knownDelayNanos));
   }
 
   /**

@@ -39,7 +39,7 @@ final class ImportSorter implements AutoCloseable {
   void writeSegments(RepeatResolver repeats, int maxRowCount, Consumer<EncodedSegment> consumer) {
     try {
       for (Supplier<RecordBatch> partition :
-          partitioner.listPartitions(maxRowCount, repeats.acceptsAllRows())) {
+          partitioner.listPartitions(maxRowCount, repeats.canSplitEventTime())) {
         tasks.submitTask(() -> encodePartition(partition.get(), repeats).forEach(consumer));
       }
       tasks.awaitTasks();
@@ -56,9 +56,9 @@ final class ImportSorter implements AutoCloseable {
   }
 
   private List<EncodedSegment> encodePartition(RecordBatch partition, RepeatResolver repeats) {
-    repeats.resolveRepeats(partition);
+    
     List<EncodedSegment> segments = new ArrayList<>();
-    StagingSession.encodeSegments(partition, segments::add);
+    repeats.resolveRepeats(partition).ifPresent(rows -> StagingSession.encodeSegments(rows, segments::add));
     partitioner.releaseBatch(partition);
     return segments;
   }

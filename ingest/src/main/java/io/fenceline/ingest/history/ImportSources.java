@@ -36,17 +36,16 @@ final class ImportSources {
   private final NavigableMap<Long, Source> sourcesByFirstOrdinal = new TreeMap<>();
   private final Schema schema;
 
-  /** Reads the start of each file. Every known time must be after {@code frontier}. */
+  /** Reads the start of each file. */
   ImportSources(
       List<SourceFile> files,
       ImportRules rules,
       Schema datasetSchema,
-      long frontier,
       TaskGroup tasks) {
     this.rules = rules;
     var resolver = new SchemaResolver(datasetSchema, rules.options());
     for (FileSample sample :
-        readSamples(files, file -> FileSample.read(file, rules, resolver, frontier), tasks)) {
+        readSamples(files, file -> FileSample.read(file, rules, resolver), tasks)) {
       addSource(sample, resolver);
       if ((sample.mapping().recordIdIndex() >= 0) != hasRecordIds()) {
         throw sample
@@ -72,6 +71,25 @@ final class ImportSources {
 
   boolean hasRecordIds() {
     return sources.getFirst().sample().mapping().recordIdIndex() >= 0;
+  }
+
+  int getFileCount() {
+    return sources.size();
+  }
+
+  boolean hasUniformColumns() {
+    return sources.stream().allMatch(source -> source.valueIndexesByName().size() == schema.columns().size());
+  }
+
+  /** Returns the first ordinal of the file of a row that {@link #readRows} gave. */
+  long findFileStart(long ordinal) {
+    return requireNonNull(sourcesByFirstOrdinal.floorKey(ordinal));
+  }
+
+  /** Tells whether the file of a row that {@link #readRows} gave has a value column. */
+  boolean hasColumn(long ordinal, String name) {
+    Source source = requireNonNull(sourcesByFirstOrdinal.floorEntry(ordinal)).getValue();
+    return source.valueIndexesByName().containsKey(name);
   }
 
   /** Converts every row, passing batches to {@code consumer} in parallel. Returns the row count. */

@@ -1,23 +1,28 @@
 package io.fenceline.ingest.history;
 
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.LongRange;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The records of a dataset that an import's rows can repeat. Thread-safe. */
-record StoredRecords(List<SegmentRef> segments, SegmentLoader loader) {
-  /** Identifies a record among those of one key. */
-  record Identity(long eventTime, long recordId) {}
-
+/**
+ * The rows of a dataset that an import's rows can repeat. Thread-safe.
+ *
+ * @param frontier the time after which the import's new rows must be known
+ */
+record StoredRecords(
+    Schema schema, long frontier, List<SegmentRef> segments, SegmentLoader loader) {
   /** Keeps the segments that can have an event time in {@code range}. */
   StoredRecords selectRange(LongRange range) {
     return new StoredRecords(
+        schema,
+        frontier,
         segments.stream()
             .filter(
                 segment -> segment.statistics().overlapsEventTimes(range.min() - 1, range.max()))
@@ -26,34 +31,33 @@ record StoredRecords(List<SegmentRef> segments, SegmentLoader loader) {
   }
 
   /**
-   * Returns the identities of the stored rows at the given event times, by key. It holds one
-   * segment at a time, because a few imported rows can span the whole dataset.
+   * Returns the rows at the given event times, with the columns of {@code outputSchema}. It holds
+   * one segment at a time, because a few imported rows can span the whole dataset.
    */
-  Map<String, List<Identity>> findIdentities(Map<String, LongSet> eventTimesByKey) {
-    Map<String, List<Identity>> identitiesByKey = new HashMap<>();
+  RecordBatch findRows(Map<String, LongSet> eventTimesByKey, Schema outputSchema) {
+    var rows = new RecordBatchBuilder(outputSchema);
     for (SegmentRef reference : segments) {
       Segment segment = loader.load(reference);
       for (int keyIndex = 0; keyIndex < segment.getKeys().size(); keyIndex++) {
-        String key = segment.getKeys().getString(keyIndex);
-        LongSet eventTimes = eventTimesByKey.get(key);
+        LongSet eventTimes = eventTimesByKey.get(segment.getKeys().getString(keyIndex));
         if (eventTimes != null) {
-          collectIdentities(
-              segment,
-              keyIndex,
-              eventTimes,
-              identitiesByKey.computeIfAbsent(key, _ -> new ArrayList<>()));
+          collectRows(segment, keyIndex, eventTimes, rows);
         }
       }
     }
-    return identitiesByKey;
+    return rows.build();
   }
 
-  private static void collectIdentities(
-      Segment segment, int keyIndex, LongSet eventTimes, List<Identity> identities) {
-    for (int row = segment.getKeyStart(keyIndex); row < segment.getKeyStart(keyIndex + 1); row++) {
-      long eventTime = segment.getEventTimes().get(row);
-      if (eventTimes.contains(eventTime)) {
-        identities.add(new Identity(eventTime, segment.getRecordIds().get(row)));
+  private static void collectRows(
+      Segment segment, int keyIndex, LongSet eventTimes, RecordBatchBuilder rows) {
+    int fromRow = segment.getKeyStart(keyIndex);
+    int endRow = segment.getKeyStart(keyIndex + 1);
+    for (int row = fromRow; row <= endRow; row++) {
+      if (row == endRow || !eventTimes.contains(segment.getEventTimes().get(row))) {
+        if (row > fromRow) {
+          rows.addBatch(segment.readBatch(fromRow, row));
+        }
+        fromRow = row + 1;
       }
     }
   }

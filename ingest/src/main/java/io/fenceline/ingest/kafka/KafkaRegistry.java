@@ -1,5 +1,6 @@
 package io.fenceline.ingest.kafka;
 
+import io.fenceline.ingest.IngestContext;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
@@ -91,7 +92,7 @@ public final class KafkaRegistry {
   ProducerInfo openProducer(KafkaSource source, String sessionId, boolean isResume) {
     return catalog.call(
         new CatalogCommand.OpenProducer(
-            source.dataset(), Schema.of(), getProducerId(source), sessionId, isResume));
+            source.dataset(), Schema.of(), getProducerId(source), sessionId, isResume, IngestContext.toRepeatRule(source.repeats())));
   }
 
   void recordError(KafkaSource source, String message) {

@@ -61,38 +61,30 @@ public final class FileTimes {
   private long[] convertKnownTimes(ColumnCells eventCells, long[] eventTimes, long firstOrdinal) {
     return switch (knownTimeRule) {
       case KnownTimeRule.Arrival _ -> new long[eventTimes.length];
-      case KnownTimeRule.Recorded(long frontier) -> {
+      case KnownTimeRule.Recorded _ -> {
         ColumnCells cells =
             TimeCells.decode(mapping, eventCells.chunk(), mapping.knownTimeIndexes());
         long[] times = rules.getKnownConverter().convertTimes(cells);
         knownOutliers.addTimes(times, cells, firstOrdinal);
-        yield checkKnownTimes(times, frontier, cells, rules.getKnownConverter());
+        yield checkKnownTimes(times, cells, rules.getKnownConverter());
       }
-      case KnownTimeRule.Delayed(long delayNanos, long frontier) -> {
+      case KnownTimeRule.Delayed(long delayNanos) -> {
         long[] times =
             eventCells.convertCells(row -> TimeRange.addDuration(eventTimes[row], delayNanos));
-        yield checkKnownTimes(times, frontier, eventCells, rules.getEventConverter());
+        yield checkKnownTimes(times, eventCells, rules.getEventConverter());
       }
-      case KnownTimeRule.Fixed(long time, long frontier) -> {
+      case KnownTimeRule.Fixed(long time) -> {
         long[] times = new long[eventTimes.length];
         Arrays.fill(times, time);
-        yield checkKnownTimes(times, frontier, eventCells, rules.getKnownConverter());
+        yield checkKnownTimes(times, eventCells, rules.getKnownConverter());
       }
     };
   }
 
   private long[] checkKnownTimes(
-      long[] knownTimes, long frontier, ColumnCells cells, TimeConverter converter) {
+      long[] knownTimes, ColumnCells cells, TimeConverter converter) {
     long maxTime = rules.getNowNanos() + MAX_KNOWN_LEAD_DAY_COUNT * Times.DAY;
     for (int row = 0; row < cells.chunk().rowCount(); row++) {
-      if (knownTimes[row] <= frontier) {
-        throw cells.createError(
-            ErrorCode.BEHIND_FRONTIER,
-            row,
-            ("gives known_time %s, at or before the dataset's frontier %s. Sealed history cannot"
-                    + " change; pass --backfill to import into a new generation of the dataset")
-                .formatted(Times.format(knownTimes[row]), Times.format(frontier)));
-      }
       if (knownTimes[row] > maxTime) {
         throw cells.createError(
             ErrorCode.INVALID_INPUT,

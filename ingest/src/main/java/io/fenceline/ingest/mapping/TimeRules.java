@@ -43,7 +43,7 @@ public final class TimeRules {
 
   /** Selects the one source of an imported file's known times, which must follow the frontier. */
   public KnownTimeRule selectKnownTimeRule(
-      SourceFile file, ColumnMapping mapping, @Nullable Long delayNanos, long frontier) {
+      SourceFile file, ColumnMapping mapping, @Nullable Long delayNanos) {
     String flag = findKnownTimeFlag(delayNanos);
     if (flag == null) {
       if (mapping.knownTimeIndexes().isEmpty()) {
@@ -53,7 +53,7 @@ public final class TimeRules {
                 + " --known-delay 1d; or give the whole file a time with --known-at or"
                 + " --known-time-from-filename");
       }
-      return new KnownTimeRule.Recorded(frontier);
+      return new KnownTimeRule.Recorded();
     }
     if (!mapping.knownTimeIndexes().isEmpty()) {
       throw file.createError(
@@ -61,8 +61,8 @@ public final class TimeRules {
               .formatted(flag, mapping.joinNames(mapping.knownTimeIndexes())));
     }
     return delayNanos == null
-        ? new KnownTimeRule.Fixed(parseFileTime(flag, file), frontier)
-        : new KnownTimeRule.Delayed(delayNanos, frontier);
+        ? new KnownTimeRule.Fixed(parseFileTime(flag, file))
+        : new KnownTimeRule.Delayed(delayNanos);
   }
 
   ReadOptions getOptions() {

@@ -1,5 +1,12 @@
 package io.fenceline.ingest.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import java.util.Queue;
+import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
@@ -35,6 +42,9 @@ final class ImportFixture {
   private TimeContext timeContext = TimeContext.createLocal();
   private String knownDelay;
   private Repeats repeats;
+private UnaryOperator<ImportRequest> requestEditor = UnaryOperator.identity();
+private long skippedRowCount;
+private long rowCount;
   private long frontier = DatasetInfo.NO_FRONTIER;
   private Schema schema = Schema.of();
   private List<String> notes = List.of();
@@ -64,6 +74,15 @@ final class ImportFixture {
     return this;
   }
 
+  ImportFixture withRequest(UnaryOperator<ImportRequest> editor) {
+    requestEditor = editor;
+    return this;
+  }
+
+  long getSkippedRowCount() {
+    return skippedRowCount;
+  }
+
   ImportFixture withFrontier(String time) {
     frontier = Times.parse(time);
     return this;
@@ -74,7 +93,7 @@ final class ImportFixture {
   }
 
   StoredRecords getStoredRecords() {
-    return new StoredRecords(List.copyOf(segments.keySet()), segments::get);
+    return new StoredRecords(schema, frontier, List.copyOf(segments.keySet()), segments::get);
   }
 
   Schema getSchema() {
@@ -95,32 +114,41 @@ final class ImportFixture {
 
   /** Returns the stored rows, in append order. */
   List<String> importFiles(List<SourceFile> files) {
-    var rules =
-        ImportRules.of(
-            new ImportRequest("d", null, true, options, knownDelay, repeats, false), timeContext);
+
+    ImportRequest request = requestEditor.apply(new ImportRequest("d", null, true, options, knownDelay, repeats, false));
+var rules = ImportRules.of(request, timeContext);
     var tasks = new TaskGroup(new Semaphore(2));
-    var sources = new ImportSources(files, rules, schema, frontier, tasks);
+    var sources = new ImportSources(files, rules, schema, tasks);
     var resolver =
         new RepeatResolver(
-            RepeatResolver.Policy.select(rules, sources.hasRecordIds()),
-            getStoredRecords(),
-            sources::locateRow);
+            RepeatPolicy.select(rules, repeats, sources.hasRecordIds()), request, sources, getStoredRecords());
     Map<Long, String> rowsByOrdinal = new ConcurrentSkipListMap<>();
-    var space = new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
+    Queue<EncodedSegment> staged = new ConcurrentLinkedQueue<>();
+var space = new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
     try (var sorter = new ImportSorter(sources, space, tasks)) {
       sorter.readRows();
-      sorter.writeSegments(
-          resolver,
-          5_000,
-          segment -> {
-            RecordBatch stored = storeSegment(segment).readBatch();
-            List<String> rows = TestRows.formatRows(stored);
-            for (int row = 0; row < rows.size(); row++) {
-              rowsByOrdinal.put(stored.ordinals()[row], rows.get(row));
-            }
-          });
+      sorter.writeSegments(resolver, 5_000, staged::add);
+      if (resolver.needsSecondPass()) {
+        staged.clear();
+        resolver.startSecondPass();
+        sorter.writeSegments(resolver, 5_000, staged::add);
+      }
     }
-    schema = sources.getSchema();
+    for (EncodedSegment segment : staged) {
+      RecordBatch stored = storeSegment(segment).readBatch();
+      List<String> rows = TestRows.formatRows(stored);
+      for (int row = 0; row < rows.size(); row++) {
+        rowsByOrdinal.put(stored.ordinals()[row], rows.get(row));
+      }
+    }
+    assertThat(List.copyOf(rowsByOrdinal.keySet()))
+        .isEqualTo(LongStream.range(rowCount, rowCount + rowsByOrdinal.size()).boxed().toList());
+    rowCount += rowsByOrdinal.size();
+    skippedRowCount = resolver.getSkippedRowCount();
+    Map<String, Schema.Column> columns = new LinkedHashMap<>();
+    Stream.concat(schema.columns().stream(), sources.getSchema().columns().stream())
+        .forEach(column -> columns.put(column.name(), column));
+    schema = new Schema(List.copyOf(columns.values()));
     notes = sources.getNotes();
     return List.copyOf(rowsByOrdinal.values());
   }
@@ -128,8 +156,8 @@ final class ImportFixture {
   private synchronized Segment storeSegment(EncodedSegment encoded) {
     var blobId = new BlobId(GroupId.CATALOG, "import", 1, segments.size());
     var blob = new BlobRef(blobId, ContentHash.ZERO, 0, List.of());
-    Segment segment = Segment.open(encoded.bytes(), encoded.statistics());
-    segments.put(new SegmentRef(blob, encoded.statistics()), segment);
+    var statistics = encoded.statistics().shiftOrdinals(rowCount);
+Segment segment = Segment.open(encoded.bytes(), statistics); segments.put(new SegmentRef(blob, statistics), segment);
     return segment;
   }
 }

@@ -1,5 +1,9 @@
 package io.fenceline.ingest.history;
 
+import io.fenceline.client.ingest.ImportApi.Overlap;
+import io.fenceline.ingest.TestRows;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.record.RecordBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +32,7 @@ class ImportRulesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"A,1,7,false", "B,1,7,false\nB,1,7,false", "C,1,7,true"})
+  @ValueSource(strings = {"A,1,7,true", "B,1,7,false\nB,1,7,false", "C,1,7,true"})
   void refusesAKnownDelayForRevisions(String rows) {
     String header = "symbol,event_time,record_id,deleted\n";
     fixture.withKnownDelay("1s").importText(header + "A,1,7,false\nA,1,8,false");
@@ -57,11 +61,9 @@ class ImportRulesTest {
     fixture.importText(
         "symbol,event_time,known_time,record_id\nA,1,9,1\nA,2,9,2\nA,3,9,3\nB,1,9,4");
 
-    assertThat(
-            fixture
-                .getStoredRecords()
-                .findIdentities(Map.of("A", LongSet.of(Times.SECOND, Times.DAY))))
-        .isEqualTo(Map.of("A", List.of(new StoredRecords.Identity(Times.SECOND, 1))));
+    RecordBatch rows = fixture.getStoredRecords().findRows(Map.of("A", LongSet.of(Times.SECOND, Times.DAY)), Schema.of());
+
+    assertThat(TestRows.formatRows(rows)).containsExactly("A|1970-01-01T00:00:01Z|1970-01-01T00:00:09Z|1|false");
   }
 
   @Test
@@ -73,7 +75,7 @@ class ImportRulesTest {
 
   @Test
   void numbersRecordsInAppendOrderAcrossImports() {
-    fixture.withRepeats(Repeats.RECORDS);
+    fixture.withRepeats(Repeats.RECORDS).withRequest(request -> request.withOverlap(Overlap.KEEP));
 
     assertThat(fixture.importText(REPEATED))
         .map(ImportRulesTest::getRecordId)
@@ -88,7 +90,7 @@ class ImportRulesTest {
     fixture.withRepeats(Repeats.REVISIONS).withFrontier("1970-01-01T00:00:02Z");
 
     assertThatThrownBy(() -> fixture.importText(REPEATED))
-        .hasMessageContainingAll("line 2, column 'known_time'", "--backfill")
+        .hasMessageContainingAll("line 2", "known_time 1970-01-01T00:00:02Z", "--backfill")
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.BEHIND_FRONTIER);
   }
 

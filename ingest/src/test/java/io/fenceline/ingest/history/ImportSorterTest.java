@@ -36,27 +36,24 @@ class ImportSorterTest {
             List.of(generateFile()),
             ImportRules.of(ImportRequest.of("d"), TimeContext.createLocal()),
             Schema.of(),
-            Long.MIN_VALUE,
             tasks);
     try (var sorter = new ImportSorter(sources, new ScratchSpace(directory), tasks)) {
       sorter.readRows();
-      assertThat(countWrittenRows(sorter)).isEqualTo(ROW_COUNT);
+      assertThat(countWrittenRows(sources, sorter)).isEqualTo(ROW_COUNT);
 
       flipBit(directory.toFile().listFiles()[0], 100_000);
 
-      assertThatThrownBy(() -> countWrittenRows(sorter))
+      assertThatThrownBy(() -> countWrittenRows(sources, sorter))
           .hasMessageContaining("disk has damaged")
           .hasFieldOrPropertyWithValue("errorCode", ErrorCode.BLOB_UNAVAILABLE);
     }
     assertThat(directory).isEmptyDirectory();
   }
 
-  private static long countWrittenRows(ImportSorter sorter) {
+  private static long countWrittenRows(ImportSources sources, ImportSorter sorter) {
     var repeats =
         new RepeatResolver(
-            RepeatResolver.Policy.ACCEPT_AS_REVISION,
-            new StoredRecords(List.of(), null),
-            Long::toString);
+            RepeatPolicy.REVISE_BY_RECORD_ID, ImportRequest.of("d"), sources, new StoredRecords(Schema.of(), Long.MIN_VALUE, List.of(), null));
     var rowCount = new AtomicLong();
     sorter.writeSegments(
         repeats, ROW_COUNT, segment -> rowCount.addAndGet(segment.statistics().rowCount()));

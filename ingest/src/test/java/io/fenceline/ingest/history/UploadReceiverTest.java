@@ -87,7 +87,7 @@ class UploadReceiverTest {
     try (var receiver = new UploadReceiver(body, space)) {
       return receiver
           .receiveFiles(
-              new ImportRequest("d", null, false, null, null, null, false, tailFirstByteCount))
+              tailFirstByteCount == null ? new ImportRequest("d", null, false, null, null, null, false) : ImportRequest.of("d").withTailFirstFile("upload", tailFirstByteCount))
           .getFirst();
     }
   }

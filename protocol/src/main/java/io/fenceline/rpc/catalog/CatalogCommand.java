@@ -49,8 +49,13 @@ public sealed interface CatalogCommand {
       List<ContentHash> fileHashes,
       boolean isBackfill,
       @Nullable Long knownDelayNanos,
-      @Nullable Long expectedRowCount)
+      @Nullable Long expectedRowCount, @Nullable ImportDetails details, @Nullable RepeatRule repeatRule)
       implements CatalogCommand, CatalogRequest<ImportResult>, BlobCommit {
+    /** Creates a commit that records nothing about how its files were read. */
+    public CommitImport(Lease lease, String datasetName, Schema schema, List<StagedSegment> segments, List<ContentHash> fileHashes, boolean isBackfill, @Nullable Long knownDelayNanos, @Nullable Long expectedRowCount) {
+      this(lease, datasetName, schema, segments, fileHashes, isBackfill, knownDelayNanos, expectedRowCount, null, null);
+    }
+
     @Override
     public List<StagedBlob> listBlobs() {
       return segments.stream().map(StagedSegment::blob).toList();
@@ -99,8 +104,12 @@ public sealed interface CatalogCommand {
    */
   @TypeTag(7)
   record OpenProducer(
-      String datasetName, Schema schema, String producerId, String sessionId, boolean isResume)
-      implements CatalogCommand, CatalogRequest<ProducerInfo> {}
+      String datasetName, Schema schema, String producerId, String sessionId, boolean isResume, @Nullable RepeatRule repeatRule) implements CatalogCommand, CatalogRequest<ProducerInfo> {
+    /** Opens a producer with its dataset's rule on repeats. */
+    public OpenProducer(String datasetName, Schema schema, String producerId, String sessionId, boolean isResume) {
+      this(datasetName, schema, producerId, sessionId, isResume, null);
+    }
+  }
 
   /**
    * Commits the producer's next batch (from sequence 0), stamps its known time and renews the

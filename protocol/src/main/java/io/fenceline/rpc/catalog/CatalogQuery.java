@@ -22,7 +22,11 @@ public sealed interface CatalogQuery {
 
   /** Returns those of {@code fileHashes} that the dataset has imported. */
   record FindImportedFiles(String datasetName, List<ContentHash> fileHashes)
-      implements CatalogQuery, CatalogRequest<List<ContentHash>> {}
+      implements CatalogQuery, CatalogRequest<List<ImportedFile>> {}
+
+  /** Reads the rule of a producer, or else of its dataset, which need not exist. */
+  record GetRepeatRule(String datasetName, @Nullable String producerId)
+      implements CatalogQuery, CatalogRequest<RepeatRule> {}
 
   /** Reads a producer's position. */
   record GetProducer(String datasetName, String producerId)

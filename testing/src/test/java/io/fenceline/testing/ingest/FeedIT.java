@@ -1,5 +1,6 @@
 package io.fenceline.testing.ingest;
 
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -88,7 +89,7 @@ class FeedIT {
     Path config = cluster.getDirectory().getClientConfigFile();
 
     CliResult.runCommand(
-            stdin, List.of("feed", "send", "piped", "-", "--rate=100", "--config", config))
+            stdin, List.of("feed", "send", "piped", "-", "--rate=100", "--repeats=records", "--config", config))
         .requireOutput();
 
     assertThat(cluster.getClient().getDataset("piped").isLive()).isTrue();
@@ -149,7 +150,7 @@ class FeedIT {
   }
 
   private static long openProducer(String sessionId) {
-    var request = new OpenProducerRequest("protocol", "p", sessionId, false);
+    var request = new OpenProducerRequest("protocol", "p", sessionId, false, Repeats.REVISIONS);
     return cluster.getClient().getConnection().call(FeedApi.OPEN, request).fenceToken();
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.testing.ingest;
 
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,7 +79,7 @@ class FeedRepeatIT {
   }
 
   private static AppendRequest openProducer(String dataset, String producerId, String sessionId) {
-    var request = new OpenProducerRequest(dataset, producerId, sessionId, false);
+    var request = new OpenProducerRequest(dataset, producerId, sessionId, false, Repeats.REVISIONS);
     ProducerState state = cluster.getClient().getConnection().call(FeedApi.OPEN, request);
     return new AppendRequest(dataset, producerId, state.fenceToken(), state.nextSequence(), null);
   }

@@ -1,0 +1,57 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.state.FeatureLevel;
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.rpc.catalog.RepeatRule;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link RepeatRule} of each dataset, which is the first that was stated for it, and of each
+ * producer that states its own. Confined to its state machine.
+ */
+final class RepeatRuleTable {
+  private record StoredRule(RepeatRule rule) {}
+
+  private final RecordStore records;
+
+  RepeatRuleTable(RecordStore records) {
+    this.records = records;
+  }
+
+  /** A live dataset without a record became live before 0.4.0, when every repeat was a revision. */
+  RepeatRule getRule(Dataset dataset, @Nullable String producerId) {
+    return Optional.ofNullable(producerId)
+        .flatMap(id -> findRule(createKey(dataset).add(id)))
+        .or(() -> findRule(createKey(dataset)))
+        .orElse(dataset.isLive() ? RepeatRule.REVISIONS : RepeatRule.UNSTATED);
+  }
+
+  /** Gives a dataset {@code statedRule} unless it has a rule. It must precede making it live. */
+  void rememberRule(Dataset dataset, @Nullable RepeatRule statedRule, LogTime time) {
+    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)
+        && getRule(dataset, null) == RepeatRule.UNSTATED) {
+      records.put(
+          createKey(dataset), new StoredRule(statedRule == null ? RepeatRule.UNSTATED : statedRule));
+    }
+  }
+
+  void setProducerRule(Dataset dataset, String producerId, @Nullable RepeatRule statedRule) {
+    Key key = createKey(dataset).add(producerId);
+    if (statedRule != null) {
+      records.put(key, new StoredRule(statedRule));
+    } else if (findRule(key).isPresent()) {
+      records.delete(key);
+    }
+  }
+
+  private Optional<RepeatRule> findRule(Key key) {
+    return records.find(key, StoredRule.class).map(StoredRule::rule);
+  }
+
+  private static Key createKey(Dataset dataset) {
+    return CatalogKeys.REPEAT_RULES.add(dataset.name());
+  }
+}
