@@ -150,7 +150,7 @@ def test_shows_the_newest_revisions_of_a_busy_instrument(browser, open_page, cli
 
 
 def test_shows_live_lag_and_a_rejected_zombie(cluster, browser, open_page, client):
-    with client.open_producer("quotes", "test") as producer:
+    with client.open_producer("quotes", "test", repeats="records") as producer:
         producer.append_frame({"symbol": ["A"], "event_time": [datetime.now(UTC)], "bid": [1.0]})
     stream = client.start_live(
         "flow bids\ninput quotes\nbar 1s\noutput bid = latest(quotes.bid, 1h)"

@@ -96,7 +96,12 @@ class Client:
         self._transport.post_json(build_path("datasets", dataset, "open"), {})
 
     def open_producer(
-        self, dataset: str, producer_id: str, *, repeats: Repeats | None = None, **options: Unpack[ReadOptions]
+        self,
+        dataset: str,
+        producer_id: str,
+        *,
+        repeats: Repeats | None = None,
+        **options: Unpack[ReadOptions],
     ) -> Producer:
         """Start a live producer, fencing any other process that uses `producer_id`.
 

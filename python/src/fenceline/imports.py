@@ -12,7 +12,15 @@ _CHUNK_BYTE_COUNT = 1 << 20
 _IMPORT_TIMEOUT_SECONDS = 3_600
 _LIST_OPTIONS = {"key", "columns", "null_values", "column_names"}
 _TIME_COLUMN_OPTIONS = {"event_time", "known_time"}
-_REQUEST_OPTIONS = {"known_delay", "repeats", "ties", "overlap", "missing_columns", "backfill", "sparse"}
+_REQUEST_OPTIONS = {
+    "known_delay",
+    "repeats",
+    "ties",
+    "overlap",
+    "missing_columns",
+    "backfill",
+    "sparse",
+}
 
 
 Repeats = Literal["revisions", "records"]

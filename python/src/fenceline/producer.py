@@ -32,7 +32,12 @@ class Producer:
     """
 
     def __init__(
-        self, transport: Transport, dataset: str, producer_id: str, repeats: Repeats | None, options: ReadOptions
+        self,
+        transport: Transport,
+        dataset: str,
+        producer_id: str,
+        repeats: Repeats | None,
+        options: ReadOptions,
     ) -> None:
         self._transport = transport
         self._path = build_path("datasets", dataset, "producers", producer_id)

@@ -1,6 +1,5 @@
 package io.fenceline.client;
 
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.cluster.ClusterApi;
@@ -16,6 +15,7 @@ import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ImportClient;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.ResultApi.SubscribeRequest;

@@ -1,8 +1,6 @@
 package io.fenceline.ingest;
 
-import io.fenceline.rpc.catalog.RepeatRule;
 import io.fenceline.client.ingest.ImportApi.Repeats;
-import org.jspecify.annotations.Nullable;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.Segment;
@@ -12,6 +10,7 @@ import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.RepeatRule;
 import io.fenceline.rpc.cluster.MembershipProtocol;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
@@ -20,6 +19,7 @@ import io.fenceline.rpc.cluster.Rendezvous;
 import io.fenceline.rpc.lease.LeaseKeeper;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What a gateway's imports, feeds and compactions share. Thread-safe. */
 public record IngestContext(

@@ -17,7 +17,6 @@ import io.fenceline.ingest.table.TableReader;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.testing.cluster.TestCluster;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
@@ -105,7 +104,7 @@ public final class ImportBenchmark implements Runnable {
       ColumnMapping mapping = ColumnMapping.resolve(table, options);
       var resolver = new SchemaResolver(Schema.of(), options);
       Map<String, Integer> indexes = resolver.addFile(table.getFile(), mapping);
-      var rule = new KnownTimeRule.Recorded(DatasetInfo.NO_FRONTIER);
+      var rule = new KnownTimeRule.Recorded();
       long hash = 0;
       long rowCount = 0;
       for (SourceChunk chunk = table.readChunk(mapping.listSelectedIndexes());

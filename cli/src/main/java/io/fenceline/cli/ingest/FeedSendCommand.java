@@ -1,7 +1,5 @@
 package io.fenceline.cli.ingest;
 
-import io.fenceline.ingest.feed.RecordNumbering;
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.cli.ClientCommand;
@@ -16,6 +14,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.feed.RecordNumbering;
 import io.fenceline.ingest.feed.TextBlockReader;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
@@ -80,7 +79,7 @@ public final class FeedSendCommand extends ClientCommand {
       var decoder = new FeedDecoder(new Schema(feed.schema.columns()), options);
       Consumer<RecordBatch> consumer = rate == null ? feed : new RatePacer(rate, feed);
       readInput(options, source -> decoder.decodeFile(source, consumer));
-      
+
     } finally {
       printStatus(String.format(Locale.ROOT, "Sent %,d rows to %s", feed.getRowCount(), dataset));
     }
@@ -121,11 +120,11 @@ public final class FeedSendCommand extends ClientCommand {
   private final class LazyFeed implements Consumer<RecordBatch>, AutoCloseable {
     private final FencelineClient client;
     private final FeedApi.FeedSchema schema;
-private @Nullable FeedProducer producer;
+    private @Nullable FeedProducer producer;
 
     LazyFeed(FencelineClient client) {
       this.client = client;
- schema = client.getConnection().call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest(dataset));
+      schema = client.getConnection().call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest(dataset));
     }
 
     long getRowCount() {

@@ -1,12 +1,11 @@
 package io.fenceline.cli.ingest;
 
-import io.fenceline.client.ingest.ImportApi.MissingColumns;
-import io.fenceline.client.ingest.ImportApi.Overlap;
-import io.fenceline.client.ingest.ImportApi.Ties;
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
-import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.client.ingest.ImportApi.MissingColumns;
+import io.fenceline.client.ingest.ImportApi.Overlap;
+import io.fenceline.client.ingest.ImportApi.Ties;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,7 +49,8 @@ public final class ImportCommand extends ClientCommand {
   @Option(
       names = "--overlap",
       paramLabel = "skip|keep",
-      description = "With --repeats records: skip rows that equal stored ones, or store them again.")
+      description =
+          "With --repeats records: skip rows that equal stored ones, or store them again.")
   private @Nullable Overlap overlap;
 
   @Option(
@@ -66,7 +66,8 @@ public final class ImportCommand extends ClientCommand {
 
   @Option(
       names = "--sparse",
-      description = "The dataset has few records, such as splits or sectors: each seal gives it the greatest frontier of the datasets sealed with it.")
+      description =
+          "The dataset has few records, such as splits or sectors: each seal gives it the greatest frontier of the datasets sealed with it.")
   private boolean isSparse;
 
   @Option(names = "--json", description = "Print the outcome as JSON.")
@@ -76,12 +77,24 @@ public final class ImportCommand extends ClientCommand {
   protected void execute() throws IOException {
     var request =
         new ImportRequest(
-            dataset, null, true, readFlags.toOptions(), knownDelay, repeats.getValue(), isBackfill).withTies(ties).withOverlap(overlap).withMissingColumns(missingColumns).withSparse(isSparse);
+                dataset,
+                null,
+                true,
+                readFlags.toOptions(),
+                knownDelay,
+                repeats.getValue(),
+                isBackfill)
+            .withTies(ties)
+            .withOverlap(overlap)
+            .withMissingColumns(missingColumns)
+            .withSparse(isSparse);
     ImportResult result = createClient().importFiles(request, files);
     result.notes().forEach(note -> printStatus("Note: " + note));
     result.skippedFiles().forEach(file -> printStatus("Skipped " + file + ": already imported"));
     if (result.skippedRowCount() > 0) {
-      printStatus(String.format(Locale.ROOT, "Skipped %,d rows that equal stored ones", result.skippedRowCount()));
+      printStatus(
+          String.format(
+              Locale.ROOT, "Skipped %,d rows that equal stored ones", result.skippedRowCount()));
     }
     printStatus(describeResult(result));
     if (isJson) {

@@ -59,7 +59,7 @@ public final class KafkaCommands {
     private boolean skipsInvalid;
 
     @Mixin private RepeatsOption repeats;
-@Mixin private ReadFlags readFlags;
+    @Mixin private ReadFlags readFlags;
 
     @Override
     protected void execute() {
@@ -71,7 +71,8 @@ public final class KafkaCommands {
               topic,
               readFlags.toOptions(),
               propertiesFile == null ? null : propertiesFile.toAbsolutePath().toString(),
-              skipsInvalid, repeats.getValue());
+              skipsInvalid,
+              repeats.getValue());
       callEndpoint(KafkaApi.ADD, source);
       printStatus("Source %s feeds %s from topic %s".formatted(source.name(), dataset, topic));
     }

@@ -9,7 +9,8 @@ final class RepeatsOption {
   @Option(
       names = "--repeats",
       paramLabel = "revisions|records",
-      description = "What a repeated key and event time means, without a record id column. Default: the first that the dataset was given.")
+      description =
+          "What a repeated key and event time means, without a record id column. Default: the first that the dataset was given.")
   private @Nullable Repeats repeats;
 
   @Nullable Repeats getValue() {

@@ -1,13 +1,13 @@
 package io.fenceline.client.ingest;
 
-import io.fenceline.client.ingest.ImportApi.Repeats;
-import java.util.List;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.record.Schema;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP operations of a live producer. docs/live.md describes the protocol. */
@@ -54,11 +54,17 @@ public final class FeedApi {
    *
    * @param sessionId a random value that the producer's process keeps for its lifetime
    * @param resume fail with {@code STALE_FENCE_TOKEN} instead of fencing another session
-   * @param repeats what a repeated key and event time means in rows without record ids. Default: the dataset's, which is the first that it was given
+   * @param repeats what a repeated key and event time means in rows without record ids. Default:
+   *     the dataset's, which is the first that it was given
    */
   public record OpenProducerRequest(
-      String dataset, String producerId, String sessionId, boolean resume, @Nullable Repeats repeats) {
-    public OpenProducerRequest(String dataset, String producerId, String sessionId, boolean resume) {
+      String dataset,
+      String producerId,
+      String sessionId,
+      boolean resume,
+      @Nullable Repeats repeats) {
+    public OpenProducerRequest(
+        String dataset, String producerId, String sessionId, boolean resume) {
       this(dataset, producerId, sessionId, resume, null);
     }
   }

@@ -1,7 +1,7 @@
 package io.fenceline.client.ingest;
 
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.http.GatewayConnection;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.RowQueue.Slice;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -46,7 +46,8 @@ public final class FeedProducer implements AutoCloseable {
   }
 
   /** {@code repeats} applies to the rows with {@link RecordBatch#NO_RECORD_ID}. */
-  public FeedProducer(GatewayConnection connection, String dataset, String producerId, @Nullable Repeats repeats) {
+  public FeedProducer(
+      GatewayConnection connection, String dataset, String producerId, @Nullable Repeats repeats) {
     session = new ProducerSession(connection, dataset, producerId, repeats);
 
     sender =

@@ -1,13 +1,13 @@
 package io.fenceline.client.ingest;
 
-import tools.jackson.databind.node.ObjectNode;
-import io.fenceline.core.Codec;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.core.Codec;
 import io.fenceline.core.record.Schema;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The HTTP operations that append history to a dataset and compact it. */
 public final class ImportApi {
@@ -87,7 +87,8 @@ public final class ImportApi {
       @Nullable Long tailFirstByteCount,
       @Nullable Ties ties,
       @Nullable Overlap overlap,
-      @Nullable MissingColumns missingColumns, boolean sparse) {
+      @Nullable MissingColumns missingColumns,
+      boolean sparse) {
 
     /** Creates the request for files that are sent in order. */
     public ImportRequest(
@@ -98,7 +99,20 @@ public final class ImportApi {
         @Nullable String knownDelay,
         @Nullable Repeats repeats,
         boolean backfill) {
-      this(dataset, fileName, bundle, options, knownDelay, repeats, backfill, null, null, null, null, false); }
+      this(
+          dataset,
+          fileName,
+          bundle,
+          options,
+          knownDelay,
+          repeats,
+          backfill,
+          null,
+          null,
+          null,
+          null,
+          false);
+    }
 
     public ImportRequest withTies(@Nullable Ties value) {
       return withComponent("ties", value);
@@ -153,5 +167,5 @@ public final class ImportApi {
       List<String> skippedFiles,
       List<Schema.Column> columns,
       List<String> notes,
- long skippedRowCount) {}
+      long skippedRowCount) {}
 }

@@ -1,9 +1,9 @@
 package io.fenceline.client.ingest;
 
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +59,17 @@ public final class KafkaApi {
       String topic,
       @Nullable ReadOptions options,
       @Nullable String propertiesFile,
-      boolean skipInvalid, @Nullable Repeats repeats) {
+      boolean skipInvalid,
+      @Nullable Repeats repeats) {
     /** Creates a source whose rows have record ids, or whose dataset knows its repeats. */
-    public KafkaSource(String dataset, String name, String bootstrapServers, String topic, @Nullable ReadOptions options, @Nullable String propertiesFile, boolean skipInvalid) {
+    public KafkaSource(
+        String dataset,
+        String name,
+        String bootstrapServers,
+        String topic,
+        @Nullable ReadOptions options,
+        @Nullable String propertiesFile,
+        boolean skipInvalid) {
       this(dataset, name, bootstrapServers, topic, options, propertiesFile, skipInvalid, null);
     }
   }

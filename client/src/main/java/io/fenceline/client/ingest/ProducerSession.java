@@ -1,15 +1,15 @@
 package io.fenceline.client.ingest;
 
-import io.fenceline.client.ingest.ImportApi.Repeats;
-import org.jspecify.annotations.Nullable;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
 import io.fenceline.client.ingest.FeedApi.ProducerLease;
 import io.fenceline.client.ingest.FeedApi.ProducerState;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exactly-once protocol of one producer, with one batch in flight. Not thread-safe.
@@ -23,12 +23,13 @@ final class ProducerSession {
   private final String dataset;
   private final String producerId;
   private final @Nullable Repeats repeats;
-private final String sessionId = UUID.randomUUID().toString();
+  private final String sessionId = UUID.randomUUID().toString();
   private ProducerState state;
   private long nextSequence;
 
-  ProducerSession(GatewayConnection connection, String dataset, String producerId, @Nullable Repeats repeats) {
-this.repeats = repeats;
+  ProducerSession(
+      GatewayConnection connection, String dataset, String producerId, @Nullable Repeats repeats) {
+    this.repeats = repeats;
     this.connection = connection;
     this.dataset = dataset;
     this.producerId = producerId;

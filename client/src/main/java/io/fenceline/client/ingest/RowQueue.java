@@ -43,7 +43,9 @@ final class RowQueue {
     return slices.isEmpty();
   }
 
-  /** Returns the first rows that fit one batch, up to {@code rowLimit} and the limit of one append. */
+  /**
+   * Returns the first rows that fit one batch, up to {@code rowLimit} and the limit of one append.
+   */
   List<Slice> peekSlices(long rowLimit) {
     if (slices.isEmpty()) {
       return List.of();
@@ -52,7 +54,9 @@ final class RowQueue {
     int freeRowCount = (int) Math.min(rowLimit, FeedApi.getMaxBatchRowCount(schema));
     List<Slice> selected = new ArrayList<>();
     for (Slice slice : slices) {
-      if (freeRowCount == 0 || !slice.batch.schema().equals(schema) || slice.hasRecordIds() != slices.getFirst().hasRecordIds()) {
+      if (freeRowCount == 0
+          || !slice.batch.schema().equals(schema)
+          || slice.hasRecordIds() != slices.getFirst().hasRecordIds()) {
         break;
       }
       int rowCount = Math.min(freeRowCount, slice.getRowCount());

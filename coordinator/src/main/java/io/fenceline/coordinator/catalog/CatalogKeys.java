@@ -20,9 +20,9 @@ final class CatalogKeys {
   static final Key NODES = Key.of(27);
 
   static final Key IMPORT_DETAILS = Key.of(40);
-static final Key REPEAT_RULES = Key.of(41);
+  static final Key REPEAT_RULES = Key.of(41);
 
-private CatalogKeys() {}
+  private CatalogKeys() {}
 
   /** Refuses text that cannot be a key component. */
   static void checkName(String parameter, String value) {

@@ -1,8 +1,5 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.rpc.catalog.CatalogQuery.GetRepeatRule;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.RepeatRule;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
@@ -31,12 +28,15 @@ import io.fenceline.rpc.catalog.CatalogQuery.GetAppendResult;
 import io.fenceline.rpc.catalog.CatalogQuery.GetDataset;
 import io.fenceline.rpc.catalog.CatalogQuery.GetEntry;
 import io.fenceline.rpc.catalog.CatalogQuery.GetProducer;
+import io.fenceline.rpc.catalog.CatalogQuery.GetRepeatRule;
 import io.fenceline.rpc.catalog.CatalogQuery.GetSnapshot;
 import io.fenceline.rpc.catalog.CatalogQuery.ListDatasets;
 import io.fenceline.rpc.catalog.CatalogQuery.ListEntries;
 import io.fenceline.rpc.catalog.CatalogQuery.ListSnapshots;
+import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.catalog.ReadManifest;
+import io.fenceline.rpc.catalog.RepeatRule;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.lease.RenewLeases;
@@ -55,7 +55,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final BlobLedger blobs;
   private final DatasetTable datasets;
   private final SegmentCommits commits;
-private final RepeatRuleTable repeatRules;
+  private final RepeatRuleTable repeatRules;
   private final ProducerTable producers;
   private final SnapshotTable snapshots;
   private final Registry registry;
@@ -68,7 +68,7 @@ private final RepeatRuleTable repeatRules;
     blobs = new BlobLedger(store, leases, receiptPolicy);
     datasets = new DatasetTable(records);
     repeatRules = new RepeatRuleTable(records);
-commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules);
+    commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules);
     producers = new ProducerTable(records, datasets, leases, blobs, repeatRules);
     snapshots = new SnapshotTable(records, datasets);
     registry = new Registry(records);
@@ -129,8 +129,12 @@ commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules);
       case ListSnapshots request -> snapshots.listSnapshots(request.maxCount());
       case FindImportedFiles request ->
           commits.findImportedFiles(request.datasetName(), request.fileHashes());
-      case GetRepeatRule request -> datasets.findDataset(request.datasetName()).map(dataset -> repeatRules.getRule(dataset, request.producerId())).orElse(RepeatRule.UNSTATED);
-case GetProducer request ->
+      case GetRepeatRule request ->
+          datasets
+              .findDataset(request.datasetName())
+              .map(dataset -> repeatRules.getRule(dataset, request.producerId()))
+              .orElse(RepeatRule.UNSTATED);
+      case GetProducer request ->
           producers.getProducer(request.datasetName(), request.producerId());
       case GetAppendResult request ->
           producers.getAppendResult(

@@ -44,14 +44,19 @@ final class ProducerTable {
   private final DatasetTable datasets;
   private final LeaseTable leases;
   private final BlobLedger blobs;
-private final RepeatRuleTable repeatRules;
+  private final RepeatRuleTable repeatRules;
 
-  ProducerTable(RecordStore records, DatasetTable datasets, LeaseTable leases, BlobLedger blobs, RepeatRuleTable repeatRules) {
+  ProducerTable(
+      RecordStore records,
+      DatasetTable datasets,
+      LeaseTable leases,
+      BlobLedger blobs,
+      RepeatRuleTable repeatRules) {
     this.records = records;
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
-this.repeatRules = repeatRules;
+    this.repeatRules = repeatRules;
   }
 
   ProducerInfo getProducer(String datasetName, String producerId) {

@@ -34,7 +34,8 @@ final class RepeatRuleTable {
     if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)
         && getRule(dataset, null) == RepeatRule.UNSTATED) {
       records.put(
-          createKey(dataset), new StoredRule(statedRule == null ? RepeatRule.UNSTATED : statedRule));
+          createKey(dataset),
+          new StoredRule(statedRule == null ? RepeatRule.UNSTATED : statedRule));
     }
   }
 

@@ -1,7 +1,5 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.rpc.catalog.ImportDetails;
-import io.fenceline.rpc.catalog.ImportedFile;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.state.Key;
@@ -16,6 +14,8 @@ import io.fenceline.rpc.catalog.CatalogCommand.CommitCompaction;
 import io.fenceline.rpc.catalog.CatalogCommand.CommitImport;
 import io.fenceline.rpc.catalog.CatalogCommand.ImportResult;
 import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.ImportDetails;
+import io.fenceline.rpc.catalog.ImportedFile;
 import io.fenceline.rpc.catalog.StagedSegment;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
@@ -33,21 +33,32 @@ final class SegmentCommits {
   private final DatasetTable datasets;
   private final LeaseTable leases;
   private final BlobLedger blobs;
-private final RepeatRuleTable repeatRules;
+  private final RepeatRuleTable repeatRules;
 
-  SegmentCommits(RecordStore records, DatasetTable datasets, LeaseTable leases, BlobLedger blobs, RepeatRuleTable repeatRules) {
+  SegmentCommits(
+      RecordStore records,
+      DatasetTable datasets,
+      LeaseTable leases,
+      BlobLedger blobs,
+      RepeatRuleTable repeatRules) {
     this.records = records;
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
-this.repeatRules = repeatRules;
+    this.repeatRules = repeatRules;
   }
 
   List<ImportedFile> findImportedFiles(String datasetName, List<ContentHash> fileHashes) {
     Key prefix = CatalogKeys.IMPORTED_FILES.add(datasetName);
     return fileHashes.stream()
         .filter(hash -> records.find(prefix.add(hash), Ack.class).isPresent())
- .map(hash -> new ImportedFile(hash, records.find(CatalogKeys.IMPORT_DETAILS.add(datasetName).add(hash), ImportDetails.class).orElse(null)))
+        .map(hash ->
+            new ImportedFile(
+                hash,
+                records
+                    .find(
+                        CatalogKeys.IMPORT_DETAILS.add(datasetName).add(hash), ImportDetails.class)
+                    .orElse(null)))
         .toList();
   }
 

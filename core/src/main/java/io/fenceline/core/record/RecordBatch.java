@@ -36,7 +36,17 @@ public record RecordBatch(
   }
 
   public RecordBatch withRecordIds(long[] newRecordIds) {
-    return new RecordBatch(schema, rowCount, keys, keyCodes, eventTimes, newRecordIds, knownTimes, ordinals, deleted, columns);
+    return new RecordBatch(
+        schema,
+        rowCount,
+        keys,
+        keyCodes,
+        eventTimes,
+        newRecordIds,
+        knownTimes,
+        ordinals,
+        deleted,
+        columns);
   }
 
   public String getKey(int row) {

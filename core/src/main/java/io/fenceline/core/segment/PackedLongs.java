@@ -19,7 +19,7 @@ public final class PackedLongs {
   private final MemorySegment exceptions;
   private final MemorySegment codes;
   private final long valueOffset;
-private final long base;
+  private final long base;
   private final long multiplier;
   private final int bitWidth;
   private final long mask;

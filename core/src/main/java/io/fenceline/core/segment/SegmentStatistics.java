@@ -16,19 +16,45 @@ public record SegmentStatistics(
     long minKnownTime,
     long maxKnownTime,
     long minOrdinal,
-    long maxOrdinal, long recordIdOffset) {
+    long maxOrdinal,
+    long recordIdOffset) {
   /** The {@code recordIdOffset} of a feed batch whose commit must choose it. */
   public static final long UNSTAMPED = -1;
 
   /** Describes a segment that holds its final record ids. */
-  public SegmentStatistics(int rowCount, int keyCount, long minEventTime, long maxEventTime, long minKnownTime, long maxKnownTime, long minOrdinal, long maxOrdinal) {
-    this(rowCount, keyCount, minEventTime, maxEventTime, minKnownTime, maxKnownTime, minOrdinal, maxOrdinal, 0);
+  public SegmentStatistics(
+      int rowCount,
+      int keyCount,
+      long minEventTime,
+      long maxEventTime,
+      long minKnownTime,
+      long maxKnownTime,
+      long minOrdinal,
+      long maxOrdinal) {
+    this(
+        rowCount,
+        keyCount,
+        minEventTime,
+        maxEventTime,
+        minKnownTime,
+        maxKnownTime,
+        minOrdinal,
+        maxOrdinal,
+        0);
   }
 
   public SegmentStatistics withRecordIdOffset(long offset) {
-    return new SegmentStatistics(rowCount, keyCount, minEventTime, maxEventTime, minKnownTime, maxKnownTime, minOrdinal, maxOrdinal, offset);
+    return new SegmentStatistics(
+        rowCount,
+        keyCount,
+        minEventTime,
+        maxEventTime,
+        minKnownTime,
+        maxKnownTime,
+        minOrdinal,
+        maxOrdinal,
+        offset);
   }
-
 
   /** Adds {@code offset}, the dataset's row count before the commit, to every ordinal. */
   public SegmentStatistics shiftOrdinals(long offset) {
@@ -40,7 +66,8 @@ public record SegmentStatistics(
         minKnownTime,
         maxKnownTime,
         minOrdinal + offset,
-        maxOrdinal + offset, recordIdOffset);
+        maxOrdinal + offset,
+        recordIdOffset);
   }
 
   /** Stamps every row of a feed batch with {@code knownTime}. */
@@ -51,7 +78,10 @@ public record SegmentStatistics(
         minEventTime,
         maxEventTime,
         knownTime,
-        knownTime, minOrdinal, maxOrdinal, recordIdOffset);
+        knownTime,
+        minOrdinal,
+        maxOrdinal,
+        recordIdOffset);
   }
 
   /** Tells whether a row can have an event time in (afterTime, throughTime]. */

@@ -49,7 +49,12 @@ final class FeedRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    router.add(FeedApi.GET_SCHEMA, (_, request) -> new FeedApi.FeedSchema(context.getSchema(request.dataset()).columns(), context.findRepeats(request.dataset(), null)));
+    router.add(
+        FeedApi.GET_SCHEMA,
+        (_, request) ->
+            new FeedApi.FeedSchema(
+                context.getSchema(request.dataset()).columns(),
+                context.findRepeats(request.dataset(), null)));
     router.add(FeedApi.OPEN, (_, request) -> openProducer(request));
     router.add(FeedApi.APPEND, this::receiveBatch);
     router.add(FeedApi.CLOSE, (_, request) -> closeProducer(request));
@@ -62,7 +67,8 @@ final class FeedRoutes implements RouteGroup {
             Schema.of(),
             request.producerId(),
             request.sessionId(),
-            request.resume(), IngestContext.toRepeatRule(request.repeats()));
+            request.resume(),
+            IngestContext.toRepeatRule(request.repeats()));
     ProducerInfo producer = context.catalog().call(command);
     return new ProducerState(producer.lease().fenceToken(), producer.nextSequence());
   }

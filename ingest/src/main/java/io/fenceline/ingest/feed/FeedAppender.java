@@ -5,7 +5,6 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.EncodedSegment;
-import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.StagedBlob;
@@ -71,7 +70,11 @@ public final class FeedAppender {
       RecordBatch batch,
       @Nullable String checkpoint,
       @Nullable ContentHash requestHash) {
-    EncodedSegment segment = RecordNumbering.encodeBatch(batch, producer.dataset(), () -> context.findRepeats(producer.dataset(), producer.producerId()));
+    EncodedSegment segment =
+        RecordNumbering.encodeBatch(
+            batch,
+            producer.dataset(),
+            () -> context.findRepeats(producer.dataset(), producer.producerId()));
     Lease lease =
         CatalogClient.getProducerLease(
             producer.dataset(), producer.producerId(), producer.fenceToken());

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.feed;
 
-import java.util.Arrays;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
@@ -16,6 +15,7 @@ import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,6 @@ import java.util.function.Consumer;
 public final class FeedDecoder {
   private final ReadOptions options;
   private final Set<Schema.Column> knownColumns;
-  
 
   public FeedDecoder(Schema datasetSchema, ReadOptions options) {
     this.options = options;
@@ -40,7 +39,7 @@ public final class FeedDecoder {
   public void decodeFile(SourceFile file, Consumer<RecordBatch> consumer) {
     try (TableReader table = TableReader.open(file, options)) {
       ColumnMapping mapping = ColumnMapping.resolve(table, options);
-      
+
       var resolver = new SchemaResolver(new Schema(List.copyOf(knownColumns)), options);
       Map<String, Integer> valueIndexes = resolver.addFile(file, mapping);
       List<Integer> selectedIndexes = mapping.listSelectedIndexes();
@@ -61,8 +60,6 @@ public final class FeedDecoder {
       }
     }
   }
-
-  
 
   /** Decodes all of {@code file} as one batch, which must have rows and fit the batch limit. */
   public RecordBatch decodeBatch(SourceFile file) {

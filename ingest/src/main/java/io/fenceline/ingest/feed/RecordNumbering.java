@@ -22,7 +22,8 @@ public final class RecordNumbering {
   public static Repeats requireRepeats(@Nullable Repeats repeats, String dataset) {
     if (repeats == null) {
       throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT, ("The rows have no record ids, and dataset '%s' does not say what a second row with one"
+          ErrorCode.INVALID_ARGUMENT,
+          ("The rows have no record ids, and dataset '%s' does not say what a second row with one"
                   + " key and event time is. Open the producer with --repeats records if it is a"
                   + " separate record, or with --repeats revisions if it replaces the first, or"
                   + " name a --record-id column")

@@ -31,8 +31,7 @@ record FileSample(
     OptionalInt rowCount) {
 
   /** Does not change {@code resolver}, so files can be read in parallel. */
-  static FileSample read(
-      SourceFile file, ImportRules rules, SchemaResolver resolver) {
+  static FileSample read(SourceFile file, ImportRules rules, SchemaResolver resolver) {
     try (TableReader table = TableReader.open(file, rules.options())) {
       ColumnMapping mapping = ColumnMapping.resolve(table, rules.options());
       FileTimes times = rules.createFileTimes(file, mapping);

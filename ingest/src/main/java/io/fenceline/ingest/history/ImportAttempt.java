@@ -1,14 +1,8 @@
 package io.fenceline.ingest.history;
 
-import io.fenceline.ingest.mapping.TimeZoneRules;
-import io.fenceline.rpc.catalog.ImportDetails;
-import io.fenceline.rpc.catalog.ImportedFile;
-import io.fenceline.client.ingest.ImportApi.Repeats;
-import java.util.LinkedHashSet;
-import java.util.HashMap;
-import java.util.Map;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -18,15 +12,21 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.mapping.TimeContext;
+import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.sort.Workspace;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.ImportDetails;
+import io.fenceline.rpc.catalog.ImportedFile;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One attempt to import received files, against the dataset as it is when the attempt starts.
  *
- * <p>Invariant: the commit succeeds only if every stored row with a key and event time of the import was checked, unless it adds revisions to a live dataset. Otherwise the attempt fails with {@code SEQUENCE_CONFLICT}.
+ * <p>Invariant: the commit succeeds only if every stored row with a key and event time of the
+ * import was checked, unless it adds revisions to a live dataset. Otherwise the attempt fails with
+ * {@code SEQUENCE_CONFLICT}.
  */
 final class ImportAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportAttempt.class);
@@ -50,7 +52,7 @@ final class ImportAttempt {
   private final List<Upload> newUploads = new ArrayList<>();
   private final List<String> skippedFileNames = new ArrayList<>();
   private final Set<String> notes = new LinkedHashSet<>();
-private boolean hasUnconfirmedFiles;
+  private boolean hasUnconfirmedFiles;
 
   ImportAttempt(IngestContext context, ImportRequest request, TimeContext timeContext) {
     this.context = context;
@@ -87,12 +89,13 @@ private boolean hasUnconfirmedFiles;
     try (TaskGroup tasks = context.workspace().createTaskGroup()) {
       sources =
           new ImportSources(
-              newUploads.stream().map(Upload::file).toList(),
-              rules,
-              datasetSchema, tasks);
+              newUploads.stream().map(Upload::file).toList(), rules, datasetSchema, tasks);
     }
     notes.addAll(sources.getNotes());
-    Repeats meaning = request.repeats() == null ? context.findRepeats(request.dataset(), null) : request.repeats();
+    Repeats meaning =
+        request.repeats() == null
+            ? context.findRepeats(request.dataset(), null)
+            : request.repeats();
     var repeats =
         new RepeatResolver(
             RepeatPolicy.select(rules, meaning, sources.hasRecordIds()),
@@ -200,7 +203,8 @@ private boolean hasUnconfirmedFiles;
   }
 
   /** Commits past concurrent appends, as long as they have other keys or event times. */
-  private void commitUnlessOverlapped(StagingSession session, RepeatResolver repeats, Schema schema, long checkedRowCount) {
+  private void commitUnlessOverlapped(
+      StagingSession session, RepeatResolver repeats, Schema schema, long checkedRowCount) {
     long expectedRowCount = checkedRowCount;
     for (int commitCount = 1; ; commitCount++) {
       try {
@@ -233,9 +237,11 @@ private boolean hasUnconfirmedFiles;
             segments,
             listFileIds(newUploads),
             request.backfill(),
-            rules.knownDelayNanos(), expectedRowCount,
- new ImportDetails(ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
- IngestContext.toRepeatRule(request.repeats())));
+            rules.knownDelayNanos(),
+            expectedRowCount,
+            new ImportDetails(
+                ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
+            IngestContext.toRepeatRule(request.repeats())));
   }
 
   private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {
@@ -249,6 +255,12 @@ private boolean hasUnconfirmedFiles;
 
   private ImportResult createResult(long rowCount, long skippedRowCount, Schema schema) {
     return new ImportResult(
-        request.dataset(), rowCount, newUploads.size(), skippedFileNames, schema.columns(), List.copyOf(notes), skippedRowCount);
+        request.dataset(),
+        rowCount,
+        newUploads.size(),
+        skippedFileNames,
+        schema.columns(),
+        List.copyOf(notes),
+        skippedRowCount);
   }
 }

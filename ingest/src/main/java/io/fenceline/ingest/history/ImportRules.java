@@ -39,8 +39,7 @@ record ImportRules(
   }
 
   FileTimes createFileTimes(SourceFile file, ColumnMapping mapping) {
-    return new FileTimes(
-        times, mapping, times.selectKnownTimeRule(file, mapping, knownDelayNanos));
+    return new FileTimes(times, mapping, times.selectKnownTimeRule(file, mapping, knownDelayNanos));
   }
 
   /**

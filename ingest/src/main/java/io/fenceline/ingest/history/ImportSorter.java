@@ -56,9 +56,11 @@ final class ImportSorter implements AutoCloseable {
   }
 
   private List<EncodedSegment> encodePartition(RecordBatch partition, RepeatResolver repeats) {
-    
+
     List<EncodedSegment> segments = new ArrayList<>();
-    repeats.resolveRepeats(partition).ifPresent(rows -> StagingSession.encodeSegments(rows, segments::add));
+    repeats
+        .resolveRepeats(partition)
+        .ifPresent(rows -> StagingSession.encodeSegments(rows, segments::add));
     partitioner.releaseBatch(partition);
     return segments;
   }

@@ -37,11 +37,7 @@ final class ImportSources {
   private final Schema schema;
 
   /** Reads the start of each file. */
-  ImportSources(
-      List<SourceFile> files,
-      ImportRules rules,
-      Schema datasetSchema,
-      TaskGroup tasks) {
+  ImportSources(List<SourceFile> files, ImportRules rules, Schema datasetSchema, TaskGroup tasks) {
     this.rules = rules;
     var resolver = new SchemaResolver(datasetSchema, rules.options());
     for (FileSample sample :
@@ -78,7 +74,8 @@ final class ImportSources {
   }
 
   boolean hasUniformColumns() {
-    return sources.stream().allMatch(source -> source.valueIndexesByName().size() == schema.columns().size());
+    return sources.stream()
+        .allMatch(source -> source.valueIndexesByName().size() == schema.columns().size());
   }
 
   /** Returns the first ordinal of the file of a row that {@link #readRows} gave. */

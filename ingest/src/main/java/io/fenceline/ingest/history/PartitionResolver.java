@@ -86,7 +86,8 @@ final class PartitionResolver implements RepeatRules.Outcomes {
       refuseRow(
           row,
           ErrorCode.INVALID_INPUT,
-          () -> "is a deletion, but with --repeats records no record id says which record it cancels");
+          () ->
+              "is a deletion, but with --repeats records no record id says which record it cancels");
     }
     if (partition.knownTimes()[row] <= frontier && !skipped.get(row)) {
       refuseRow(
@@ -132,8 +133,8 @@ final class PartitionResolver implements RepeatRules.Outcomes {
       int storedTo = findEnd(stored, storedRows, storedFrom, eventTime);
       if (to - from + storedTo - storedFrom > 1) {
         rules.resolveRows(
-            readVersions(stored, storedRows.subList(storedFrom, storedTo)),
-            readVersions(partition, rows.subList(from, to)),
+            readVersions(stored, storedRows.subList(storedFrom, storedTo), true),
+            readVersions(partition, rows.subList(from, to), false),
             this);
       }
       from = to;
@@ -141,8 +142,7 @@ final class PartitionResolver implements RepeatRules.Outcomes {
     }
   }
 
-  private List<RowVersion> readVersions(RecordBatch batch, List<Integer> rows) {
-    boolean isStored = batch.ordinals() != partition.ordinals();
+  private List<RowVersion> readVersions(RecordBatch batch, List<Integer> rows, boolean isStored) {
     return rows.stream().map(row -> RowVersion.read(batch, row, isStored, rules.schema())).toList();
   }
 

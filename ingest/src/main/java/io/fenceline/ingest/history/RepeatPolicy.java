@@ -24,8 +24,6 @@ enum RepeatPolicy {
     return hasRecordIds ? REVISE_BY_RECORD_ID : REVISE;
   }
 
-  
-
   /** Tells whether rows with different record ids are unrelated. */
   boolean comparesRecordIds() {
     return this != NUMBER_AS_RECORD && this != REFUSE_AS_AMBIGUOUS;

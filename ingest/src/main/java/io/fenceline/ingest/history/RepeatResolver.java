@@ -1,9 +1,5 @@
 package io.fenceline.ingest.history;
 
-import io.fenceline.core.segment.SegmentRef;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Arrays;
-import java.util.Set;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -11,7 +7,11 @@ import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.LongRange;
+import io.fenceline.core.segment.SegmentRef;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +27,7 @@ final class RepeatResolver {
   private final Set<String> keys = ConcurrentHashMap.newKeySet();
   private final Set<LongRange> eventTimeRanges = ConcurrentHashMap.newKeySet();
   private volatile boolean isSecondPass;
-private volatile boolean hasNewRows;
+  private volatile boolean hasNewRows;
 
   RepeatResolver(
       RepeatPolicy policy,
@@ -71,7 +71,8 @@ private volatile boolean hasNewRows;
   }
 
   boolean acceptsRevisions() {
-    return rules.policy() == RepeatPolicy.REVISE || rules.policy() == RepeatPolicy.REVISE_BY_RECORD_ID;
+    return rules.policy() == RepeatPolicy.REVISE
+        || rules.policy() == RepeatPolicy.REVISE_BY_RECORD_ID;
   }
 
   boolean needsSecondPass() {
@@ -81,7 +82,8 @@ private volatile boolean hasNewRows;
   /** Tells whether a segment can hold a row with the key and event time of an imported one. */
   boolean overlapsSegment(SegmentRef segment) {
     return eventTimeRanges.stream()
-            .anyMatch(range -> segment.statistics().overlapsEventTimes(range.min() - 1, range.max()))
+            .anyMatch(
+                range -> segment.statistics().overlapsEventTimes(range.min() - 1, range.max()))
         && Arrays.stream(storedRecords.loader().load(segment).getKeys().toArray())
             .anyMatch(keys::contains);
   }
@@ -90,7 +92,9 @@ private volatile boolean hasNewRows;
     return skippedRows.getCount();
   }
 
-  /** Ends a first pass that skipped rows, or refuses the overlap if they can be separate records. */
+  /**
+   * Ends a first pass that skipped rows, or refuses the overlap if they can be separate records.
+   */
   void startSecondPass() {
     if (rules.policy() == RepeatPolicy.NUMBER_AS_RECORD && rules.request().overlap() == null) {
       LongRange range = skippedRows.getEventTimes();

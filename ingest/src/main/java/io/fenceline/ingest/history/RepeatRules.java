@@ -206,7 +206,7 @@ record RepeatRules(
                 () ->
                     ("repeats %s. Say what a repeat is with --repeats revisions or --repeats"
                             + " records, or name a --record-id column. If another column has the time of day,"
-+ " join them, as in --event-time Date,Time")
+                            + " join them, as in --event-time Date,Time")
                         .formatted(locateRow(earlier)));
         case REFUSE_DELAYED_REVISION ->
             outcomes.refuseRow(

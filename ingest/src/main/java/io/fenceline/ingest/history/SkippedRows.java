@@ -1,7 +1,7 @@
 package io.fenceline.ingest.history;
 
-import io.fenceline.core.segment.LongRange;
 import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.segment.LongRange;
 import java.util.Arrays;
 
 /**

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.kafka;
 
-import io.fenceline.ingest.IngestContext;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
@@ -10,6 +9,7 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.kafka.SourcePosition.Discontinuity;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.rpc.catalog.CatalogClient;
@@ -92,7 +92,12 @@ public final class KafkaRegistry {
   ProducerInfo openProducer(KafkaSource source, String sessionId, boolean isResume) {
     return catalog.call(
         new CatalogCommand.OpenProducer(
-            source.dataset(), Schema.of(), getProducerId(source), sessionId, isResume, IngestContext.toRepeatRule(source.repeats())));
+            source.dataset(),
+            Schema.of(),
+            getProducerId(source),
+            sessionId,
+            isResume,
+            IngestContext.toRepeatRule(source.repeats())));
   }
 
   void recordError(KafkaSource source, String message) {

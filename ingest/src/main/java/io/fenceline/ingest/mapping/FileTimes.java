@@ -81,8 +81,7 @@ public final class FileTimes {
     };
   }
 
-  private long[] checkKnownTimes(
-      long[] knownTimes, ColumnCells cells, TimeConverter converter) {
+  private long[] checkKnownTimes(long[] knownTimes, ColumnCells cells, TimeConverter converter) {
     long maxTime = rules.getNowNanos() + MAX_KNOWN_LEAD_DAY_COUNT * Times.DAY;
     for (int row = 0; row < cells.chunk().rowCount(); row++) {
       if (knownTimes[row] > maxTime) {

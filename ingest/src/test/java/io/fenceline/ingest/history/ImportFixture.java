@@ -1,13 +1,7 @@
 package io.fenceline.ingest.history;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import java.util.Queue;
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.Repeats;
@@ -29,11 +23,17 @@ import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Runs the import pipeline against a dataset in memory. */
 final class ImportFixture {
@@ -42,9 +42,9 @@ final class ImportFixture {
   private TimeContext timeContext = TimeContext.createLocal();
   private String knownDelay;
   private Repeats repeats;
-private UnaryOperator<ImportRequest> requestEditor = UnaryOperator.identity();
-private long skippedRowCount;
-private long rowCount;
+  private UnaryOperator<ImportRequest> requestEditor = UnaryOperator.identity();
+  private long skippedRowCount;
+  private long rowCount;
   private long frontier = DatasetInfo.NO_FRONTIER;
   private Schema schema = Schema.of();
   private List<String> notes = List.of();
@@ -115,16 +115,21 @@ private long rowCount;
   /** Returns the stored rows, in append order. */
   List<String> importFiles(List<SourceFile> files) {
 
-    ImportRequest request = requestEditor.apply(new ImportRequest("d", null, true, options, knownDelay, repeats, false));
-var rules = ImportRules.of(request, timeContext);
+    ImportRequest request =
+        requestEditor.apply(
+            new ImportRequest("d", null, true, options, knownDelay, repeats, false));
+    var rules = ImportRules.of(request, timeContext);
     var tasks = new TaskGroup(new Semaphore(2));
     var sources = new ImportSources(files, rules, schema, tasks);
     var resolver =
         new RepeatResolver(
-            RepeatPolicy.select(rules, repeats, sources.hasRecordIds()), request, sources, getStoredRecords());
+            RepeatPolicy.select(rules, repeats, sources.hasRecordIds()),
+            request,
+            sources,
+            getStoredRecords());
     Map<Long, String> rowsByOrdinal = new ConcurrentSkipListMap<>();
     Queue<EncodedSegment> staged = new ConcurrentLinkedQueue<>();
-var space = new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
+    var space = new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
     try (var sorter = new ImportSorter(sources, space, tasks)) {
       sorter.readRows();
       sorter.writeSegments(resolver, 5_000, staged::add);
@@ -157,7 +162,8 @@ var space = new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
     var blobId = new BlobId(GroupId.CATALOG, "import", 1, segments.size());
     var blob = new BlobRef(blobId, ContentHash.ZERO, 0, List.of());
     var statistics = encoded.statistics().shiftOrdinals(rowCount);
-Segment segment = Segment.open(encoded.bytes(), statistics); segments.put(new SegmentRef(blob, statistics), segment);
+    Segment segment = Segment.open(encoded.bytes(), statistics);
+    segments.put(new SegmentRef(blob, statistics), segment);
     return segment;
   }
 }

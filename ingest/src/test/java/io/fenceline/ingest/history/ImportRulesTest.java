@@ -1,17 +1,16 @@
 package io.fenceline.ingest.history;
 
-import io.fenceline.client.ingest.ImportApi.Overlap;
-import io.fenceline.ingest.TestRows;
-import io.fenceline.core.record.Schema;
-import io.fenceline.core.record.RecordBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.ingest.ImportApi.Overlap;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.TestRows;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,9 +60,13 @@ class ImportRulesTest {
     fixture.importText(
         "symbol,event_time,known_time,record_id\nA,1,9,1\nA,2,9,2\nA,3,9,3\nB,1,9,4");
 
-    RecordBatch rows = fixture.getStoredRecords().findRows(Map.of("A", LongSet.of(Times.SECOND, Times.DAY)), Schema.of());
+    RecordBatch rows =
+        fixture
+            .getStoredRecords()
+            .findRows(Map.of("A", LongSet.of(Times.SECOND, Times.DAY)), Schema.of());
 
-    assertThat(TestRows.formatRows(rows)).containsExactly("A|1970-01-01T00:00:01Z|1970-01-01T00:00:09Z|1|false");
+    assertThat(TestRows.formatRows(rows))
+        .containsExactly("A|1970-01-01T00:00:01Z|1970-01-01T00:00:09Z|1|false");
   }
 
   @Test

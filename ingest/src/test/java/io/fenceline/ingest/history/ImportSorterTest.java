@@ -53,7 +53,10 @@ class ImportSorterTest {
   private static long countWrittenRows(ImportSources sources, ImportSorter sorter) {
     var repeats =
         new RepeatResolver(
-            RepeatPolicy.REVISE_BY_RECORD_ID, ImportRequest.of("d"), sources, new StoredRecords(Schema.of(), Long.MIN_VALUE, List.of(), null));
+            RepeatPolicy.REVISE_BY_RECORD_ID,
+            ImportRequest.of("d"),
+            sources,
+            new StoredRecords(Schema.of(), Long.MIN_VALUE, List.of(), null));
     var rowCount = new AtomicLong();
     sorter.writeSegments(
         repeats, ROW_COUNT, segment -> rowCount.addAndGet(segment.statistics().rowCount()));

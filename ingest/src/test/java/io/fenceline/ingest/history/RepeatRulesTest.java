@@ -69,7 +69,8 @@ class RepeatRulesTest {
   void skipsRowsAcrossManyPartitions() {
     fixture.importText(createRows(IntStream.range(0, 30_000).filter(time -> time % 3 == 0)));
 
-    List<String> rows = fixture.importText(createRows(IntStream.range(0, 30_000).map(row -> 29_999 - row)));
+    List<String> rows =
+        fixture.importText(createRows(IntStream.range(0, 30_000).map(row -> 29_999 - row)));
 
     assertThat(fixture.getSkippedRowCount()).isEqualTo(10_000);
     assertThat(getValues(rows))
@@ -138,7 +139,8 @@ class RepeatRulesTest {
 
   private static List<SourceFile> createFiles(String first, String second) {
     return List.of(
-        SourceFile.of("a.csv", first.getBytes(UTF_8)), SourceFile.of("b.csv", second.getBytes(UTF_8)));
+        SourceFile.of("a.csv", first.getBytes(UTF_8)),
+        SourceFile.of("b.csv", second.getBytes(UTF_8)));
   }
 
   private static String createRows(IntStream times) {

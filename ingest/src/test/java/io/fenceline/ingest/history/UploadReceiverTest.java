@@ -87,7 +87,9 @@ class UploadReceiverTest {
     try (var receiver = new UploadReceiver(body, space)) {
       return receiver
           .receiveFiles(
-              tailFirstByteCount == null ? new ImportRequest("d", null, false, null, null, null, false) : ImportRequest.of("d").withTailFirstFile("upload", tailFirstByteCount))
+              tailFirstByteCount == null
+                  ? new ImportRequest("d", null, false, null, null, null, false)
+                  : ImportRequest.of("d").withTailFirstFile("upload", tailFirstByteCount))
           .getFirst();
     }
   }

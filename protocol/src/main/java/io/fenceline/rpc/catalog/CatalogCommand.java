@@ -49,11 +49,31 @@ public sealed interface CatalogCommand {
       List<ContentHash> fileHashes,
       boolean isBackfill,
       @Nullable Long knownDelayNanos,
-      @Nullable Long expectedRowCount, @Nullable ImportDetails details, @Nullable RepeatRule repeatRule)
+      @Nullable Long expectedRowCount,
+      @Nullable ImportDetails details,
+      @Nullable RepeatRule repeatRule)
       implements CatalogCommand, CatalogRequest<ImportResult>, BlobCommit {
     /** Creates a commit that records nothing about how its files were read. */
-    public CommitImport(Lease lease, String datasetName, Schema schema, List<StagedSegment> segments, List<ContentHash> fileHashes, boolean isBackfill, @Nullable Long knownDelayNanos, @Nullable Long expectedRowCount) {
-      this(lease, datasetName, schema, segments, fileHashes, isBackfill, knownDelayNanos, expectedRowCount, null, null);
+    public CommitImport(
+        Lease lease,
+        String datasetName,
+        Schema schema,
+        List<StagedSegment> segments,
+        List<ContentHash> fileHashes,
+        boolean isBackfill,
+        @Nullable Long knownDelayNanos,
+        @Nullable Long expectedRowCount) {
+      this(
+          lease,
+          datasetName,
+          schema,
+          segments,
+          fileHashes,
+          isBackfill,
+          knownDelayNanos,
+          expectedRowCount,
+          null,
+          null);
     }
 
     @Override
@@ -104,9 +124,16 @@ public sealed interface CatalogCommand {
    */
   @TypeTag(7)
   record OpenProducer(
-      String datasetName, Schema schema, String producerId, String sessionId, boolean isResume, @Nullable RepeatRule repeatRule) implements CatalogCommand, CatalogRequest<ProducerInfo> {
+      String datasetName,
+      Schema schema,
+      String producerId,
+      String sessionId,
+      boolean isResume,
+      @Nullable RepeatRule repeatRule)
+      implements CatalogCommand, CatalogRequest<ProducerInfo> {
     /** Opens a producer with its dataset's rule on repeats. */
-    public OpenProducer(String datasetName, Schema schema, String producerId, String sessionId, boolean isResume) {
+    public OpenProducer(
+        String datasetName, Schema schema, String producerId, String sessionId, boolean isResume) {
       this(datasetName, schema, producerId, sessionId, isResume, null);
     }
   }

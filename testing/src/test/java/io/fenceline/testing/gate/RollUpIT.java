@@ -68,7 +68,10 @@ class RollUpIT {
 
   private static RunId startStream(TestCluster cluster) {
     String rows = "symbol,event_time,price\nA," + Instant.now() + ",1.5\n";
-    cluster.runCli("feed", "send", "prices", cluster.writeFile("prices.csv", rows)).requireOutput();
+    cluster
+        .runCli(
+            "feed", "send", "prices", "--repeats=records", cluster.writeFile("prices.csv", rows))
+        .requireOutput();
     Path flow =
         cluster.writeFile(
             "rolled.flow",

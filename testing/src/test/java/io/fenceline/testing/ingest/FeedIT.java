@@ -1,6 +1,5 @@
 package io.fenceline.testing.ingest;
 
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.AppendResult;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
 import io.fenceline.client.ingest.FeedProducer;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
@@ -89,7 +89,16 @@ class FeedIT {
     Path config = cluster.getDirectory().getClientConfigFile();
 
     CliResult.runCommand(
-            stdin, List.of("feed", "send", "piped", "-", "--rate=100", "--repeats=records", "--config", config))
+            stdin,
+            List.of(
+                "feed",
+                "send",
+                "piped",
+                "-",
+                "--rate=100",
+                "--repeats=records",
+                "--config",
+                config))
         .requireOutput();
 
     assertThat(cluster.getClient().getDataset("piped").isLive()).isTrue();

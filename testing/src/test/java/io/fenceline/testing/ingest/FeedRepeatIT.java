@@ -1,6 +1,5 @@
 package io.fenceline.testing.ingest;
 
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.AppendResult;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
 import io.fenceline.client.ingest.FeedApi.ProducerState;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.testing.cluster.TestCluster;

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -61,7 +59,8 @@ class RepeatedRowsIT {
       cluster.runCli("feed", "send", "ticks", batch).requireOutput();
     }
 
-    assertThat(Recordings.exportColumn(cluster, "ticks", "record_id")).startsWith("0", "1", "0", "1");
+    assertThat(Recordings.exportColumn(cluster, "ticks", "record_id"))
+        .startsWith("0", "1", "0", "1");
     assertThat(readSizes("ticks")).containsExactly(1, 2, 6, 3, 4, 5, 7);
     cluster.runCli("dataset", "compact", "ticks").requireOutput();
     assertThat(readSizes("ticks")).containsExactly(1, 2, 6, 3, 4, 5, 7);
@@ -104,7 +103,10 @@ class RepeatedRowsIT {
     cluster.runCli("snapshot", "seal", dataset).requireOutput();
     String asOf = Recordings.exportColumn(cluster, dataset, "known_time").getLast();
     return Stream.of(
-            cluster.runCli("dataset", "read", dataset, "--as-of", asOf, "--format=csv").requireOutput().split("\n"))
+            cluster
+                .runCli("dataset", "read", dataset, "--as-of", asOf, "--format=csv")
+                .requireOutput()
+                .split("\n"))
         .skip(1)
         .map(line -> Double.valueOf(line.substring(line.lastIndexOf(',') + 1)).intValue())
         .toList();
