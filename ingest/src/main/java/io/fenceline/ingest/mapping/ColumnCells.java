@@ -13,6 +13,9 @@ import java.util.function.IntToLongFunction;
 record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
   private static final int MAX_QUOTED_LENGTH = 80;
 
+  /** Bounds the work of the patterns that parse times. */
+  private static final int MAX_REQUIRED_LENGTH = 512;
+
   static ColumnCells decode(ColumnMapping mapping, SourceChunk chunk, int columnIndex) {
     return new ColumnCells(
         mapping.names().get(columnIndex), chunk.decoder().apply(columnIndex), chunk);
@@ -36,6 +39,9 @@ record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
     String text = column.getText(row);
     if (text == null || text.isEmpty()) {
       throw createMissingValueError();
+    }
+    if (text.length() > MAX_REQUIRED_LENGTH) {
+      throw new CellException("is too long for a key or a time");
     }
     return text;
   }

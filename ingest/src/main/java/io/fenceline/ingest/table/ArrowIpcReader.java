@@ -25,13 +25,16 @@ final class ArrowIpcReader implements FormatReader {
   static final Pattern STREAM_START = Pattern.compile("(?s)\\xFF{4}|.{3}\\x00\\x10\\x00{3}");
 
   private final SourceFile file;
+  private final ArrowAllocator allocator;
   private final ArrowReader reader;
   private final VectorSchemaRoot batch;
   private int batchOffset;
   private long nextRowIndex;
 
-  private ArrowIpcReader(SourceFile file, ArrowReader reader) throws IOException {
+  private ArrowIpcReader(SourceFile file, ArrowAllocator allocator, ArrowReader reader)
+      throws IOException {
     this.file = file;
+    this.allocator = allocator;
     this.reader = reader;
     batch = reader.getVectorSchemaRoot();
   }
@@ -41,15 +44,18 @@ final class ArrowIpcReader implements FormatReader {
     try (InputStream input = file.openStream()) {
       isFileFormat = new String(input.readNBytes(FILE_MAGIC.length()), UTF_8).equals(FILE_MAGIC);
     }
+    var allocator = new ArrowAllocator();
     ArrowReader reader =
         isFileFormat
-            ? BoundedArrowReaders.openFile(file.content().openChannel())
-            : BoundedArrowReaders.openStream(file.openStream());
+            ? BoundedArrowReaders.openFile(file.content().openChannel(), allocator)
+            : BoundedArrowReaders.openStream(file.openStream(), allocator);
     try {
-      return new ArrowIpcReader(file, reader);
+      return new ArrowIpcReader(file, allocator, reader);
     } catch (IOException | RuntimeException e) {
-      reader.close();
-      throw e;
+      try (allocator;
+          reader) {
+        throw e;
+      }
     }
   }
 
@@ -106,6 +112,8 @@ final class ArrowIpcReader implements FormatReader {
 
   @Override
   public void close() throws IOException {
-    reader.close();
+    try (allocator) {
+      reader.close();
+    }
   }
 }

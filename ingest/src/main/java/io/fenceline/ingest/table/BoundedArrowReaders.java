@@ -15,7 +15,6 @@ import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.flatbuf.Footer;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.compression.CompressionCodec;
 import org.apache.arrow.vector.compression.CompressionUtil;
 import org.apache.arrow.vector.ipc.ArrowFileReader;
@@ -38,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class BoundedArrowReaders {
   private static final int MAX_METADATA_BYTE_COUNT = 16 << 20;
 
-  /** Bounds the native memory of the record batches that all readers hold. */
-  private static final BufferAllocator ALLOCATOR = new RootAllocator(4L << 30);
-
   private static final CompressionCodec.Factory CODECS =
       new CommonsCompressionFactory() {
         @Override
@@ -53,8 +49,8 @@ final class BoundedArrowReaders {
 
   private BoundedArrowReaders() {}
 
-  static ArrowReader openFile(SeekableByteChannel channel) {
-    return new ArrowFileReader(new FooterPreparingChannel(channel), ALLOCATOR, CODECS) {
+  static ArrowReader openFile(SeekableByteChannel channel, BufferAllocator allocator) {
+    return new ArrowFileReader(new FooterPreparingChannel(channel), allocator, CODECS) {
       private int loadedDictionaryCount;
 
       // The library loads one batch for each dictionary, and omits the deltas that follow.
@@ -79,8 +75,8 @@ final class BoundedArrowReaders {
     };
   }
 
-  static ArrowReader openStream(InputStream input) {
-    return new ArrowStreamReader(new SchemaPreparingReader(input), ALLOCATOR, CODECS) {
+  static ArrowReader openStream(InputStream input, BufferAllocator allocator) {
+    return new ArrowStreamReader(new SchemaPreparingReader(input, allocator), allocator, CODECS) {
       @Override
       public boolean loadNextBatch() throws IOException {
         boolean hasBatch = super.loadNextBatch();
@@ -103,7 +99,8 @@ final class BoundedArrowReaders {
   }
 
   static Schema readSchema(InputStream input) throws IOException {
-    try (ArrowReader reader = openStream(input)) {
+    try (var allocator = new ArrowAllocator();
+        ArrowReader reader = openStream(input, allocator)) {
       return reader.getVectorSchemaRoot().getSchema();
     }
   }
@@ -123,8 +120,8 @@ final class BoundedArrowReaders {
   }
 
   private static final class SchemaPreparingReader extends MessageChannelReader {
-    SchemaPreparingReader(InputStream input) {
-      super(new PrefixCheckingChannel(Channels.newChannel(input)), ALLOCATOR);
+    SchemaPreparingReader(InputStream input, BufferAllocator allocator) {
+      super(new PrefixCheckingChannel(Channels.newChannel(input)), allocator);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.table;
 
-import dev.hardwood.InputFile;
 import dev.hardwood.internal.compression.DecompressorFactory;
 import dev.hardwood.internal.encoding.ByteStreamSplitDecoder;
 import dev.hardwood.internal.encoding.DeltaBinaryPackedDecoder;
@@ -11,15 +10,17 @@ import dev.hardwood.internal.encoding.ValueDecoder;
 import dev.hardwood.internal.metadata.DataPageHeader;
 import dev.hardwood.internal.metadata.DataPageHeaderV2;
 import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.reader.ParquetMetadataReader;
+import dev.hardwood.internal.thrift.FileMetaDataReader;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.schema.ColumnSchema;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 
 /**
  * The only class that uses {@code dev.hardwood.internal}, which any release of the library may
@@ -30,16 +31,18 @@ import java.nio.ByteBuffer;
  */
 final class HardwoodInternals {
   private static final DecompressorFactory DECOMPRESSORS = new DecompressorFactory(null);
+  private static final int MAX_DELTA_BLOCK_SIZE = 1 << 20;
+  private static final byte THRIFT_MAP_TYPE = 11;
 
   private HardwoodInternals() {}
 
-  static FileMetaData readFooter(InputFile file) throws IOException {
-    return ParquetMetadataReader.readMetadata(file);
+  static FileMetaData readFooter(ByteBuffer bytes) throws IOException {
+    return FileMetaDataReader.read(new BoundedThriftReader(bytes));
   }
 
   /** Throws {@link java.io.EOFException} if {@code bytes} end within the header. */
   static ParquetPageHeader readPageHeader(ByteBuffer bytes) throws IOException {
-    var input = new ThriftCompactReader(bytes);
+    var input = new BoundedThriftReader(bytes);
     PageHeader header = PageHeaderReader.read(input);
     return new ParquetPageHeader(
         input.getBytesRead(),
@@ -109,6 +112,7 @@ final class HardwoodInternals {
       ColumnSchema column, Encoding encoding, ByteBuffer input, int count) throws IOException {
     byte[] bytes = new byte[input.remaining()];
     input.get(bytes);
+    checkDeltaSizes(encoding, bytes, count);
     ValueDecoder decoder =
         switch (encoding) {
           case PLAIN -> new PlainDecoder(bytes, 0, column.type(), column.typeLength());
@@ -123,5 +127,82 @@ final class HardwoodInternals {
         };
     decoder.initialize(count);
     return decoder;
+  }
+
+  /** The library's delta decoders allocate the sizes that a page states. */
+  private static void checkDeltaSizes(Encoding encoding, byte[] bytes, int count)
+      throws IOException {
+    if (encoding == Encoding.PLAIN || encoding == Encoding.BYTE_STREAM_SPLIT) {
+      return;
+    }
+    checkDeltaHeader(bytes, 0);
+    if (encoding == Encoding.DELTA_BYTE_ARRAY) {
+      var prefixLengths = new DeltaBinaryPackedDecoder(bytes, 0);
+      long byteCount = 0;
+      for (int index = 0; index < count; index++) {
+        byteCount += Objects.checkIndex(prefixLengths.readInt(), bytes.length);
+      }
+      ParquetPage.checkByteCount(byteCount);
+      checkDeltaHeader(bytes, prefixLengths.getPos());
+    }
+  }
+
+  private static void checkDeltaHeader(byte[] bytes, int offset) throws IOException {
+    var header = new ThriftCompactReader(ByteBuffer.wrap(bytes), offset);
+    long blockSize = header.readVarint();
+    long miniblockCount = header.readVarint();
+    if (miniblockCount < 1 || miniblockCount > blockSize || blockSize > MAX_DELTA_BLOCK_SIZE) {
+      throw new IOException(
+          "a delta block has %d values in %d miniblocks".formatted(blockSize, miniblockCount));
+    }
+  }
+
+  /**
+   * Checks the lengths that the library would allocate, and the depth to which it would recurse.
+   */
+  private static final class BoundedThriftReader extends ThriftCompactReader {
+    private static final int MAX_DEPTH = 64;
+
+    private final int byteCount;
+    private int depth;
+
+    BoundedThriftReader(ByteBuffer bytes) {
+      super(bytes);
+      byteCount = bytes.remaining();
+    }
+
+    @Override
+    public byte[] readBinary() throws IOException {
+      byte[] value = new byte[checkLength(readVarint())];
+      readBytes(value);
+      return value;
+    }
+
+    @Override
+    public CollectionHeader readListHeader() throws IOException {
+      CollectionHeader header = super.readListHeader();
+      checkLength(header.size());
+      return header;
+    }
+
+    @Override
+    public void skipField(byte type) throws IOException {
+      if (++depth > MAX_DEPTH) {
+        throw new IOException("the metadata is more than %d levels deep".formatted(MAX_DEPTH));
+      }
+      // A map of booleans is skipped without reading, however many entries it declares.
+      if (type == THRIFT_MAP_TYPE) {
+        throw new IOException("the metadata has a map, which the format does not use");
+      }
+      super.skipField(type);
+      depth--;
+    }
+
+    private int checkLength(long length) throws EOFException {
+      if (length < 0 || length > byteCount - getBytesRead()) {
+        throw new EOFException("a length of %d exceeds the remaining bytes".formatted(length));
+      }
+      return (int) length;
+    }
   }
 }

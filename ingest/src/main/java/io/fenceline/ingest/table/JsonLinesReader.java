@@ -177,7 +177,8 @@ final class JsonLinesReader implements FormatReader {
       for (JsonToken token = scanner.nextToken(); token != null; token = scanner.nextToken()) {
         lineNumber = scanner.currentTokenLocation().getLineNr();
         if (token != JsonToken.START_OBJECT) {
-          throw file.createLineError(lineNumber, "expected one JSON object a line");
+          throw file.createLineError(
+              lineNumber, "expected one JSON object a line. Convert an array with jq -c '.[]'");
         }
         scanFields(scanner, "", lineNumber);
       }

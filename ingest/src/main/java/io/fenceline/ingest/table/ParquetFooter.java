@@ -1,6 +1,5 @@
 package io.fenceline.ingest.table;
 
-import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.FileMetaData;
 import java.io.IOException;
@@ -28,7 +27,7 @@ final class ParquetFooter {
     try (SeekableByteChannel channel = file.content().openChannel()) {
       input = new FilePrefix(file, channel.size());
     }
-    FileMetaData footer = HardwoodInternals.readFooter(input);
+    FileMetaData footer = decodeFooter(input);
     checkSingleFile(
         input,
         footer.rowGroups().stream()
@@ -73,11 +72,21 @@ final class ParquetFooter {
             file, offset + chunk.chunkStartOffset(), offset + getEndOffset(chunk));
       }
       // The library accepts a footer without fields. A real one has a root element and a column.
-      return HardwoodInternals.readFooter(new FilePrefix(file, offset)).schema().size() > 1;
+      return decodeFooter(new FilePrefix(file, offset)).schema().size() > 1;
     } catch (IOException | RuntimeException e) {
       // A failed upload is not lost here, because it also fails the file's content hash.
       return false;
     }
+  }
+
+  private static FileMetaData decodeFooter(FilePrefix input) throws IOException {
+    long magicOffset = input.length() - MAGIC_BYTE_COUNT;
+    if (input.readRange(magicOffset, MAGIC_BYTE_COUNT).getInt() != (int) BOUNDARY_MAGIC) {
+      throw new IOException("it does not end with PAR1, so it is truncated or encrypted");
+    }
+    long offset = readFooterOffset(input);
+    return HardwoodInternals.readFooter(
+        input.readRange(offset, Math.toIntExact(magicOffset - Integer.BYTES - offset)));
   }
 
   private static long readFooterOffset(FilePrefix input) throws IOException {
@@ -91,24 +100,12 @@ final class ParquetFooter {
   }
 
   /** The first {@code length} bytes of {@code file}. */
-  private record FilePrefix(SourceFile file, long length) implements InputFile {
-    @Override
-    public void open() {}
-
-    @Override
-    public ByteBuffer readRange(long offset, int byteCount) throws IOException {
+  private record FilePrefix(SourceFile file, long length) {
+    ByteBuffer readRange(long offset, int byteCount) throws IOException {
       Objects.checkFromIndexSize(offset, byteCount, length);
       ByteBuffer range = ByteBuffer.allocate(byteCount);
       file.readFully(offset, range);
       return range;
     }
-
-    @Override
-    public String name() {
-      return file.name();
-    }
-
-    @Override
-    public void close() {}
   }
 }

@@ -18,8 +18,14 @@ final class ParquetPage {
   /** Bounds what a corrupt header can allocate. */
   private static final int MAX_BYTE_COUNT = 512 << 20;
 
-  /** What the pages of one column in one row group share. */
-  record Source(SourceFile file, ColumnSchema column, CompressionCodec codec) {}
+  /** A page of up to this size is read even if its writer misstated the size of the column. */
+  private static final int TRUSTED_BYTE_COUNT = 16 << 20;
+
+  /**
+   * What the pages of one column in one row group share. {@code byteCount} is their uncompressed
+   * size.
+   */
+  record Source(SourceFile file, ColumnSchema column, CompressionCodec codec, long byteCount) {}
 
   private final Source source;
   private final ParquetPageHeader header;
@@ -39,6 +45,11 @@ final class ParquetPage {
     checkByteCount(header.storedByteCount());
     checkByteCount(header.uncompressedByteCount());
     checkByteCount((long) Long.BYTES * rowCount);
+    boolean isDictionary = header.layout() instanceof ParquetPageHeader.Dictionary;
+    if (header.uncompressedByteCount() > Math.max(source.byteCount(), TRUSTED_BYTE_COUNT)
+        || (isDictionary && rowCount > (long) Byte.SIZE * header.uncompressedByteCount())) {
+      throw new IOException("a page is larger than its column or its bytes allow");
+    }
   }
 
   int getRowCount() {
@@ -65,7 +76,7 @@ final class ParquetPage {
     }
   }
 
-  private static void checkByteCount(long byteCount) throws IOException {
+  static void checkByteCount(long byteCount) throws IOException {
     if (byteCount < 0 || byteCount > MAX_BYTE_COUNT) {
       throw new IOException(
           "a page needs %d bytes; the limit is %d".formatted(byteCount, MAX_BYTE_COUNT));

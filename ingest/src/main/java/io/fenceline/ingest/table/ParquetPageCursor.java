@@ -83,7 +83,7 @@ final class ParquetPageCursor {
           "the compression %s is not supported. Write the file with snappy, zstd, lz4, brotli or gzip"
               .formatted(codec));
     }
-    source = new ParquetPage.Source(file, column, codec);
+    source = new ParquetPage.Source(file, column, codec, chunk.metaData().totalUncompressedSize());
     offset = chunk.chunkStartOffset();
     endOffset = offset + chunk.metaData().totalCompressedSize();
     unreadGroupRowCount = group.numRows();

@@ -28,6 +28,7 @@ final class ParquetReader implements FormatReader {
   }
 
   private static final long MAX_BATCH_BYTE_COUNT = 32 << 20;
+  private static final int MAX_GROUP_COUNT = 1000;
 
   private final SourceFile file;
   private final List<RowGroup> rowGroups;
@@ -54,6 +55,12 @@ final class ParquetReader implements FormatReader {
     long byteCount = rowGroups.stream().mapToLong(RowGroup::totalByteSize).sum();
     maxBatchRowCount =
         Math.clamp(fileRowCount / (1 + byteCount / MAX_BATCH_BYTE_COUNT), 1, Integer.MAX_VALUE);
+    // The library recurses into nested groups.
+    if (footer.schema().stream().filter(element -> element.type() == null).count()
+        > MAX_GROUP_COUNT) {
+      throw file.createError(
+          "the schema has more than %d nested groups".formatted(MAX_GROUP_COUNT));
+    }
     schema = FileSchema.fromSchemaElements(footer.schema());
     columnNames =
         schema.getColumns().stream()

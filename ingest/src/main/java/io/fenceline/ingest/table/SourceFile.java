@@ -107,7 +107,10 @@ public record SourceFile(String name, long lineOffset, Content content) {
     if (hasEncodingError(text)) {
       throw createLineError(
           lineNumber,
-          "the bytes are not text in the expected encoding. Name the file's encoding, as in --encoding windows-1252 or --encoding UTF-16");
+          (text.indexOf('\0') < 0
+                  ? "the bytes are"
+                  : "a value has a NUL character, so it is damaged or")
+              + " not text in the expected encoding. Name the file's encoding, as in --encoding windows-1252 or --encoding UTF-16");
     }
   }
 

@@ -81,7 +81,8 @@ public final class Fuzzer implements AutoCloseable {
       throw new AssertionError("The case allocated " + allocatedByteCount + " bytes", refusal);
     }
     if (refusal != null && String.valueOf(refusal.getMessage()).length() > MAX_MESSAGE_LENGTH) {
-      throw new AssertionError("The message exceeds " + MAX_MESSAGE_LENGTH + " characters", refusal);
+      throw new AssertionError(
+          "The message exceeds " + MAX_MESSAGE_LENGTH + " characters", refusal);
     }
   }
 

@@ -37,7 +37,8 @@ final class Mutations {
         case 2 -> tokens.add(index, Character.toString(random.nextInt(1 << random.nextInt(5, 18))));
         case 3 -> tokens.subList(index + 1, end).clear();
         case 4 -> tokens.add(index, repeatText(random, token));
-        case 5 -> tokens.add(index, repeatText(random, String.join("", tokens.subList(index, end))));
+        case 5 ->
+            tokens.add(index, repeatText(random, String.join("", tokens.subList(index, end))));
         default -> tokens.set(findSimilarToken(tokens, index, token), token);
       }
     } while (random.nextInt(3) == 0);
@@ -52,9 +53,12 @@ final class Mutations {
       int boundary = BOUNDARY_INTEGERS[random.nextInt(BOUNDARY_INTEGERS.length)];
       switch (random.nextInt(16)) {
         case 0 -> bytes = Arrays.copyOf(bytes, index + 1);
-        case 1 -> System.arraycopy(bytes, index, bytes, random.nextInt(bytes.length - length + 1), length);
+        case 1 ->
+            System.arraycopy(
+                bytes, index, bytes, random.nextInt(bytes.length - length + 1), length);
         case 2 -> Arrays.fill(bytes, index, index + length, (byte) boundary);
-        case 3, 4 -> writeBytes(bytes, index & -4, encodeInteger(boundary, ByteOrder.LITTLE_ENDIAN));
+        case 3, 4 ->
+            writeBytes(bytes, index & -4, encodeInteger(boundary, ByteOrder.LITTLE_ENDIAN));
         case 5 -> writeBytes(bytes, index, encodeInteger(boundary, ByteOrder.BIG_ENDIAN));
         case 6 -> writeBytes(bytes, index, encodeLongVarint(random));
         case 7, 8, 9 -> bytes[index] ^= (byte) (1 << random.nextInt(Byte.SIZE));
