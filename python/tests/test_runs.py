@@ -163,3 +163,23 @@ def test_errors_are_typed(client, flow, snapshot, options, expected_type, expect
         client.run_flow(flow, **{"snapshot": snapshot} | options)
 
     assert failure.value.code == expected_code
+
+
+def test_raises_refusals_and_warns_of_notes(client):
+    def import_days(*days):
+        times = [datetime(2024, 1, day, 16, tzinfo=UTC) for day in days]
+        frame = pl.DataFrame({"symbol": "A", "event_time": times, "close": days})
+        client.import_frame("late_closes", frame, known_delay="9h")
+
+    flow = "input late_closes\nbar 1d\noutput x = last(late_closes.close)\n"
+    import_days(2, 3)
+    client.seal_snapshot("late_closes")
+    import_days(4)
+
+    with pytest.raises(fenceline.InvalidRequestError, match="'delay 1h'"):
+        client.run_flow(flow)
+    with pytest.warns(UserWarning, match="unsealed rows") as warnings:
+        run = client.run_flow(flow + "delay 1h")
+
+    assert warnings[0].filename == __file__
+    assert run.to_polars()["x"].to_list() == [2, 3]

@@ -21,6 +21,7 @@ from fenceline.run import (
     cancel_on_interrupt,
     cancel_runs,
     wait_for_runs,
+    warn_of_notes,
 )
 from fenceline.subscription import Window
 from fenceline.transport import Request, Transport
@@ -32,7 +33,7 @@ _RUN_FIELD_NAMES = {"snapshot": "snapshot_id", "start": "from", "end": "to"}
 
 
 class RunOptions(TypedDict, total=False):
-    """Selects the windows that end in (start, end]: by default, all of the newest snapshot."""
+    """Selects the windows that end in (start, end]: by default, all that is sealed."""
 
     params: Mapping[str, float]
     snapshot: str | None
@@ -213,6 +214,7 @@ class Client:
             # The submission may have arrived. Repeating it is idempotent and returns the run ids.
             cancel_runs(self._submit_runs(endpoint, body))
             raise
+        warn_of_notes(runs)
         if wait:
             with cancel_on_interrupt(runs):
                 wait_for_runs(runs, show_progress=show_progress)

@@ -39,6 +39,7 @@ class RunStatus:
     error: Json | None
     stop_time: str | None
     stopped_by: str | None
+    notes: list[str]
 
 
 class Run(Results):
@@ -110,6 +111,12 @@ class Run(Results):
     def _post_action(self, action: str) -> None:
         path = build_path("runs", self.run_id, action)
         self.status = _parse_status(self._transport.post_json(path, {}))
+
+
+def warn_of_notes(runs: Sequence[Run]) -> None:
+    """Pass each distinct note to `warnings.warn`, attributed to the submission's caller."""
+    for note in dict.fromkeys(note for run in runs for note in run.status.notes):
+        warnings.warn(note, stacklevel=4)
 
 
 def wait_for_runs(runs: Sequence[Run], *, show_progress: bool) -> None:

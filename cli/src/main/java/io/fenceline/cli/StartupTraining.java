@@ -41,7 +41,8 @@ final class StartupTraining {
           Instant.EPOCH,
           null,
           null,
-          null);
+          null,
+          List.of());
 
   private StartupTraining() {}
 

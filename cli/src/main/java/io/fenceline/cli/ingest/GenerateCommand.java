@@ -70,5 +70,8 @@ public final class GenerateCommand extends ClientCommand {
     for (Path file : MarketFiles.writeFiles(options, outputDirectory).values()) {
       printLine(file.toString());
     }
+    printStatus(
+        "Import listing.csv and splits.csv with --sparse, or seal with --frontier "
+            + Times.format(endTime));
   }
 }

@@ -5,6 +5,7 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +28,9 @@ public final class LiveCommands {
     @Override
     protected void execute() throws IOException {
       RunRequest request = flow.createRequestBuilder().setMode(Run.Mode.LIVE).setFrom(from).build();
-      printRun(createClient().submitRun(request));
+      Run run = createClient().submitRun(request);
+      printNotes(List.of(run));
+      printRun(run);
     }
   }
 

@@ -28,7 +28,7 @@ public final class RunCommand extends RunReportingCommand {
   @Option(
       names = "--snapshot",
       paramLabel = "ID",
-      description = "Default: the newest snapshot with all the flow's inputs.")
+      description = "Default: each input's newest seal.")
   private @Nullable ContentHash snapshotId;
 
   @Option(
@@ -79,6 +79,7 @@ public final class RunCommand extends RunReportingCommand {
         grid.isEmpty()
             ? List.of(createClient().submitRun(request))
             : createClient().submitSweep(request, grid);
+    printNotes(runs);
     for (Run run : runs) {
       printStatus("Run %s: %s".formatted(run.runId(), RunCommands.describeFlow(run)));
       if (detach) {

@@ -15,6 +15,13 @@ public abstract class RunReportingCommand extends ClientCommand {
     printLine(json.formatOutput(run, run.runId()));
   }
 
+  protected final void printNotes(List<Run> runs) {
+    runs.stream()
+        .flatMap(run -> run.notes().stream())
+        .distinct()
+        .forEach(note -> printStatus("Note: " + note));
+  }
+
   /** Prints {@code runs} when they have ended, and fails unless all succeeded. */
   protected final void awaitAndPrintRuns(List<Run> runs) throws IOException {
     List<Run> endedRuns = new RunProgress(getTerminal()).awaitRuns(createClient(), runs);

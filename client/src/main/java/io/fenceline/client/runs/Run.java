@@ -5,6 +5,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param stopTime when a user stopped this live run, whose state is then {@code SUCCEEDED}
  * @param stoppedBy that user; null too if release 0.3.0 or an earlier one stopped the run
  * @param error why the run failed
+ * @param notes what the submission found about the inputs, such as unsealed rows
  */
 public record Run(
     String runId,
@@ -40,7 +42,8 @@ public record Run(
     @Nullable Instant finishTime,
     @Nullable Instant stopTime,
     @Nullable String stoppedBy,
-    @Nullable ErrorResponse error) {
+    @Nullable ErrorResponse error,
+    List<String> notes) {
 
   /** The driver that evaluates the windows. All three publish identical bytes. */
   public enum Mode {

@@ -18,6 +18,7 @@ final class CatalogKeys {
   static final Key APPEND_RESULTS = Key.of(25);
   static final Key REGISTRY = Key.of(26);
   static final Key NODES = Key.of(27);
+  static final Key SPARSE_DATASETS = Key.of(50);
 
   static final Key IMPORT_DETAILS = Key.of(40);
   static final Key REPEAT_RULES = Key.of(41);

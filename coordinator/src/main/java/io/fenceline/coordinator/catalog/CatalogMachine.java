@@ -127,6 +127,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           datasets.listDatasets().stream().map(dataset -> dataset.toInfo(now)).toList();
       case GetSnapshot request -> snapshots.getSnapshot(request.snapshotId());
       case ListSnapshots request -> snapshots.listSnapshots(request.maxCount());
+      case CatalogQuery.ListSeals _ -> snapshots.listSeals();
       case FindImportedFiles request ->
           commits.findImportedFiles(request.datasetName(), request.fileHashes());
       case GetRepeatRule request ->
@@ -176,7 +177,9 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case ReleaseCatalogLease request -> releaseLease(request.lease(), time);
       case CommitImport request -> commits.commitImport(request, time);
       case CommitCompaction request -> commits.commitCompaction(request, time);
-      case SealSnapshot request -> snapshots.sealSnapshot(request);
+      case SealSnapshot request -> snapshots.sealSnapshot(request, time);
+      case CatalogCommand.CombineSeals request -> snapshots.combineSeals(request.snapshotIds());
+      case CatalogCommand.MarkSparse request -> snapshots.markSparse(request.datasetName());
       case OpenDataset request -> openDataset(datasets.getDataset(request.datasetName()), time);
       case OpenProducer request -> producers.openProducer(request, time);
       case AppendBatch request -> producers.appendBatch(request, time);

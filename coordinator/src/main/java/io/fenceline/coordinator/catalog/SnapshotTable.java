@@ -1,6 +1,8 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.coordinator.state.FeatureLevel;
 import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -8,11 +10,16 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.catalog.CatalogCommand.SealSnapshot;
 import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.DatasetSeal;
 import io.fenceline.rpc.catalog.Snapshot;
+import io.fenceline.rpc.transport.Ack;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +29,15 @@ final class SnapshotTable {
 
   private final RecordStore records;
   private final DatasetTable datasets;
+  private final NewestSeals newestSeals;
 
   SnapshotTable(RecordStore records, DatasetTable datasets) {
     this.records = records;
     this.datasets = datasets;
+    newestSeals = new NewestSeals(records);
   }
 
-  Snapshot sealSnapshot(SealSnapshot request) {
+  Snapshot sealSnapshot(SealSnapshot request, LogTime time) {
     Collection<Dataset> selected =
         request.datasetNames().isEmpty()
             ? datasets.listDatasets()
@@ -38,13 +47,38 @@ final class SnapshotTable {
           ErrorCode.NOT_FOUND, "There is no dataset to seal; run `import` first");
     }
     List<Dataset> sealed =
-        selected.stream().map(dataset -> sealDataset(dataset, request.frontier())).toList();
-    List<DatasetInfo> infos = sealed.stream().map(datasets::saveDataset).toList();
+        selected.stream().map(dataset -> sealDataset(dataset, request.frontier(), time)).toList();
+    List<DatasetInfo> infos =
+        (request.frontier() == null ? advanceSparseDatasets(sealed) : sealed)
+            .stream().map(datasets::saveDataset).toList();
     var snapshot = new Snapshot(Snapshot.computeId(infos), datasets.getTime(), infos);
     findSnapshot(snapshot.snapshotId()).ifPresent(earlier -> records.delete(createAgeKey(earlier)));
     records.put(CatalogKeys.SNAPSHOTS.add(snapshot.snapshotId()), snapshot);
     records.put(createAgeKey(snapshot), snapshot.snapshotId());
+    newestSeals.addSnapshot(snapshot);
     return snapshot;
+  }
+
+  Snapshot combineSeals(Map<String, ContentHash> snapshotIds) {
+    var infos = new ArrayList<DatasetInfo>();
+    new TreeMap<>(snapshotIds)
+        .forEach((name, id) -> getSnapshot(id).findDataset(name).ifPresent(infos::add));
+    var combined = new Snapshot(Snapshot.computeId(infos), datasets.getTime(), infos);
+    Snapshot snapshot = findSnapshot(combined.snapshotId()).orElse(combined);
+    records.put(CatalogKeys.SNAPSHOTS.add(snapshot.snapshotId()), snapshot);
+    return snapshot;
+  }
+
+  Ack markSparse(String datasetName) {
+    records.put(
+        CatalogKeys.SPARSE_DATASETS.add(datasets.getDataset(datasetName).name()), Ack.INSTANCE);
+    return Ack.INSTANCE;
+  }
+
+  List<DatasetSeal> listSeals() {
+    return datasets.listDatasets().stream()
+        .map(dataset -> newestSeals.getSeal(dataset.toInfo(datasets.getTime()), isSparse(dataset)))
+        .toList();
   }
 
   /** Returns a snapshot, or the newest if {@code snapshotId} is null. */
@@ -78,12 +112,13 @@ final class SnapshotTable {
     return records.find(CatalogKeys.SNAPSHOTS.add(snapshotId), Snapshot.class);
   }
 
-  private Dataset sealDataset(Dataset dataset, @Nullable Long requestedFrontier) {
+  private Dataset sealDataset(Dataset dataset, @Nullable Long requestedFrontier, LogTime time) {
     long now = datasets.getTime();
-    long frontier =
-        Objects.requireNonNullElse(
-            requestedFrontier,
-            dataset.isLive() ? now : dataset.content().statistics().maxKnownTime());
+    long defaultFrontier = dataset.isLive() ? now : dataset.content().statistics().maxKnownTime();
+    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+      defaultFrontier = Math.min(defaultFrontier, now);
+    }
+    long frontier = Objects.requireNonNullElse(requestedFrontier, defaultFrontier);
     if (frontier > now) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
@@ -91,6 +126,18 @@ final class SnapshotTable {
               .formatted(Times.format(frontier), dataset.name(), Times.format(now)));
     }
     return dataset.withFrontier(Math.max(frontier, dataset.sealedFrontier()), dataset.isLive());
+  }
+
+  /** Gives each sparse dataset the greatest frontier of the seal. */
+  private List<Dataset> advanceSparseDatasets(List<Dataset> sealed) {
+    long frontier = sealed.stream().mapToLong(Dataset::sealedFrontier).max().orElseThrow();
+    return sealed.stream()
+        .map(each -> isSparse(each) ? each.withFrontier(frontier, each.isLive()) : each)
+        .toList();
+  }
+
+  private boolean isSparse(Dataset dataset) {
+    return records.find(CatalogKeys.SPARSE_DATASETS.add(dataset.name()), Ack.class).isPresent();
   }
 
   private static Key createAgeKey(Snapshot snapshot) {

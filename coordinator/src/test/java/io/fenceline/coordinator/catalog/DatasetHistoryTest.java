@@ -10,6 +10,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
+import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogCommand.CommitCompaction;
 import io.fenceline.rpc.catalog.CatalogCommand.CommitImport;
 import io.fenceline.rpc.catalog.CatalogCommand.ImportResult;
@@ -64,8 +65,9 @@ class DatasetHistoryTest {
   @Test
   void refusesFrontierInFuture() {
     catalog.importFile("a", catalog.clock.getWallNanos() + Times.DAY);
+    var seal = new CatalogCommand.SealSnapshot(List.of(), catalog.clock.getWallNanos() + Times.DAY);
 
-    assertRejected(ErrorCode.INVALID_ARGUMENT, catalog::sealSnapshot);
+    assertRejected(ErrorCode.INVALID_ARGUMENT, () -> catalog.call(seal));
     assertThat(catalog.getDataset().frontier()).isEqualTo(DatasetInfo.NO_FRONTIER);
   }
 

@@ -27,7 +27,7 @@ final class RecordLowering {
 
   static Value.Records lowerColumn(Value.Dataset dataset, Token column) {
     List<Schema.Column> columns = dataset.schema().columns();
-    int index = dataset.schema().indexOf(column.text());
+    int index = findColumn(dataset.schema(), column.text());
     if (column.text().equals(IN_SESSION)) {
       return new Value.Records(new RecordExpression.InSession(), dataset.input(), 1, 1);
     }
@@ -43,7 +43,14 @@ final class RecordLowering {
     ValueType type =
         columns.get(index).type() == ColumnType.STRING ? ValueType.STRING : ValueType.NUMBER;
     return new Value.Records(
-        new RecordExpression.Column(column.text(), type), dataset.input(), 1, 1);
+        new RecordExpression.Column(columns.get(index).name(), type), dataset.input(), 1, 1);
+  }
+
+  /** Returns the index of {@code name}, or of its only match in another letter case, or -1. */
+  private static int findColumn(Schema schema, String name) {
+    List<Schema.Column> matches =
+        schema.columns().stream().filter(column -> column.name().equalsIgnoreCase(name)).toList();
+    return schema.indexOf(matches.size() == 1 ? matches.getFirst().name() : name);
   }
 
   static Value.Records lowerElementwise(BoundCall call) {

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Reads a dataset's record versions from the stores, across compactions. Thread-safe. */
@@ -77,33 +78,43 @@ public final class RecordScanner {
     return index >= 0 ? index : -index - 1;
   }
 
-  /**
-   * Repeats {@code scan} on a new manifest if compaction has retired a segment. A scan in key order
-   * loads every segment before its first row, so it repeats no row.
-   */
+  /** A scan in key order loads every segment before its first row, so a repeat repeats no row. */
   private void scanSegments(DatasetInfo dataset, Consumer<List<SegmentRef>> scan) {
     scanLimit.acquireCapacity(1);
     try {
-      for (int manifestCount = 1; ; manifestCount++) {
-        try {
-          scan.accept(cluster.catalog().getManifest(dataset.datasetId()).segments());
-          return;
-        } catch (FencelineException e) {
-          if (!e.getErrorCode().isMissingBlob() || manifestCount == MAX_MANIFEST_COUNT) {
-            throw e;
-          }
-        }
-      }
+      readSegments(
+          dataset,
+          segments -> {
+            scan.accept(segments);
+            return segments;
+          });
     } finally {
       scanLimit.releaseCapacity(1);
     }
+  }
+
+  /** Repeats {@code reader} on a new manifest if compaction has retired a segment. */
+  public <T> T readSegments(DatasetInfo dataset, Function<List<SegmentRef>, T> reader) {
+    for (int manifestCount = 1; ; manifestCount++) {
+      try {
+        return reader.apply(cluster.catalog().getManifest(dataset.datasetId()).segments());
+      } catch (FencelineException e) {
+        if (!e.getErrorCode().isMissingBlob() || manifestCount == MAX_MANIFEST_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  public Segment loadSegment(SegmentRef segment) {
+    return Segment.open(cluster.blobs().read(segment.blob()), segment.statistics());
   }
 
   private DatasetReader createReader(DatasetInfo dataset, List<SegmentRef> segments) {
     return new DatasetReader(
         dataset.schema(),
         segments,
-        segment -> Segment.open(cluster.blobs().read(segment.blob()), segment.statistics()),
+        this::loadSegment,
         new ScratchMemory(cluster.node().getDataDirectory()));
   }
 }

@@ -6,40 +6,33 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.Snapshot;
-import java.util.List;
-import java.util.Set;
+import io.fenceline.rpc.catalog.DatasetSeal;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves the default snapshot of a request. */
+/** Resolves the sealed state of a dataset that a request names. */
 public final class Snapshots {
-  /** The sizes of the listings that are searched in turn. */
-  private static final List<Integer> SEARCH_LIMITS = List.of(10, 1_000);
-
   private Snapshots() {}
-
-  /** Returns the newest snapshot that holds all of {@code datasetNames}. */
-  public static Snapshot getNewestWith(CatalogClient catalog, Set<String> datasetNames) {
-    for (int limit : SEARCH_LIMITS) {
-      for (Snapshot snapshot : catalog.call(new CatalogQuery.ListSnapshots(limit))) {
-        if (datasetNames.stream().allMatch(name -> snapshot.findDataset(name).isPresent())) {
-          return snapshot;
-        }
-      }
-    }
-    throw new FencelineException(
-        ErrorCode.NOT_FOUND,
-        "No recent snapshot holds the datasets %s; create one with 'fenceline snapshot seal'"
-            .formatted(datasetNames));
-  }
 
   /** Returns a dataset as a snapshot sealed it, by default the newest that holds it. */
   static DatasetInfo getSealedDataset(
       CatalogClient catalog, @Nullable ContentHash snapshotId, String name) {
-    Snapshot snapshot =
+    Optional<DatasetInfo> dataset =
         snapshotId == null
-            ? getNewestWith(catalog, Set.of(name))
-            : catalog.call(new CatalogQuery.GetSnapshot(snapshotId));
-    return snapshot.findDataset(name).orElseThrow(() -> new UnsealedInputException(snapshot, name));
+            ? catalog.call(new CatalogQuery.ListSeals()).stream()
+                .filter(seal -> seal.current().name().equals(name))
+                .findFirst()
+                .map(DatasetSeal::sealed)
+            : catalog.call(new CatalogQuery.GetSnapshot(snapshotId)).findDataset(name);
+    return dataset.orElseThrow(() -> createUnsealedError(snapshotId, name));
+  }
+
+  /** Creates the error for a dataset that is not in a snapshot, or with null, not in any. */
+  public static FencelineException createUnsealedError(
+      @Nullable ContentHash snapshotId, String name) {
+    return new FencelineException(
+        ErrorCode.NOT_FOUND,
+        "Dataset '%s' is not in %s; seal it with 'fenceline snapshot seal'"
+            .formatted(name, snapshotId == null ? "any snapshot" : "snapshot " + snapshotId));
   }
 }

@@ -12,6 +12,7 @@ import io.fenceline.ingest.compaction.Compactor;
 import io.fenceline.ingest.history.Importer;
 import io.fenceline.ingest.kafka.KafkaRegistry;
 import io.fenceline.ingest.kafka.KafkaSupervisor;
+import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.cluster.NodeContext;
 
 /** The routes that bring data in, and their background work: Kafka sources and compaction. */
@@ -30,7 +31,14 @@ public final class IngestRoutes implements RouteGroup {
   public void registerRoutes(Router router) {
     var importer = new Importer(context, new CalendarRegistry(context.catalog())::findCalendar);
     router.add(
-        ImportApi.IMPORT, (call, request) -> importer.importFiles(request, call.openRequestBody()));
+        ImportApi.IMPORT,
+        (call, request) -> {
+          ImportApi.ImportResult result = importer.importFiles(request, call.openRequestBody());
+          if (request.sparse()) {
+            context.catalog().call(new CatalogCommand.MarkSparse(request.dataset()));
+          }
+          return result;
+        });
     router.add(
         ImportApi.COMPACT,
         (_, request) -> new ImportApi.CompactResult(compactor.compactDataset(request.dataset())));

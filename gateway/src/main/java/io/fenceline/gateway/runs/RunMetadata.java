@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestHash identifies the request before its defaults were resolved, to recognize a
  *     repeat
+ * @param notes null in a run of release 0.3.0 or earlier
  */
 public record RunMetadata(
     String flowName,
@@ -27,9 +28,10 @@ public record RunMetadata(
     long windowDuration,
     long delay,
     ContentHash requestHash,
-    boolean hasWholeSessionDays) {
+    boolean hasWholeSessionDays,
+    @Nullable List<String> notes) {
 
-  static RunMetadata of(BoundFlow flow, ContentHash requestHash) {
+  static RunMetadata of(BoundFlow flow, ContentHash requestHash, List<String> notes) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     return new RunMetadata(
@@ -41,7 +43,8 @@ public record RunMetadata(
         schedule.getWindowDuration(),
         schedule.getDelay(),
         requestHash,
-        schedule.hasWholeSessionDays());
+        schedule.hasWholeSessionDays(),
+        notes);
   }
 
   public static RunMetadata decode(byte[] bytes) {

@@ -14,8 +14,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
-import io.fenceline.gateway.datasets.Snapshots;
-import io.fenceline.gateway.datasets.UnsealedInputException;
+import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.http.Arguments;
@@ -34,7 +33,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and compiles requests into what the gate runs. It starts nothing. Thread-safe. */
@@ -43,57 +41,44 @@ final class RunPlanner {
 
   private final ClusterClients cluster;
   private final FlowBinder binder;
+  private final InputTimes inputTimes;
 
   RunPlanner(ClusterClients cluster, FlowBinder binder) {
     this.cluster = cluster;
     this.binder = binder;
+    var scanner = new RecordScanner(cluster);
+    inputTimes = new InputTimes(scanner::readSegments, scanner::loadSegment);
   }
 
   /**
-   * Plans one run for each combination of {@code grid}; an empty grid has one combination. The
-   * default snapshot is the newest that holds all the flow's inputs.
+   * Plans one run for each combination of {@code grid}; an empty grid has one combination. By
+   * default a run reads each input's newest seal.
    */
   List<RunSpec> planRuns(String owner, RunRequest request, Map<String, List<Double>> grid) {
     checkOptions(request);
-    Snapshot snapshot =
+    SealedInputs sealed =
         request.mode() == Run.Mode.LIVE
             ? null
-            : cluster.catalog().call(new CatalogQuery.GetSnapshot(request.snapshotId()));
-    var requiredNames = new TreeSet<String>();
-    while (true) {
-      try {
-        return planOnSnapshot(owner, request, grid, snapshot);
-      } catch (UnsealedInputException e) {
-        if (request.snapshotId() != null) {
-          throw e;
-        }
-        requiredNames.add(e.getDatasetName());
-        snapshot = Snapshots.getNewestWith(cluster.catalog(), requiredNames);
-      }
-    }
-  }
-
-  private List<RunSpec> planOnSnapshot(
-      String owner,
-      RunRequest request,
-      Map<String, List<Double>> grid,
-      @Nullable Snapshot snapshot) {
+            : new SealedInputs(cluster.catalog(), request.snapshotId());
     List<DatasetInfo> datasets =
-        snapshot == null
+        sealed == null
             ? cluster.catalog().call(new CatalogQuery.ListDatasets())
-            : snapshot.datasets();
+            : sealed.listDatasets();
     String idempotencyKey = IdempotencyKeys.getOrGenerate(request.idempotencyKey());
     var runs = new ArrayList<SweepGrouper.PlannedRun>();
     List<Map<String, Double>> combinations = expandGrid(request.params(), grid);
     for (Map<String, Double> params : combinations) {
       BoundFlow flow =
           binder.compileFlow(
-              request.flow(), params, datasets, name -> checkUnsealedDataset(snapshot, name));
+              request.flow(),
+              params,
+              datasets,
+              sealed == null ? _ -> {} : sealed::checkMissingDataset);
       RunId runId =
           cluster
               .gate()
               .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + runs.size());
-      RunSpec spec = createSpec(runId, owner, flow, snapshot, request);
+      RunSpec spec = createSpec(runId, owner, flow, sealed, request);
       runs.add(new SweepGrouper.PlannedRun(spec, flow));
       checkArgument(
           (long) spec.flow().definition().length * combinations.size()
@@ -104,21 +89,24 @@ final class RunPlanner {
   }
 
   private RunSpec createSpec(
-      RunId runId, String owner, BoundFlow flow, @Nullable Snapshot snapshot, RunRequest request) {
+      RunId runId,
+      String owner,
+      BoundFlow flow,
+      @Nullable SealedInputs sealed,
+      RunRequest request) {
     Schedule schedule = flow.plan().getSchedule();
     checkArgument(
         !flow.plan().getInputs().isEmpty(),
         "A flow needs an input, whose frontier decides which windows can run");
+    var checker = new InputChecker(flow, inputTimes);
     WindowRange windows =
-        snapshot == null
-            ? WindowResolver.resolveLiveWindows(
-                schedule, flow.listInputDatasets(), request.from(), cluster.getWallNanos())
-            : WindowResolver.resolveSealedWindows(
-                schedule, flow.listInputDatasets(), request.from(), request.to());
+        sealed == null
+            ? checker.resolveLiveWindows(request.from(), cluster.getWallNanos())
+            : checker.resolveSealedWindows(sealed, request.from(), request.to());
     RunMode mode = request.mode() == null ? RunMode.BATCH : RunMode.valueOf(request.mode().name());
     if (mode != RunMode.BATCH && !windows.isEmpty()) {
       long window =
-          snapshot == null
+          sealed == null
               ? Math.max(windows.start(), schedule.findWindowAtOrBefore(cluster.getWallNanos()))
               : windows.end() - 1;
       LookbackLimit.checkLookback(flow, window, cluster.gate()::getClusterLoad);
@@ -137,12 +125,12 @@ final class RunPlanner {
         runId,
         owner,
         flow.createDescriptor(mode),
-        snapshot == null ? null : snapshot.snapshotId(),
+        sealed == null ? null : sealed.resolveSnapshot(flow.listInputDatasets()),
         mode,
         windows,
         request.recompute(),
         Objects.requireNonNullElse(request.speed(), 0.0),
-        VersionedRecords.encode(RunMetadata.of(flow, requestHash)),
+        VersionedRecords.encode(RunMetadata.of(flow, requestHash, checker.getNotes())),
         null);
   }
 
@@ -195,13 +183,6 @@ final class RunPlanner {
     return cluster
         .catalog()
         .call(new CatalogCommand.SealSnapshot(List.copyOf(definition.datasets().keySet()), null));
-  }
-
-  /** Tells a dataset that exists but is not in the snapshot from a misspelled name. */
-  private void checkUnsealedDataset(@Nullable Snapshot snapshot, String name) {
-    if (snapshot != null && cluster.catalog().find(new CatalogQuery.GetDataset(name)).isPresent()) {
-      throw new UnsealedInputException(snapshot, name);
-    }
   }
 
   private static void checkOptions(RunRequest request) {

@@ -32,6 +32,7 @@ import io.fenceline.rpc.gate.WindowRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Gatherers;
@@ -214,7 +215,8 @@ public final class RunRoutes implements RouteGroup {
         run.finishTime() == null ? null : Times.toInstant(run.finishTime()),
         run.stopTime() == null ? null : Times.toInstant(run.stopTime()),
         run.stoppedBy(),
-        failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
+        failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()),
+        Objects.requireNonNullElse(metadata.notes(), List.of()));
   }
 
   private @Nullable Long measureLagMillis(RunStatus run, Schedule schedule) {

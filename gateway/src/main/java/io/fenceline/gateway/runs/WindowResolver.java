@@ -4,7 +4,6 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.gate.WindowRange;
@@ -20,15 +19,19 @@ public final class WindowResolver {
   private WindowResolver() {}
 
   /**
-   * Returns the windows of a batch or replay run. By default: from the first event to the frontier.
+   * Returns the windows of a batch or replay run. By default they reach from the first event of
+   * {@code rangeInputs} to the least frontier of {@code inputs}.
    */
   static WindowRange resolveSealedWindows(
-      Schedule schedule, List<DatasetInfo> inputs, @Nullable Instant from, @Nullable Instant to) {
+      Schedule schedule,
+      List<DatasetInfo> inputs,
+      List<DatasetInfo> rangeInputs,
+      @Nullable Instant from,
+      @Nullable Instant to) {
     requireCovered(schedule, "from", from);
     requireCovered(schedule, "to", to);
     WindowRange requested = selectWindows(schedule, from, to);
-    DatasetInfo limitingInput =
-        inputs.stream().min(Comparator.comparingLong(DatasetInfo::frontier)).orElseThrow();
+    DatasetInfo limitingInput = findLimitingInput(inputs);
     long sealedEnd = schedule.findLastSealedWindow(limitingInput.frontier()) + 1;
     if (to != null && requested.end() > sealedEnd) {
       throw createFrontierError(
@@ -45,9 +48,41 @@ public final class WindowResolver {
     }
     long end = Math.min(requested.end(), sealedEnd);
     long start =
-        Math.min(end, from == null ? findFirstWindow(schedule, inputs) : requested.start());
-    checkWindowCount(end - start);
+        Math.min(end, from == null ? findFirstWindow(schedule, rangeInputs) : requested.start());
     return new WindowRange(start, end);
+  }
+
+  /** Refuses a batch or replay run of no windows, or of too many. */
+  static void checkSealedWindows(
+      WindowRange windows, List<DatasetInfo> inputs, @Nullable Instant from, @Nullable Instant to) {
+    checkWindowCount(windows.getWindowCount());
+    if (windows.isEmpty()) {
+      DatasetInfo limitingInput = findLimitingInput(inputs);
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The run has no windows: none ends after %s and %s"
+              .formatted(
+                  from == null ? "the first record" : "from=" + from,
+                  to != null
+                      ? "at or before to=%s. Widen the range".formatted(to)
+                      : "has its as-of time sealed. Input '%s' %s; seal it with a later --frontier"
+                          .formatted(limitingInput.name(), describeFrontier(limitingInput))));
+    }
+  }
+
+  static DatasetInfo findLimitingInput(List<DatasetInfo> inputs) {
+    return inputs.stream().min(Comparator.comparingLong(DatasetInfo::frontier)).orElseThrow();
+  }
+
+  static String describeFrontier(DatasetInfo input) {
+    return input.frontier() == DatasetInfo.NO_FRONTIER
+        ? "has no frontier"
+        : "is sealed only up to " + Times.format(input.frontier());
+  }
+
+  /** Returns the first window that ends at or after {@code eventTime}. */
+  static long findWindowOf(Schedule schedule, long eventTime) {
+    return schedule.findWindowAtOrBefore(Schedule.subtractSaturating(eventTime, 1)) + 1;
   }
 
   /** Returns the windows of a live run. By default it starts with the first that ends after now. */
@@ -86,17 +121,12 @@ public final class WindowResolver {
         : Times.toInstant(schedule.getWindowEnd(window));
   }
 
-  /**
-   * A model's versions all have one nominal event time, which says nothing about the data's start.
-   */
   private static long findFirstWindow(Schedule schedule, List<DatasetInfo> inputs) {
-    long firstEventTime =
+    return findWindowOf(
+        schedule,
         inputs.stream()
-            .filter(input -> !input.schema().equals(ModelDataset.SCHEMA))
             .mapToLong(input -> input.statistics().minEventTime())
-            .min()
-            .orElse(Long.MAX_VALUE);
-    return schedule.findWindowAtOrBefore(Schedule.subtractSaturating(firstEventTime, 1)) + 1;
+            .reduce(Long.MAX_VALUE, Math::min));
   }
 
   private static void requireCovered(Schedule schedule, String name, @Nullable Instant time) {

@@ -40,6 +40,7 @@ class WindowResolverTest {
     return WindowResolver.resolveSealedWindows(
         DELAYED_MINUTES,
         INPUTS,
+        INPUTS,
         fromSecond == null ? null : Instant.ofEpochSecond(fromSecond),
         toSecond == null ? null : Instant.ofEpochSecond(toSecond));
   }
@@ -69,8 +70,7 @@ class WindowResolverTest {
   void refusesReversedAndHugeRanges() {
     assertThatThrownBy(() -> resolveWindows(700, 699)).hasMessageContaining("is after to");
     assertThatThrownBy(() ->
-            WindowResolver.resolveSealedWindows(
-                DELAYED_MINUTES, INPUTS, Instant.parse("1700-01-01T00:00:00Z"), null))
+            WindowResolver.checkSealedWindows(new WindowRange(-60_000_000, 20), INPUTS, null, null))
         .hasMessageContaining("the limit is " + WindowResolver.MAX_WINDOW_COUNT);
   }
 
@@ -81,10 +81,10 @@ class WindowResolverTest {
     var schedule = new Schedule(calendar, Times.HOUR, Times.HOUR, 0);
     List<DatasetInfo> inputs = List.of(createDataset("trades", 0, 30 * 86_400));
 
-    assertThat(WindowResolver.resolveSealedWindows(schedule, inputs, null, null))
+    assertThat(WindowResolver.resolveSealedWindows(schedule, inputs, inputs, null, null))
         .isEqualTo(new WindowRange(0, 3));
-    assertThatThrownBy(
-            () -> WindowResolver.resolveSealedWindows(schedule, inputs, Instant.EPOCH, null))
+    assertThatThrownBy(() ->
+            WindowResolver.resolveSealedWindows(schedule, inputs, inputs, Instant.EPOCH, null))
         .hasMessageContaining("outside the flow's calendar");
   }
 }

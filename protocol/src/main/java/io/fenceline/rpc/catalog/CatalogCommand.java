@@ -13,6 +13,7 @@ import io.fenceline.rpc.codec.TypeTag;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -204,4 +205,18 @@ public sealed interface CatalogCommand {
   /** Deletes a registry entry if it exists. */
   @TypeTag(11)
   record DeleteEntry(String namespace, String key) implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /**
+   * Returns a snapshot that holds each dataset as another snapshot does. It moves no frontier, and
+   * is not listed.
+   *
+   * @param snapshotIds by dataset name
+   */
+  @TypeTag(30)
+  record CombineSeals(Map<String, ContentHash> snapshotIds)
+      implements CatalogCommand, CatalogRequest<Snapshot> {}
+
+  /** Makes each later seal with a default frontier give the dataset that seal's greatest one. */
+  @TypeTag(31)
+  record MarkSparse(String datasetName) implements CatalogCommand, CatalogRequest<Ack> {}
 }

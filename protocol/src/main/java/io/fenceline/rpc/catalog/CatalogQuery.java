@@ -20,6 +20,9 @@ public sealed interface CatalogQuery {
   /** Lists the newest snapshots, newest first. */
   record ListSnapshots(int maxCount) implements CatalogQuery, CatalogRequest<List<Snapshot>> {}
 
+  /** Lists each dataset with its newest seal, by name. */
+  record ListSeals() implements CatalogQuery, CatalogRequest<List<DatasetSeal>> {}
+
   /** Returns those of {@code fileHashes} that the dataset has imported. */
   record FindImportedFiles(String datasetName, List<ContentHash> fileHashes)
       implements CatalogQuery, CatalogRequest<List<ImportedFile>> {}

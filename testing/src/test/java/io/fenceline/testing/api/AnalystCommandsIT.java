@@ -45,7 +45,7 @@ class AnalystCommandsIT {
   static void runFlow() {
     cluster = ApiCluster.createSmallCluster().start();
     flowFile = cluster.writeFile("totals.flow", ApiCluster.FLOW);
-    assertFailure(cluster.runCli("run", flowFile), 2, "snapshot seal");
+    assertFailure(cluster.runCli("run", flowFile), 2, "Unknown dataset 'ticks'");
     snapshotId = ApiCluster.importTicks(cluster);
     runId = cluster.runCli("run", flowFile).requireOutput();
   }
@@ -147,7 +147,8 @@ class AnalystCommandsIT {
     assertFailure(runOnSnapshot(flowFile, "--speed", "2"), 2, "speed requires mode=replay");
     assertFailure(cluster.runCli("live", "start", flowFile), 2, "dataset open ticks");
     assertFailure(cluster.runCli("results", "get", "totals"), 2, "NOT_FOUND", "NAME@latest");
-    assertFailure(cluster.runCli("run", unsealedFlow), 2, "[unsealed]", "snapshot seal");
+    assertFailure(
+        cluster.runCli("run", unsealedFlow), 2, "'unsealed' is not in any", "snapshot seal");
   }
 
   @Test

@@ -1,0 +1,163 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.syntax.SourceExpander;
+import io.fenceline.flow.syntax.Statement;
+import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.runs.SegmentTimes.Sample;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Compares a flow's delay with the times at which its inputs' records became known. */
+final class DelayChecker {
+  private static final int MAX_LISTED_BAR_COUNT = 5;
+
+  private final BoundFlow flow;
+  private final Schedule schedule;
+  private final InputReads reads;
+  private final InputTimes inputTimes;
+
+  DelayChecker(BoundFlow flow, InputReads reads, InputTimes inputTimes) {
+    this.flow = flow;
+    this.reads = reads;
+    this.inputTimes = inputTimes;
+    schedule = flow.plan().getSchedule();
+  }
+
+  /** Refuses a flow without a {@code delay} statement if most records just miss their own bar. */
+  void checkDefaultDelay() {
+    if (schedule.getDelay() > 0) {
+      return;
+    }
+    var names = new ArrayList<String>();
+    long requiredDelay = 0;
+    for (Input input : reads.listCurrentBarInputs()) {
+      long[] lateness = measureLateness(input);
+      var nearMisses = new LongSummaryStatistics();
+      for (long nanos : lateness) {
+        if (nanos > 0 && nanos < schedule.getBarDuration()) {
+          nearMisses.accept(nanos);
+        }
+      }
+      if (2 * nearMisses.getCount() > lateness.length) {
+        names.add("'" + input.name() + "'");
+        requiredDelay = Math.max(requiredDelay, nearMisses.getMax());
+      }
+    }
+    if (!names.isEmpty() && !hasDelayStatement(flow.definition().source())) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Most records of %s become known after their own bar has ended, so a flow without a delay does not see them in that bar. Add the statement 'delay %s' to wait for them, or 'delay 0s' to use only what is known at the bar's end"
+              .formatted(String.join(" and ", names), formatDelay(requiredDelay)));
+    }
+  }
+
+  /** Describes, for each input, the last bars of {@code windows} whose records were all late. */
+  List<String> describeLateBars(WindowRange windows) {
+    var notes = new ArrayList<String>();
+    for (Input input : reads.listCurrentBarInputs()) {
+      NavigableMap<Long, Long> firstKnownTimes =
+          inputTimes.getTimes(flow.getDataset(input)).firstKnownTimes();
+      if (firstKnownTimes == null) {
+        continue;
+      }
+      NavigableMap<Long, Long> delays = findRequiredDelays(firstKnownTimes, windows);
+      int barCount = delays.size();
+      delays.values().removeIf(delay -> delay <= schedule.getDelay());
+      // `latest` finds a late record in a later bar, which is its purpose if most are late.
+      if (!delays.isEmpty() && (reads.isAggregated(input) || 2 * delays.size() <= barCount)) {
+        notes.add(describeLateBars(input, delays));
+      }
+    }
+    return notes;
+  }
+
+  private String describeLateBars(Input input, NavigableMap<Long, Long> delays) {
+    int unlistedCount = delays.size() - MAX_LISTED_BAR_COUNT;
+    return "All records of '%s' were known too late for the %s at %s%s; 'delay %s' covers them"
+        .formatted(
+            input.name(),
+            delays.size() == 1 ? "bar that ends" : "bars that end",
+            delays.keySet().stream()
+                .limit(MAX_LISTED_BAR_COUNT)
+                .map(Times::format)
+                .collect(Collectors.joining(", ")),
+            unlistedCount > 0 ? " and %d more".formatted(unlistedCount) : "",
+            formatDelay(Collections.max(delays.values())));
+  }
+
+  /** Maps the end of each window whose last bar has records to the least delay that sees one. */
+  private NavigableMap<Long, Long> findRequiredDelays(
+      NavigableMap<Long, Long> firstKnownTimes, WindowRange windows) {
+    var delays = new TreeMap<Long, Long>();
+    firstKnownTimes
+        .subMap(
+            schedule.getBarStart(schedule.getLastBarOfWindow(windows.start())),
+            false,
+            schedule.getWindowEnd(windows.end() - 1),
+            true)
+        .forEach((eventTime, knownTime) -> {
+          long barEnd = schedule.getBarEnd(schedule.findBar(eventTime));
+          long window = schedule.findWindowAtOrBefore(barEnd);
+          if (window >= windows.start() && schedule.getWindowEnd(window) == barEnd) {
+            delays.merge(barEnd, knownTime - barEnd, Math::min);
+          }
+        });
+    return delays;
+  }
+
+  /** Returns how long after its bar's end each sampled record became known. */
+  private long[] measureLateness(Input input) {
+    List<Sample> samples = inputTimes.getTimes(flow.getDataset(input)).samples();
+    List<String> keys = input.keys();
+    List<Sample> selected =
+        keys == null
+            ? samples
+            : samples.stream()
+                .filter(sample -> Collections.binarySearch(keys, sample.key()) >= 0)
+                .toList();
+    return (selected.isEmpty() ? samples : selected)
+        .stream()
+            .mapMultiToLong((sample, consumer) -> {
+              long bar = schedule.findBar(sample.eventTime());
+              if (bar >= schedule.getFirstBar() && bar <= schedule.getLastBar()) {
+                consumer.accept(sample.knownTime() - schedule.getBarEnd(bar));
+              }
+            })
+            .toArray();
+  }
+
+  private static boolean hasDelayStatement(FlowSource source) {
+    return SourceExpander.parseWithIncludes(
+            source.fileName(),
+            source.text(),
+            path -> Optional.ofNullable(source.includes().get(path)))
+        .stream()
+        .anyMatch(statement ->
+            statement instanceof Statement.Timing timing
+                && timing.keyword().text().equals("delay"));
+  }
+
+  /** Rounds up to a duration literal, in the greatest unit that adds at most 5%. */
+  static String formatDelay(long nanos) {
+    long[] units = {Times.DAY, Times.HOUR, Times.MINUTE, Times.SECOND, Times.MILLISECOND};
+    String[] suffixes = {"d", "h", "m", "s", "ms"};
+    int index = 0;
+    while (index < units.length - 1 && Math.floorMod(-nanos, units[index]) > nanos / 20) {
+      index++;
+    }
+    return Math.ceilDiv(nanos, units[index]) + suffixes[index];
+  }
+}

@@ -1,0 +1,87 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.flow.model.ModelDataset;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.RecordExpression;
+import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** How a flow reads each of its inputs, other than models. Immutable. */
+final class InputReads {
+  private final BoundFlow flow;
+  private final List<Input> dataInputs;
+  private final Set<Input> aggregated = new HashSet<>();
+  private final Set<Input> readAtCurrentBar = new HashSet<>();
+
+  InputReads(BoundFlow flow) {
+    this.flow = flow;
+    Plan plan = flow.plan();
+    dataInputs =
+        plan.getInputs().stream()
+            .filter(input -> !flow.getDataset(input).schema().equals(ModelDataset.SCHEMA))
+            .toList();
+    boolean[] isCurrent = new boolean[plan.getNodes().size()];
+    plan.getOutputs().forEach(output -> isCurrent[output.node()] = true);
+    plan.getFilter().ifPresent(node -> isCurrent[node] = true);
+    for (int id = isCurrent.length - 1; id >= 0; id--) {
+      Node node = plan.getNodes().get(id);
+      if (node instanceof Node.FirstRelease || (isCurrent[id] && !isLag(node))) {
+        node.arguments().forEach(argument -> isCurrent[argument] = true);
+      }
+      if (node instanceof Node.Aggregate aggregate) {
+        if (aggregate.maxAge() == 0) {
+          aggregated.add(aggregate.input());
+        }
+        if (isCurrent[id]) {
+          readAtCurrentBar.add(aggregate.input());
+          addJoinedInputs(aggregate.value());
+          if (aggregate.where() != null) {
+            addJoinedInputs(aggregate.where());
+          }
+        }
+      }
+    }
+  }
+
+  /** Lists the inputs of which a window reads the records of its last bar. */
+  List<Input> listCurrentBarInputs() {
+    return dataInputs.stream().filter(readAtCurrentBar::contains).toList();
+  }
+
+  /** Returns whether an aggregate folds the input bar by bar, unlike {@code latest} and joins. */
+  boolean isAggregated(Input input) {
+    return aggregated.contains(input);
+  }
+
+  /** Lists the datasets that set a default range: the aggregated ones, or all if there is none. */
+  List<DatasetInfo> listRangeDatasets() {
+    return dataInputs.stream()
+        .filter(input -> aggregated.isEmpty() || isAggregated(input))
+        .map(flow::getDataset)
+        .filter(dataset -> dataset.statistics().rowCount() > 0)
+        .toList();
+  }
+
+  private static boolean isLag(Node node) {
+    return node instanceof Node.TimeSeries call
+        && call.operator().getName().equals("lag")
+        && call.options().getInt("n") > 0;
+  }
+
+  private void addJoinedInputs(RecordExpression expression) {
+    switch (expression) {
+      case RecordExpression.Elementwise call -> call.arguments().forEach(this::addJoinedInputs);
+      case RecordExpression.Previous join -> addJoinedInputs(join.value());
+      case RecordExpression.AsOf join -> {
+        readAtCurrentBar.add(join.input());
+        addJoinedInputs(join.value());
+      }
+      default -> {}
+    }
+  }
+}

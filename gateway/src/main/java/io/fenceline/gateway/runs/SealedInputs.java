@@ -1,0 +1,99 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Times;
+import io.fenceline.gateway.datasets.Snapshots;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.DatasetSeal;
+import io.fenceline.rpc.catalog.Snapshot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The datasets that one request can read: those of its snapshot, or each one's newest seal. */
+final class SealedInputs {
+  private final CatalogClient catalog;
+  private final Map<String, DatasetSeal> seals;
+  private final @Nullable Snapshot snapshot;
+
+  SealedInputs(CatalogClient catalog, @Nullable ContentHash snapshotId) {
+    this.catalog = catalog;
+    snapshot = snapshotId == null ? null : catalog.call(new CatalogQuery.GetSnapshot(snapshotId));
+    seals =
+        catalog.call(new CatalogQuery.ListSeals()).stream()
+            .collect(Collectors.toMap(seal -> seal.current().name(), seal -> seal));
+  }
+
+  List<DatasetInfo> listDatasets() {
+    return snapshot != null
+        ? snapshot.datasets()
+        : seals.values().stream().map(DatasetSeal::sealed).filter(Objects::nonNull).toList();
+  }
+
+  Set<String> listSparseNames() {
+    return seals.keySet().stream()
+        .filter(name -> getSeal(name).isSparse())
+        .collect(Collectors.toSet());
+  }
+
+  /** Tells a dataset that exists, but is not among {@link #listDatasets}, from a misspelling. */
+  void checkMissingDataset(String name) {
+    if (seals.containsKey(name)) {
+      throw Snapshots.createUnsealedError(snapshot == null ? null : snapshot.snapshotId(), name);
+    }
+  }
+
+  /** Returns a snapshot that holds {@code inputs}, which is created if they were sealed apart. */
+  ContentHash resolveSnapshot(List<DatasetInfo> inputs) {
+    if (snapshot != null) {
+      return snapshot.snapshotId();
+    }
+    var snapshotIds = new TreeMap<String, ContentHash>();
+    inputs.forEach(input ->
+        snapshotIds.put(input.name(), Objects.requireNonNull(getSeal(input.name()).snapshotId())));
+    if (Set.copyOf(snapshotIds.values()).size() == 1) {
+      return snapshotIds.firstEntry().getValue();
+    }
+    ContentHash combinedId =
+        Snapshot.computeId(
+            inputs.stream().sorted(Comparator.comparing(DatasetInfo::name)).toList());
+    return catalog
+        .find(new CatalogQuery.GetSnapshot(combinedId))
+        .orElseGet(() -> catalog.call(new CatalogCommand.CombineSeals(snapshotIds)))
+        .snapshotId();
+  }
+
+  /** Describes what the newest seals of {@code inputs} lack. A chosen snapshot needs no note. */
+  List<String> describeUnsealedRows(List<DatasetInfo> inputs, boolean hasDefaultEnd) {
+    var notes = new ArrayList<String>();
+    for (DatasetInfo sealed : snapshot == null ? inputs : List.<DatasetInfo>of()) {
+      DatasetInfo current = getSeal(sealed.name()).current();
+      if (!current.datasetId().equals(sealed.datasetId())) {
+        notes.add(
+            "Dataset '%s' has a backfill or another new generation that is not sealed, so the run reads the earlier one. Seal it with 'fenceline snapshot seal'"
+                .formatted(sealed.name()));
+      } else if (hasDefaultEnd && current.statistics().maxKnownTime() > sealed.frontier()) {
+        notes.add(
+            "Dataset '%s' has unsealed rows, known up to %s, but the run ends at its frontier %s. Seal them with 'fenceline snapshot seal'"
+                .formatted(
+                    sealed.name(),
+                    Times.format(current.statistics().maxKnownTime()),
+                    Times.format(sealed.frontier())));
+      }
+    }
+    return notes;
+  }
+
+  private DatasetSeal getSeal(String name) {
+    return Objects.requireNonNull(seals.get(name));
+  }
+}

@@ -1,0 +1,101 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.segment.Segment;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A summary of one segment's event and known times that serves every schedule.
+ *
+ * @param samples the first versions of randomly chosen rows, or of all rows of a small segment
+ * @param earliestEventTimes those of the {@link #EARLIEST_ROW_COUNT} earliest rows
+ * @param firstKnownTimes the least known time of each event time, or null if there are too many
+ */
+record SegmentTimes(
+    int rowCount,
+    List<Sample> samples,
+    List<Long> earliestEventTimes,
+    @Nullable Long2LongOpenHashMap firstKnownTimes) {
+  static final int EARLIEST_ROW_COUNT = 101;
+  private static final int SAMPLE_COUNT = 256;
+  private static final int MAX_EVENT_TIME_COUNT = 1 << 15;
+  private static final int BUFFER_ROW_COUNT = 2_048;
+
+  record Sample(String key, long eventTime, long knownTime) {}
+
+  static SegmentTimes summarizeSegment(Segment segment) {
+    int rowCount = segment.getStatistics().rowCount();
+    var earliest = new PriorityQueue<Long>(Comparator.reverseOrder());
+    long earliestBound = Long.MAX_VALUE;
+    var firstKnownTimes = new Long2LongOpenHashMap();
+    firstKnownTimes.defaultReturnValue(Long.MAX_VALUE);
+    long[] eventTimes = new long[BUFFER_ROW_COUNT];
+    long[] knownTimes = new long[BUFFER_ROW_COUNT];
+    for (int fromRow = 0; fromRow < rowCount; fromRow += BUFFER_ROW_COUNT) {
+      int count = Math.min(BUFFER_ROW_COUNT, rowCount - fromRow);
+      segment.getEventTimes().read(fromRow, fromRow + count, eventTimes, 0);
+      for (int index = 0; index < count; index++) {
+        if (eventTimes[index] < earliestBound) {
+          earliest.add(eventTimes[index]);
+          if (earliest.size() > EARLIEST_ROW_COUNT) {
+            earliestBound = earliest.remove();
+          }
+        }
+      }
+      if (firstKnownTimes.size() <= MAX_EVENT_TIME_COUNT) {
+        segment.readKnownTimes(fromRow, fromRow + count, eventTimes, knownTimes, 0);
+        for (int index = 0; index < count; index++) {
+          if (knownTimes[index] < firstKnownTimes.get(eventTimes[index])) {
+            firstKnownTimes.put(eventTimes[index], knownTimes[index]);
+          }
+        }
+      }
+    }
+    return new SegmentTimes(
+        rowCount,
+        sampleRows(segment),
+        List.copyOf(earliest),
+        firstKnownTimes.size() <= MAX_EVENT_TIME_COUNT ? firstKnownTimes : null);
+  }
+
+  /** Returns whether many rows share each event time, as in a table of daily prices. */
+  boolean hasSharedEventTimes() {
+    return firstKnownTimes != null && firstKnownTimes.size() <= rowCount / 2;
+  }
+
+  int estimateByteCount() {
+    return 100 * samples.size()
+        + 24 * earliestEventTimes.size()
+        + (firstKnownTimes == null ? 0 : 32 * firstKnownTimes.size());
+  }
+
+  /** Takes one row of each stratum, and drops it if it is a revision. */
+  private static List<Sample> sampleRows(Segment segment) {
+    long rowCount = segment.getStatistics().rowCount();
+    long stratumCount = Math.min(rowCount, SAMPLE_COUNT);
+    var random = new Random(rowCount);
+    var samples = new ArrayList<Sample>();
+    int keyIndex = 0;
+    for (long stratum = 0; stratum < stratumCount; stratum++) {
+      int row =
+          (int)
+              random.nextLong(
+                  stratum * rowCount / stratumCount, (stratum + 1) * rowCount / stratumCount);
+      keyIndex = segment.findKeyIndex(row, keyIndex);
+      long eventTime = segment.getEventTimes().get(row);
+      if (row == segment.getKeyStart(keyIndex)
+          || eventTime != segment.getEventTimes().get(row - 1)
+          || segment.getRecordIds().get(row) != segment.getRecordIds().get(row - 1)) {
+        samples.add(
+            new Sample(
+                segment.getKeys().getString(keyIndex), eventTime, segment.getKnownTime(row)));
+      }
+    }
+    return samples;
+  }
+}

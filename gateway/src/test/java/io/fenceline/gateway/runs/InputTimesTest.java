@@ -1,0 +1,96 @@
+package io.fenceline.gateway.runs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.DatasetStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
+class InputTimesTest {
+  private static final int SEGMENT_COUNT = 20;
+  private static final int ROW_COUNT = 1_000;
+  private static final int CLAIMED_BYTE_COUNT = 10 << 20;
+
+  private final Map<SegmentRef, Segment> segments = new LinkedHashMap<>();
+  private final AtomicInteger loadCount = new AtomicInteger();
+  private final InputTimes inputTimes =
+      new InputTimes(
+          new InputTimes.ManifestReader() {
+            @Override
+            public <T> T readSegments(DatasetInfo dataset, Function<List<SegmentRef>, T> reader) {
+              return reader.apply(List.copyOf(segments.keySet()));
+            }
+          },
+          segment -> {
+            loadCount.incrementAndGet();
+            return segments.get(segment);
+          });
+
+  /** Creates a segment for each day. Each row is known an hour after its event time. */
+  private DatasetInfo createDataset(IntToLongFunction timeOfDay) {
+    DatasetStatistics statistics = DatasetStatistics.EMPTY;
+    for (int day = 0; day < SEGMENT_COUNT; day++) {
+      var rows = new RecordBatchBuilder(Schema.of());
+      for (int row = 0; row < ROW_COUNT; row++) {
+        long time = day * Times.DAY + timeOfDay.applyAsLong(row);
+        rows.addRow("K" + row, time, 0, time + Times.HOUR, false);
+      }
+      EncodedSegment encoded = SegmentWriter.write(rows.build());
+      var blob = new BlobRef(null, ContentHash.of("day" + day), CLAIMED_BYTE_COUNT, List.of());
+      segments.put(
+          new SegmentRef(blob, encoded.statistics()),
+          Segment.open(encoded.bytes(), encoded.statistics()));
+      statistics = statistics.addSegment(encoded.statistics());
+    }
+    return new DatasetInfo(
+        "d", ContentHash.ZERO, 1, Schema.of(), 0, false, ContentHash.ZERO, statistics, null);
+  }
+
+  @Test
+  void samplesThreeSegmentsOfTicksOnce() {
+    DatasetInfo ticks = createDataset(row -> row * Times.SECOND);
+
+    DatasetTimes times = inputTimes.getTimes(ticks);
+
+    assertThat(times.firstKnownTimes()).isNull();
+    assertThat(times.samples().stream().map(sample -> sample.eventTime() / Times.DAY).distinct())
+        .containsExactly(3L, 10L, 16L);
+    assertThat(inputTimes.getTimes(ticks)).isSameAs(times);
+    assertThat(inputTimes.getEarliestEventTimeBound(ticks)).isEqualTo(999 * Times.SECOND);
+    assertThat(loadCount).hasValue(3);
+  }
+
+  @Test
+  void readsEachSegmentOfADailyTableOnce() {
+    DatasetInfo daily = createDataset(_ -> 0);
+
+    assertThat(inputTimes.getTimes(daily).firstKnownTimes())
+        .hasSize(SEGMENT_COUNT)
+        .containsEntry(7 * Times.DAY, 7 * Times.DAY + Times.HOUR);
+    assertThat(loadCount).hasValue(SEGMENT_COUNT);
+  }
+
+  @Test
+  void findsTheEarliestRowsInTheFirstSegment() {
+    assertThat(inputTimes.getEarliestEventTimes(createDataset(row -> ROW_COUNT - row)))
+        .hasSize(SegmentTimes.EARLIEST_ROW_COUNT)
+        .startsWith(1L, 2L)
+        .endsWith(101L);
+    assertThat(loadCount).hasValue(1);
+  }
+}

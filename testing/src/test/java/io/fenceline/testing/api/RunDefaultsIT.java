@@ -1,0 +1,221 @@
+package io.fenceline.testing.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A run's default delay, range and snapshot give the right rows, a note or a refusal. */
+@Timeout(120)
+class RunDefaultsIT {
+  @AutoClose private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).workers(1).start();
+  }
+
+  /** Imports rows of key A, each given as "event time, known time, price". */
+  private static void importRows(String dataset, List<String> rows, Object... options) {
+    String text = "event_time,known_time,price,symbol\n" + String.join(",A\n", rows) + ",A\n";
+    runCli(List.of("import", dataset, cluster.writeFile("rows.csv", text)), options)
+        .requireOutput();
+  }
+
+  /** Returns a row for each day of January 2024 in a range, whose price is the day. */
+  private static List<String> createDailyRows(int firstDay, int lastDay, int knownHour) {
+    var rows = new ArrayList<String>();
+    for (int day = firstDay; day <= lastDay; day++) {
+      rows.add("2024-01-%1$02dT16:00Z,2024-01-%1$02dT%2$02d:00Z,%1$d".formatted(day, knownHour));
+    }
+    return rows;
+  }
+
+  private static String sealSnapshot(Object... arguments) {
+    return runCli(List.of("snapshot", "seal"), arguments).requireOutput();
+  }
+
+  private static CliResult runFlow(String text, Object... options) {
+    return runCli(List.of("run", cluster.writeFile("test.flow", text)), options);
+  }
+
+  private static CliResult runCli(List<Object> command, Object... options) {
+    var arguments = new ArrayList<>(command);
+    arguments.addAll(List.of(options));
+    return cluster.runCli(arguments.toArray());
+  }
+
+  private static List<Double> readLastColumn(CliResult run) {
+    return cluster
+        .runCli("results", "get", run.requireOutput())
+        .requireOutput()
+        .lines()
+        .skip(1)
+        .map(line -> Double.valueOf(line.substring(line.lastIndexOf(',') + 1)))
+        .toList();
+  }
+
+  private static void assertRefused(CliResult run, String... expectedTexts) {
+    assertThat(run.exitCode()).isNotZero();
+    assertThat(run.stdout()).isEmpty();
+    assertThat(run.stderr()).contains(expectedTexts);
+  }
+
+  @Test
+  void columnInAnotherLetterCaseIsTheSameFlow() {
+    importRows("letter_case", createDailyRows(2, 4, 16));
+    sealSnapshot("letter_case");
+    String text = "input letter_case as t\nbar 1d\noutput x = last(t.%s)";
+
+    assertThat(readLastColumn(runFlow(text.formatted("PRICE")))).containsExactly(2.0, 3.0);
+    assertThat(runFlow(text.formatted("Price"), "--json").requireJson().get("flow_id"))
+        .isEqualTo(runFlow(text.formatted("price"), "--json").requireJson().get("flow_id"));
+  }
+
+  @Test
+  void refusesDefaultDelayIfMostRecordsJustMissTheirBar() {
+    importRows("daily", createDailyRows(2, 5, 22));
+    sealSnapshot("daily");
+    String header = "input daily\ncalendar XNYS\nbar 1d\n";
+    String last = header + "output x = last(daily.price)\n";
+    String latest = header + "output x = latest(daily.price, 7d)\n";
+
+    assertRefused(runFlow(last), "'daily'", "'delay 1h'", "'delay 0s'");
+    assertRefused(runFlow(latest), "'delay 1h'");
+    assertRefused(runFlow(header + "output x = lag(first_release(last(daily.price)), 1)"), "1h");
+    CliResult delayed = runFlow(last + "delay 1h");
+    assertThat(readLastColumn(delayed)).containsExactly(2.0, 3.0, 4.0, 5.0);
+    assertThat(delayed.stderr()).doesNotContain("Note");
+    assertThat(readLastColumn(runFlow(latest + "delay 0s"))).containsExactly(2.0, 3.0, 4.0);
+    assertThat(readLastColumn(runFlow(header + "output x = lag(last(daily.price), 1)")))
+        .containsExactly(2.0, 3.0, 4.0);
+  }
+
+  @Test
+  void notesBarsWhoseRecordsAllCameTooLate() {
+    importRows(
+        "early",
+        List.of(
+            "2024-11-27T05:00Z,2024-11-27T22:00Z,11",
+            "2024-11-29T05:00Z,2024-11-29T22:00Z,12",
+            "2024-12-02T05:00Z,2024-12-02T22:00Z,13"));
+    sealSnapshot("early", "--frontier", "2024-12-03T02:00Z");
+    String text = "input early\ncalendar XNYS\nbar 1d\noutput x = last(early.price)\ndelay ";
+
+    CliResult run = runFlow(text + "2h");
+    assertThat(readLastColumn(run)).containsExactly(11.0, 13.0);
+    assertThat(run.stderr()).contains("bar that ends at 2024-11-29T18:00:00Z; 'delay 4h'");
+    CliResult covered = runFlow(text + "4h");
+    assertThat(readLastColumn(covered)).containsExactly(11.0, 12.0, 13.0);
+    assertThat(covered.stderr()).doesNotContain("Note");
+  }
+
+  @Test
+  void refusesRangeThatOneInputCutsShortUntilItIsSparse() {
+    importRows("prices", createDailyRows(1, 6, 16));
+    List<String> splits = List.of("2024-01-03T09:00Z,2024-01-03T09:00Z,2");
+    importRows("splits", splits);
+    sealSnapshot("prices", "splits");
+    String text =
+        """
+        input prices
+        input splits
+        bar 1d
+        output x = last(prices.price) / adjustment_factor(splits.price)
+        """;
+
+    assertRefused(runFlow(text), "Input 'splits'", "--sparse", "--frontier", "--to");
+    assertThat(readLastColumn(runFlow(text, "--to", "2024-01-03"))).containsExactly(1.0, 2.0);
+
+    importRows("splits", splits, "--sparse");
+    sealSnapshot("prices", "splits");
+    assertThat(readLastColumn(runFlow(text))).containsExactly(1.0, 2.0, 3.0, 4.0, 5.0);
+  }
+
+  @Test
+  void refusesRunOfNoWindows() {
+    importRows("one_row", createDailyRows(2, 2, 16));
+    sealSnapshot("one_row");
+    String text = "input one_row\nbar 1d\noutput x = last(one_row.price)";
+
+    assertRefused(runFlow(text), "no windows", "'one_row'", "--frontier");
+    assertRefused(runFlow(text, "--from", "2024-01-01", "--to", "2024-01-01"), "no windows");
+  }
+
+  @Test
+  void strayRecordDoesNotStartMillionsOfEmptyWindows() {
+    importRows("stray", createDailyRows(2, 4, 16));
+    importRows("stray", List.of("1960-01-01T00:00Z,2024-01-04T16:00Z,9"));
+    sealSnapshot("stray", "--frontier", "2024-01-05");
+    String text = "input stray\noutput x = last(stray.price)\n";
+
+    assertRefused(runFlow(text + "bar 1s"), "1960-01-01", "--from 2024-01-02T15:59:59Z");
+    assertThat(readLastColumn(runFlow(text + "bar 1h", "--from", "2024-01-02")))
+        .containsExactly(2.0, 3.0, 4.0);
+    assertThat(runFlow(text + "calendar XNYS\nbar 1d").stderr())
+        .contains("before the first bar of calendar XNYS", "--from 2023-12-29T21:00:00Z");
+  }
+
+  @Test
+  void inputThatOnlyLatestReadsDoesNotSetTheStart() {
+    importRows("recent", createDailyRows(2, 4, 16));
+    importRows("sectors", List.of("1999-01-01T00:00Z,1999-01-01T00:00Z,10"), "--sparse");
+    sealSnapshot("recent", "sectors");
+
+    CliResult run =
+        runFlow(
+            "input recent\ninput sectors\nbar 1d\noutput x = last(recent.price) * latest(sectors.price, 10000d)");
+    assertThat(readLastColumn(run)).containsExactly(20.0, 30.0);
+    assertThat(cluster.getClient().getRun(run.requireOutput()).windowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void readsEachInputsNewestSeal() {
+    importRows("left", createDailyRows(1, 2, 16));
+    importRows("right", createDailyRows(1, 2, 16));
+    sealSnapshot("left", "right");
+    for (String name : List.of("left", "right")) {
+      importRows(name, createDailyRows(3, 4, 16));
+      sealSnapshot(name);
+    }
+    String text =
+        "input left\ninput right\nbar 1d\noutput x = last(left.price) + last(right.price)";
+
+    CliResult run = runFlow(text);
+    assertThat(readLastColumn(run)).containsExactly(2.0, 4.0, 6.0);
+    Run status = cluster.getClient().getRun(run.requireOutput());
+    assertThat(status.notes()).isEmpty();
+    assertThat(readLastColumn(runFlow(text, "--snapshot", status.snapshotId(), "--recompute")))
+        .containsExactly(2.0, 4.0, 6.0);
+  }
+
+  @Test
+  void notesUnsealedRowsAndAnUnsealedBackfill() {
+    importRows("stale", createDailyRows(2, 4, 16));
+    String snapshotId = sealSnapshot("stale");
+    String text = "input stale\nbar 1d\noutput x = last(stale.price)";
+
+    importRows("stale", createDailyRows(5, 5, 16));
+    assertThat(cluster.getClient().submitRun(RunRequest.builder(text).build()).notes())
+        .singleElement()
+        .asString()
+        .contains("unsealed rows, known up to 2024-01-05T16:00:00Z");
+
+    importRows("stale", createDailyRows(1, 1, 16), "--backfill");
+    assertThat(runFlow(text).stderr()).contains("Note: Dataset 'stale' has a backfill");
+    assertThat(runFlow(text, "--snapshot", snapshotId).stderr()).doesNotContain("Note");
+
+    sealSnapshot("stale");
+    CliResult run = runFlow(text);
+    assertThat(readLastColumn(run)).containsExactly(1.0, 2.0, 3.0, 4.0);
+    assertThat(run.stderr()).doesNotContain("Note");
+  }
+}
