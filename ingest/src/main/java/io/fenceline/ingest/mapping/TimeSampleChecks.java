@@ -29,11 +29,11 @@ public final class TimeSampleChecks {
     List<String> notes = new ArrayList<>();
     ColumnCells eventCells = TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes());
     checkSeparateTimeColumn(rules, mapping, eventCells);
-    findNote(rules, rules.getEventConverter(), eventCells).ifPresent(notes::add);
+    findNote(rules.getEventConverter(), eventCells).ifPresent(notes::add);
     if (!mapping.knownTimeIndexes().isEmpty()) {
       ColumnCells knownCells = TimeCells.decode(mapping, chunk, mapping.knownTimeIndexes());
       checkKnownDates(rules, knownCells);
-      findNote(rules, rules.getKnownConverter(), knownCells).ifPresent(notes::add);
+      findNote(rules.getKnownConverter(), knownCells).ifPresent(notes::add);
     }
     return notes;
   }
@@ -100,14 +100,7 @@ public final class TimeSampleChecks {
     return Arrays.stream(converter.withMeaning(new DateIndicator()).convertTimes(cells)).sum();
   }
 
-  private static Optional<String> findNote(
-      TimeRules rules, TimeConverter converter, ColumnCells cells) {
-    TimeZoneRules zone = rules.getZone();
-    if (isUtcText(cells.column())
-        && zone != null
-        && !zone.rules().equals(TimeZoneRules.UTC.rules())) {
-      return Optional.of("Column '%s' was read as UTC, not in --timezone".formatted(cells.name()));
-    }
+  private static Optional<String> findNote(TimeConverter converter, ColumnCells cells) {
     TimeNotation notation = converter.getNotation();
     return notation.unit() != null
             && !(cells.column() instanceof SourceColumn.Timestamps)
@@ -116,11 +109,6 @@ public final class TimeSampleChecks {
             "Column '%s' has times near 1970-01-01; check %s %s"
                 .formatted(cells.name(), notation.unitFlag(), notation.unit()))
         : Optional.empty();
-  }
-
-  /** Parquet's INT96 times become such text, although some writers store local times in them. */
-  private static boolean isUtcText(SourceColumn column) {
-    return column instanceof SourceColumn.Typed && String.valueOf(column.getText(0)).endsWith("Z");
   }
 
   private static String extractLetters(String name) {

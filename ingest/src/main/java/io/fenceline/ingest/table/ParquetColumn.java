@@ -8,7 +8,6 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
-import io.fenceline.core.record.ValueColumn;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,6 +16,7 @@ import java.nio.ByteOrder;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
 
 /** Gives a range of a Parquet column's physical values their logical type. */
@@ -113,18 +113,26 @@ final class ParquetColumn {
     return encoder.encodeIndexedStrings(words, binaries);
   }
 
-  /** INT96 has a wider range than any 64-bit unit with its precision, so it becomes ISO text. */
+  /**
+   * INT96 declares no zone. Writers with a wider range than 64 bits of nanoseconds, such as Spark,
+   * have microseconds.
+   */
   private SourceColumn decodeLegacyTimestamps() {
-    String[] texts =
-        Arrays.stream(binaries).map(ParquetColumn::formatLegacyTimestamp).toArray(String[]::new);
-    return new SourceColumn.Typed(
-        new ValueColumn(ColumnType.STRING, words, encoder.nulls(), texts));
+    List<Instant> times =
+        Arrays.stream(binaries).map(ParquetColumn::decodeLegacyTimestamp).toList();
+    ChronoUnit unit =
+        times.stream().allMatch(time -> time.equals(time.truncatedTo(ChronoUnit.MICROS)))
+            ? ChronoUnit.MICROS
+            : ChronoUnit.NANOS;
+    long[] counts =
+        encoder.collectValues(row -> unit.between(Instant.EPOCH, times.get((int) words[row])));
+    return new SourceColumn.Timestamps(counts, encoder.nulls(), unit, true);
   }
 
-  private static String formatLegacyTimestamp(byte[] bytes) {
+  private static Instant decodeLegacyTimestamp(byte[] bytes) {
     ByteBuffer value = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     Instant timeOfDay = Times.toInstant(value.getLong());
-    return timeOfDay.plus(value.getInt() - JULIAN_DAY_OF_EPOCH, ChronoUnit.DAYS).toString();
+    return timeOfDay.plus(value.getInt() - JULIAN_DAY_OF_EPOCH, ChronoUnit.DAYS);
   }
 
   private byte[] getBinary(int row) {

@@ -127,13 +127,13 @@ class BinaryImportTest {
   }
 
   @Test
-  void notesThatInt96TimesIgnoreTheTimeZone() {
-    var fixture = new ImportFixture("'timezone': 'Asia/Tokyo'");
+  void readsInt96TimesInTheGivenTimeZone() {
+    Path file = FIXTURES.resolve("pages-plain.parquet");
 
-    assertThat(fixture.importFile(FIXTURES.resolve("pages-plain.parquet")).getFirst())
-        .startsWith("S0|1970-01-01T00:00:00Z|");
-    assertThat(fixture.getNotes())
-        .contains("Column 'event_time' was read as UTC, not in --timezone");
+    assertThat(new ImportFixture("'timezone': 'America/New_York'").importFile(file).get(1))
+        .startsWith("S1|1970-01-01T05:00:01.000003Z|");
+    assertThatThrownBy(() -> new ImportFixture("").importFile(file))
+        .hasMessageContaining("--timezone");
   }
 
   @Test

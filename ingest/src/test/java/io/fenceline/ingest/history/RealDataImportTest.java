@@ -118,7 +118,7 @@ class RealDataImportTest {
   @Test
   void decodesLegacyTimestampsAndUnannotatedStrings() {
     assertThat(readColumn("alltypes_plain.snappy", "timestamp_col"))
-        .containsExactly("2009-04-01T00:00:00Z", "2009-04-01T00:01:00Z");
+        .containsExactly("2009-04-01T00:00:00", "2009-04-01T00:01:00");
     assertThat(readColumn("alltypes_dictionary", "date_string_col"))
         .containsExactly("01/01/09", "01/01/09");
   }

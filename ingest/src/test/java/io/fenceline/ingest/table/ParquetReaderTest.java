@@ -92,9 +92,15 @@ class ParquetReaderTest {
       rows.addAll(
           0,
           IntStream.range(0, chunk.rowCount())
-              .mapToObj(row -> columns.stream().map(column -> column.getText(row)).toList())
+              .mapToObj(row -> columns.stream().map(column -> getCell(column, row)).toList())
               .toList());
     }
     return rows;
+  }
+
+  /** The file with plain pages has INT96 times, which declare no zone. */
+  private static String getCell(SourceColumn column, int row) {
+    String text = column.getText(row);
+    return column instanceof SourceColumn.Timestamps ? text.replace("Z", "") : text;
   }
 }
