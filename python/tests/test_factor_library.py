@@ -18,7 +18,8 @@ def test_factor_library_agrees_with_pandas(client):
         key_from_filename=True,
         event_time="Date",
         timezone="America/New_York",
-        known_delay="16h",
+        session_close="XNYS",
+        known_delay="0s",
     )
     snapshot = client.seal_snapshot("daily", frontier="2017-09-03")
 

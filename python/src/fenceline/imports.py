@@ -1,5 +1,6 @@
 """Uploads history. The options are the import flags of docs/import.md."""
 
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypedDict
@@ -91,7 +92,10 @@ def upload_history(
     rules = {name: read_options.pop(name) for name in _REQUEST_OPTIONS & read_options.keys()}
     path = build_path("datasets", dataset, "import")
     full_query = query | rules | {"options": read_options}
-    return transport.fetch_json(Request(path, full_query, create_body, _IMPORT_TIMEOUT_SECONDS))
+    result = transport.fetch_json(Request(path, full_query, create_body, _IMPORT_TIMEOUT_SECONDS))
+    for note in result["notes"]:
+        warnings.warn(note, stacklevel=3)
+    return result
 
 
 def encode_bundle(files: Sequence[Path]) -> Iterator[bytes]:

@@ -92,12 +92,12 @@ class RealInputIT {
             "2014-12-31");
 
     assertThat(rows.getFirst())
-        .containsExactly("2008-10-03T00:00:00Z", "2008-10-03T00:00:00Z", "PAYEMS", "137318.0");
+        .containsExactly("2008-10-04T00:00:00Z", "2008-10-04T00:00:00Z", "PAYEMS", "137318.0");
     assertThat(rows)
-        .hasSize(2_281)
+        .hasSize(2_280)
         .allSatisfy(row ->
             assertThat(Double.parseDouble(row[3]))
-                .isEqualTo(vintages.floorEntry(row[0]).getValue()));
+                .isEqualTo(vintages.lowerEntry(row[0].substring(0, 10)).getValue()));
     assertThat(readSeptemberPayrolls("2008-10-02")).isEmpty();
     assertThat(vintages)
         .containsEntry("2008-11-07", 137_139.0)

@@ -1,0 +1,64 @@
+from datetime import UTC, date, datetime, time
+
+import pandas as pd
+import pytest
+
+import fenceline
+
+NEW_YORK = "America/New_York"
+
+
+def export_times(client, dataset, column):
+    client.seal_snapshot(dataset)
+    return client.export_dataset(dataset).to_pandas()[column].tolist()
+
+
+def test_timestamps_without_a_zone_need_a_timezone(client):
+    times = pd.to_datetime(["2024-01-02 16:00"])
+    frame = pd.DataFrame({"symbol": ["A"], "event_time": times, "known_time": times})
+
+    with pytest.raises(fenceline.InvalidRequestError, match="timezone"):
+        client.import_frame("local_times", frame)
+    client.import_frame("local_times", frame, timezone=NEW_YORK)
+
+    expected = [datetime(2024, 1, 2, 21, tzinfo=UTC)]
+    assert export_times(client, "local_times", "known_time") == expected
+
+
+def test_known_dates_in_a_timestamp_column_need_a_time_of_day(client):
+    dates = pd.to_datetime(["2024-01-05"])
+    frame = pd.DataFrame({"symbol": ["A"], "event_time": dates, "known_time": dates})
+
+    with pytest.raises(fenceline.InvalidRequestError, match="known-time-of-day"):
+        client.import_frame("releases", frame, timezone=NEW_YORK)
+    client.import_frame("releases", frame, timezone=NEW_YORK, known_time_of_day="08:30")
+
+    expected = [datetime(2024, 1, 5, 13, 30, tzinfo=UTC)]
+    assert export_times(client, "releases", "known_time") == expected
+
+
+def test_joins_date_and_time_columns_of_a_vintage(client):
+    frame = pd.DataFrame(
+        {"symbol": ["A"], "day": pd.to_datetime(["2024-01-02"]), "clock": [time(9, 30)]}
+    )
+
+    client.import_frame(
+        "vintage", frame, event_time=["day", "clock"], timezone="UTC", known_at=date(2024, 1, 10)
+    )
+
+    assert export_times(client, "vintage", "event_time") == [pd.Timestamp("2024-01-02T09:30Z")]
+    expected = [pd.Timestamp("2024-01-10T23:59:59.999999999Z")]
+    assert export_times(client, "vintage", "known_time") == expected
+
+
+def test_dates_become_session_closes(client):
+    dates = pd.to_datetime(["2014-06-02", "2024-11-29"]).tz_localize(NEW_YORK)
+    frame = pd.DataFrame({"symbol": "A", "event_time": dates})
+
+    with pytest.warns(UserWarning, match="XNYS starts on 2015-01-02"):
+        client.import_frame(
+            "closes", frame, timezone=NEW_YORK, session_close="XNYS", known_delay="0s"
+        )
+
+    expected = [datetime(2014, 6, 2, 20, tzinfo=UTC), datetime(2024, 11, 29, 18, tzinfo=UTC)]
+    assert export_times(client, "closes", "event_time") == expected

@@ -1,0 +1,92 @@
+package io.fenceline.testing.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class ImportTimesIT {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).gateways(1).workers(1).start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void theDailyRecipeGivesEachSessionsClose() {
+    importFile(
+        "daily",
+        cluster.writeFile("ABC.csv", "Date,Close\n2024-11-27,10\n2024-11-29,12\n2024-12-02,15\n"),
+        "--key-from-filename --event-time Date --timezone America/New_York --session-close XNYS"
+            + " --known-delay 0s");
+    cluster.runCli("snapshot", "seal", "daily").requireOutput();
+    Path flow =
+        cluster.writeFile(
+            "daily.flow",
+            "flow daily\ninput daily\ncalendar XNYS\nbar 1d\noutput close = last(daily.Close)\n");
+
+    String runId = cluster.runCli("run", flow).requireOutput().strip();
+
+    assertThat(cluster.runCli("results", "get", runId).requireOutput().lines().skip(1))
+        .containsExactly(
+            "2024-11-27T21:00:00Z,2024-11-27T21:00:00Z,ABC,10.0",
+            "2024-11-29T18:00:00Z,2024-11-29T18:00:00Z,ABC,12.0",
+            "2024-12-02T21:00:00Z,2024-12-02T21:00:00Z,ABC,15.0");
+  }
+
+  @Test
+  void readsDatesAsTheClosesOfAnAddedCalendar() {
+    Path calendar =
+        cluster.writeFile("xlon.csv", "open,close\n2024-01-02T08:00Z,2024-01-02T16:30Z\n");
+    cluster.runCli("calendar", "add", "XLON", calendar).requireOutput();
+
+    importFile(
+        "london",
+        cluster.writeFile("london.csv", "symbol,event_time\nA,2024-01-02\n"),
+        "--session-close XLON --known-delay 15m");
+
+    assertThat(Recordings.exportDataset(cluster, "london"))
+        .contains("A,2024-01-02T16:30:00Z,2024-01-02T16:45:00Z");
+  }
+
+  @Test
+  void keepsAVintageThatRestoresAnEarlierValue() {
+    var options =
+        ReadOptions.fromJson(
+            "{\"timezone\": \"UTC\", \"known_time_from_filename\": \"_([0-9-]+)\"}");
+    var request = new ImportRequest("sales", null, true, options, null, Repeats.REVISIONS, false);
+    String prefix = "symbol,event_time,value\nA,2024-01-06,";
+    List<Path> files =
+        List.of(
+            cluster.writeFile("sales_2024-01-10.csv", prefix + 5),
+            cluster.writeFile("sales_2024-01-17.csv", prefix + 7),
+            cluster.writeFile("sales_2024-01-24.csv", prefix + 5));
+
+    assertThat(cluster.getClient().importFiles(request, files).rowCount()).isEqualTo(3);
+    assertThat(cluster.getClient().importFiles(request, files).rowCount()).isZero();
+    assertThat(Recordings.exportColumn(cluster, "sales", "known_time"))
+        .containsExactly(
+            "2024-01-10T23:59:59.999999999Z",
+            "2024-01-17T23:59:59.999999999Z",
+            "2024-01-24T23:59:59.999999999Z");
+  }
+
+  private static void importFile(String dataset, Path file, String flags) {
+    Stream<Object> command = Stream.of("import", dataset, file);
+    cluster.runCli(Stream.concat(command, Stream.of(flags.split(" "))).toArray()).requireOutput();
+  }
+}
