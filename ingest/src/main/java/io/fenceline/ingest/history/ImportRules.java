@@ -43,13 +43,16 @@ record ImportRules(
   }
 
   /**
-   * Identifies a file within a dataset. Its name counts only where it supplies the key, or tells
-   * apart vintages of equal content.
+   * Identifies a file within a dataset. Its name counts only where it supplies the key or the known
+   * time. Among revisions, equal content with another {@code --known-at} is another vintage.
    */
   ContentHash computeFileId(Upload upload) {
     ContentHash contentHash = Futures.await(upload.contentHash());
     String name = upload.file().name();
-    if (options.knownAt() != null || options.knownTimeFromFilename() != null) {
+    if (options.knownAt() != null && repeats == Repeats.REVISIONS) {
+      contentHash = ContentHash.of(contentHash + "@" + options.knownAt());
+    }
+    if (options.knownTimeFromFilename() != null) {
       return ContentHash.of(contentHash + "/" + ColumnMapping.removeDirectory(name));
     }
     return options.keyFromFilename()

@@ -85,6 +85,19 @@ class ImportTimesIT {
             "2024-01-24T23:59:59.999999999Z");
   }
 
+  @Test
+  void readsEqualContentWithAnotherKnownAtAsAnotherVintage() {
+    String prefix = "symbol,event_time,value\nA,2024-01-06,";
+    String flags = "--timezone UTC --repeats revisions --known-at 2024-01-";
+
+    importFile("latest", cluster.writeFile("latest.csv", prefix + 5), flags + 10);
+    importFile("latest", cluster.writeFile("latest.csv", prefix + 7), flags + 17);
+    importFile("latest", cluster.writeFile("latest.csv", prefix + 5), flags + 24);
+
+    assertThat(Recordings.exportColumn(cluster, "latest", "value"))
+        .containsExactly("5.0", "7.0", "5.0");
+  }
+
   private static void importFile(String dataset, Path file, String flags) {
     Stream<Object> command = Stream.of("import", dataset, file);
     cluster.runCli(Stream.concat(command, Stream.of(flags.split(" "))).toArray()).requireOutput();
