@@ -91,7 +91,6 @@ final class ImportAttempt {
           new ImportSources(
               newUploads.stream().map(Upload::file).toList(), rules, datasetSchema, tasks);
     }
-    notes.addAll(sources.getNotes());
     Repeats meaning =
         request.repeats() == null
             ? context.findRepeats(request.dataset(), null)
@@ -107,6 +106,7 @@ final class ImportAttempt {
         new ImportSorter(sources, workspace.createScratchSpace(), workspace.createTaskGroup())) {
       long startNanos = System.nanoTime();
       long readRowCount = sorter.readRows();
+      notes.addAll(sources.getNotes());
       confirmNewFiles();
       long readNanos = System.nanoTime();
       long checkedRowCount = countRows(storedSegments);

@@ -98,12 +98,13 @@ class RealInputIT {
         .allSatisfy(row ->
             assertThat(Double.parseDouble(row[3]))
                 .isEqualTo(vintages.lowerEntry(row[0].substring(0, 10)).getValue()));
-    assertThat(readSeptemberPayrolls("2008-10-02")).isEmpty();
+    assertThat(readSeptemberPayrolls("2008-10-03T23:59:59Z")).isEmpty();
     assertThat(vintages)
         .containsEntry("2008-11-07", 137_139.0)
         .containsEntry("2008-12-05", 137_020.0)
-        .allSatisfy(
-            (date, expected) -> assertThat(readSeptemberPayrolls(date)).containsExactly(expected));
+        .allSatisfy((date, expected) ->
+            assertThat(readSeptemberPayrolls(date + "T23:59:59.999999999Z"))
+                .containsExactly(expected));
   }
 
   private static List<Double> readSeptemberPayrolls(String asOf) {

@@ -94,8 +94,7 @@ class ImportTimesIT {
     importFile("latest", cluster.writeFile("latest.csv", prefix + 7), flags + 17);
     importFile("latest", cluster.writeFile("latest.csv", prefix + 5), flags + 24);
 
-    assertThat(Recordings.exportColumn(cluster, "latest", "value"))
-        .containsExactly("5.0", "7.0", "5.0");
+    assertThat(Recordings.exportColumn(cluster, "latest", "value")).containsExactly("5", "7", "5");
   }
 
   private static void importFile(String dataset, Path file, String flags) {
