@@ -77,7 +77,9 @@ final class LightGbmReader {
         sigmoidScale / (header.fields().containsKey("average_output") ? trees.size() : 1),
         isBinary ? TreeModel.Link.LOGISTIC : findLink(objective),
         trees,
-        List.of(header.getText("feature_names").split(" ", -1)));
+        header.fields().containsKey("feature_names")
+            ? List.of(header.getText("feature_names").split(" ", -1))
+            : List.of());
   }
 
   private static TreeModel.Link findLink(String objective) {

@@ -253,14 +253,52 @@ class ExamplesIT {
   }
 
   /** Writes a LightGBM model whose prediction is {@code magnitude} with its feature's sign. */
+  @Test
+  void refusesFeaturesInAnotherOrderThanTheModel() {
+    cluster
+        .runCli(
+            "model",
+            "add",
+            "named",
+            writeModel(1, "max_feature_idx=1\nfeature_names=a b"),
+            "--known-time",
+            "2024-01-01")
+        .requireOutput();
+    sealSnapshot();
+    String text = "input named\nbar 1d\nlet a = 1\nlet b = 2\noutput x = predict(named, %s)";
+
+    cluster
+        .runCli("flow", "check", cluster.writeFile("named.flow", text.formatted("[a, b]")))
+        .requireOutput();
+    assertThat(
+            cluster
+                .runCli("run", cluster.writeFile("named.flow", text.formatted("[b, a]")))
+                .stderr())
+        .contains("the model's order: [a, b]");
+    assertThat(
+            cluster
+                .runCli(
+                    "model",
+                    "add",
+                    "named",
+                    writeModel(1, "max_feature_idx=1\nfeature_names=b a"),
+                    "--live")
+                .stderr())
+        .contains("another order than [a, b]");
+  }
+
   private static Path writeModel(int magnitude) {
+    return writeModel(magnitude, "max_feature_idx=0");
+  }
+
+  private static Path writeModel(int magnitude, String featureLines) {
     return cluster.writeFile(
         "model.txt",
         String.join(
             "\n",
             "tree",
             "num_class=1",
-            "max_feature_idx=0",
+            featureLines,
             "objective=regression",
             "Tree=0",
             "split_feature=0",
