@@ -31,4 +31,6 @@ The first 12,560 mutated files gave four findings of two kinds, and the first 7,
 | Lengths in Parquet metadata allocated 0.5 and 1 GiB for files of a few kilobytes | Check each length against the remaining bytes |
 | A long time cell took over 20 seconds in a pattern with quadratic cost | Refuse keys and times of more than 512 characters before parsing |
 
-Reading the same code then showed unchecked sizes in delta-encoded pages, unbounded recursion in both schema formats, and Arrow buffers that nothing released after a failed load. Each reader now has its own allocator, which releases what remains.
+A further 140,000 files found an Arrow field without a name, which threw a `NullPointerException`, and a parallel sweep crashed the JVM: the library copies a dictionary delta by its stated offsets without a bounds check. Deltas are now checked before they are appended.
+
+Reading the same code showed unchecked sizes in delta-encoded pages, unbounded recursion in both schema formats, and Arrow buffers that nothing released after a failed load. Each reader now has its own allocator, which releases what remains.

@@ -8,12 +8,12 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowReader;
-import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.util.ValueVectorUtility;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,9 @@ final class ArrowIpcReader implements FormatReader {
 
   @Override
   public List<String> getColumnNames() {
-    return batch.getSchema().getFields().stream().map(Field::getName).toList();
+    return batch.getSchema().getFields().stream()
+        .map(field -> Objects.toString(field.getName(), ""))
+        .toList();
   }
 
   @Override

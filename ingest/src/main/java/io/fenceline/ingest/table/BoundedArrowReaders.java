@@ -11,12 +11,15 @@ import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.flatbuf.Footer;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.compression.CompressionCodec;
 import org.apache.arrow.vector.compression.CompressionUtil;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.ipc.ArrowFileReader;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
@@ -70,7 +73,7 @@ final class BoundedArrowReaders {
       @Override
       protected void loadDictionary(ArrowDictionaryBatch batch) {
         loadedDictionaryCount++;
-        super.loadDictionary(requireValidDictionary(batch));
+        loadCheckedDictionary(batch, this, super::loadDictionary);
       }
     };
   }
@@ -93,7 +96,7 @@ final class BoundedArrowReaders {
 
       @Override
       protected void loadDictionary(ArrowDictionaryBatch batch) {
-        super.loadDictionary(requireValidDictionary(batch));
+        loadCheckedDictionary(batch, this, super::loadDictionary);
       }
     };
   }
@@ -105,9 +108,17 @@ final class BoundedArrowReaders {
     }
   }
 
-  private static ArrowDictionaryBatch requireValidDictionary(ArrowDictionaryBatch batch) {
+  private static void loadCheckedDictionary(
+      ArrowDictionaryBatch batch,
+      DictionaryProvider dictionaries,
+      Consumer<ArrowDictionaryBatch> replaceDictionary) {
     requireValidBatch(batch.getDictionary());
-    return batch;
+    if (batch.isDelta()) {
+      FieldVector dictionary = dictionaries.lookup(batch.getDictionaryId()).getVector();
+      ArrowDeltas.appendDelta(batch, dictionary, CODECS);
+    } else {
+      replaceDictionary.accept(batch);
+    }
   }
 
   private static ArrowRecordBatch requireValidBatch(ArrowRecordBatch batch) {

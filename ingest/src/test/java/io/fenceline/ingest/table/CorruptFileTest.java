@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CorruptFileTest {
   @ParameterizedTest
-  @ValueSource(strings = {"polars.arrows", "lz4.feather"})
+  @ValueSource(strings = {"polars.arrows", "lz4.feather", "deltas.arrow"})
   void releasesTheNativeMemoryOfACorruptArrowFile(String name) throws IOException {
     byte[] valid = Files.readAllBytes(Path.of("src/test/resources/formats", name));
     long initialByteCount = ArrowAllocator.getTotalByteCount();
@@ -52,6 +52,18 @@ class CorruptFileTest {
     file.put(magic).put(footer).putInt(footer.length).put(magic);
 
     assertThatThrownBy(() -> readFirstChunk(file.array())).hasMessageContaining(expectedCause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1 << 28, Integer.MIN_VALUE})
+  void refusesADictionaryDeltaWhoseOffsetsExceedItsData(int endOffset) throws IOException {
+    byte[] bytes = Files.readAllBytes(Path.of("src/test/resources/formats/deltas.arrow"));
+    // The delta has one value, which follows its two offsets.
+    int valueIndex = new String(bytes, StandardCharsets.ISO_8859_1).indexOf("0700.Hong Kong");
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(valueIndex - 4, endOffset);
+
+    assertThatThrownBy(() -> readFirstChunk(bytes))
+        .hasMessageMatching("(?s)t: not a complete, valid ARROW file: .*(offsets|data buffer).*");
   }
 
   private static void readFirstChunk(byte[] bytes) {
