@@ -76,6 +76,7 @@ final class CommandTable {
 
     // Administration
     COMMANDS.put("cluster add", NodeCommands.Add.class);
+    COMMANDS.put("cluster check-stop", NodeCommands.CheckStop.class);
     COMMANDS.put("cluster drain", NodeCommands.Drain.class);
     COMMANDS.put("cluster remove", NodeCommands.Remove.class);
     COMMANDS.put("cluster backup", ClusterBackupCommand.class);

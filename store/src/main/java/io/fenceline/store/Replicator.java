@@ -1,4 +1,5 @@
 package io.fenceline.store;
+import io.fenceline.core.Times;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.FencelineException;
@@ -51,6 +52,7 @@ final class Replicator {
   /** A store keeps its share through a restart or a disk stall that is shorter than this. */
   private static final long REPLACEMENT_DELAY_MILLIS = 30_000;
 
+  private static final long FIRST_CHECK_TIMEOUT_NANOS = 5 * Times.SECOND;
   private static final int BATCH_SIZE = 4_000;
 
   /** The share of the backlog that one round checks. See journal/scale-out.md. */
@@ -75,7 +77,7 @@ final class Replicator {
   private final Set<BlobId> uncheckedBlobIds = ConcurrentHashMap.newKeySet();
 
   /** The unchecked blobs that were committed after the last round. They bypass the backlog. */
-  private final Set<BlobId> newBlobIds = ConcurrentHashMap.newKeySet();
+  private final Map<BlobId, Long> commitNanosByNewBlob = new ConcurrentHashMap<>();
 
   /** The rest of the current pass over the unchecked blobs. */
   private final Queue<BlobId> backlog = new ArrayDeque<>();
@@ -96,30 +98,58 @@ final class Replicator {
 
   /** Thread-safe. */
   void scheduleCheck(BlobId blobId) {
+    commitNanosByNewBlob.put(blobId, System.nanoTime());
     uncheckedBlobIds.add(blobId);
-    newBlobIds.add(blobId);
   }
 
   /** Returns the blobs not known to be fully replicated. A draining store can be removed at 0. */
   long countPendingBlobs() {
     if (!context.isDraining()) {
-      return uncheckedBlobIds.size();
+      return countOverdueBlobs();
     }
     return isOutsideLastView
         ? inventory.countStagedBlobs() + uncheckedBlobIds.size()
         : disk.getBlobIds().size();
   }
 
+  /** Returns whether its blobs have all their copies on the stores as they are now. Thread-safe. */
+  boolean isRepaired() {
+    Set<StoreState> view = readView(context.isDraining());
+    return view.equals(lastView)
+        && view.stream().allMatch(store -> isReachable(store.node()))
+        && countPendingBlobs() == 0;
+  }
+
+  private boolean isReachable(NodeInfo store) {
+    return context
+        .getTransport()
+        .send(store.address(), new FindBlobs(List.of()))
+        .handle((_, failure) -> failure == null)
+        .join();
+  }
+
   /** Runs one round. Confined to one thread. */
   void repairBlobs() {
     List<NodeInfo> stores = refreshView();
     deferredBlobIds.retainAll(disk.getBlobIds());
+    Set<BlobId> newBlobIds = new HashSet<>(commitNanosByNewBlob.keySet());
     Set<BlobId> blobIds = new HashSet<>(newBlobIds);
-    newBlobIds.removeAll(blobIds);
     blobIds.addAll(pollBacklog());
     shufflePendingBlobs(blobIds).stream()
         .gather(Gatherers.windowFixed(BATCH_SIZE))
         .forEach(batch -> repairBatch(batch, stores));
+    commitNanosByNewBlob.keySet().removeAll(newBlobIds);
+  }
+
+  /** Omits the blobs that wait for their first check, of which a store under load always has some. */
+  private long countOverdueBlobs() {
+    if (commitNanosByNewBlob.isEmpty()) {
+      return uncheckedBlobIds.size();
+    }
+    long minCommitNanos = System.nanoTime() - FIRST_CHECK_TIMEOUT_NANOS;
+    return uncheckedBlobIds.stream()
+        .filter(blobId -> commitNanosByNewBlob.getOrDefault(blobId, minCommitNanos) <= minCommitNanos)
+        .count();
   }
 
   private List<BlobId> pollBacklog() {
@@ -147,7 +177,7 @@ final class Replicator {
     return pendingBlobIds;
   }
 
-  private List<NodeInfo> refreshView() {
+  private Set<StoreState> readView(boolean isDraining) {
     Set<StoreState> view = new HashSet<>();
     for (NodeStatus store : context.getNodeDirectory().reloadNodes(NodeRole.STORE)) {
       if (!isSelf(store.node())
@@ -159,10 +189,15 @@ final class Replicator {
                 store.node(), store.metrics().getOrDefault(Scrubber.CORRUPT_BLOB_METRIC, 0L)));
       }
     }
-    boolean isDraining = context.isDraining();
     if (!isDraining) {
       view.add(new StoreState(context.getNodeInfo(), 0));
     }
+    return view;
+  }
+
+  private List<NodeInfo> refreshView() {
+    boolean isDraining = context.isDraining();
+    Set<StoreState> view = readView(isDraining);
     if (!view.equals(lastView)) {
       uncheckedBlobIds.addAll(inventory.listCommittedBlobs());
       deferredBlobIds.clear();

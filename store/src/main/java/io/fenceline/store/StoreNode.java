@@ -1,4 +1,5 @@
 package io.fenceline.store;
+import io.fenceline.rpc.blob.StoreProtocol.IsRepaired;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
@@ -104,6 +105,7 @@ public final class StoreNode implements AutoCloseable {
         (request, _) -> CompletableFuture.completedFuture(listContents(request.blobIds())));
     router.registerAsync(
         GetDiskStall.class, (_, _) -> CompletableFuture.completedFuture(disk.measureStall()));
+    router.register(IsRepaired.class, _ -> replicator.isRepaired());
     router.register(FindBlobs.class, request -> findBlobs(request.blobIds()));
     router.register(
         ScrubBlob.class,

@@ -1,4 +1,7 @@
 package io.fenceline.cli.cluster;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.client.cluster.StopSafety;
 
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.client.cluster.NodeApi;
@@ -7,7 +10,7 @@ import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** {@code fenceline cluster add|drain|remove}. */
+/** {@code fenceline cluster add|check-stop|drain|remove}. */
 public final class NodeCommands {
   private NodeCommands() {}
 
@@ -27,6 +30,22 @@ public final class NodeCommands {
     protected void execute() {
       callEndpoint(NodeApi.ADD_NODE, new NodeApi.NodeRequest(node));
       printStatus("Node %s is in service.".formatted(node));
+    }
+  }
+
+  /** {@code cluster check-stop}. */
+  @Command(description = "Check that a node is safe to stop. Fails with the reasons if it is not.")
+  public static final class CheckStop extends NamedNodeCommand {
+    @Override
+    protected void execute() {
+      StopSafety safety = callEndpoint(NodeApi.CHECK_STOP, new NodeApi.NodeRequest(node));
+      if (!safety.isSafe()) {
+        throw new FencelineException(
+            ErrorCode.INVALID_STATE,
+            "Node %s is not safe to stop yet: %s"
+                .formatted(node, String.join("; ", safety.reasons())));
+      }
+      printStatus("Node %s is safe to stop.".formatted(node));
     }
   }
 

@@ -5,7 +5,7 @@ import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import java.time.Duration;
 
-/** The endpoints that add, drain and remove nodes while the cluster runs. */
+/** The endpoints that add, check, drain and remove nodes while the cluster runs. */
 public final class NodeApi {
   public static final Endpoint<NodeRequest, Empty> ADD_NODE =
       Endpoint.post(
@@ -31,6 +31,14 @@ public final class NodeApi {
           "Remove a stopped node from the cluster",
           NodeRequest.class,
           Empty.class);
+
+  public static final Endpoint<NodeRequest, StopSafety> CHECK_STOP =
+      Endpoint.get(
+          "/v1/nodes/{node}/stop-safety",
+          Permission.ADMIN,
+          "Check whether a node is safe to stop",
+          NodeRequest.class,
+          StopSafety.class);
 
   private NodeApi() {}
 

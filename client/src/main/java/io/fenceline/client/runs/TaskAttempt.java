@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param kind {@code range}, {@code stream} or {@code roll_up}
  * @param lastWindowEnd null for a stream without an end
  * @param startTime null if the grant is older than the retained history
+ * @param renewalTime the last renewal of the lease of an attempt that has ended
  * @param outcome {@code running}, {@code completed}, {@code expired}, {@code revoked}, {@code
  *     failed} or {@code cancelled}
+ * @param abandonTime when the task was given up without having recovered: at its deadline, or at
+ *     its run's end
  * @param rejectedWrites what the worker tried as a zombie, after it had lost the lease
  */
 public record TaskAttempt(
@@ -22,9 +25,11 @@ public record TaskAttempt(
     @Nullable Instant firstWindowEnd,
     @Nullable Instant lastWindowEnd,
     @Nullable Instant startTime,
+    @Nullable Instant renewalTime,
     @Nullable Instant endTime,
     String outcome,
     String detail,
+    @Nullable Instant abandonTime,
     List<RejectedWrite> rejectedWrites) {
 
   /** A rejected {@code commit}, {@code stage} or {@code renewal}. */

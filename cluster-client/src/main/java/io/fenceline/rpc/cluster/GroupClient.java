@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests to the leaders of Raft groups, across elections. Thread-safe. */
+/** Sends requests to the leaders of Raft groups, across elections and broken links. Thread-safe. */
 public final class GroupClient {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(15);
   private static final long MIN_BACKOFF_MILLIS = 10;
@@ -19,11 +19,9 @@ public final class GroupClient {
 
   private record Attempt<R>(Address leader, CompletableFuture<R> reply) {}
 
-  private final Transport transport;
   private final LeaderLocator leaderLocator;
 
   public GroupClient(Transport transport, ClusterConfig config) {
-    this.transport = transport;
     leaderLocator = new LeaderLocator(transport, config);
   }
 
@@ -50,7 +48,7 @@ public final class GroupClient {
     if (leader == null) {
       return CompletableFuture.supplyAsync(() -> call(request), Thread::startVirtualThread);
     }
-    var attempt = new Attempt<>(leader, transport.send(leader, request));
+    var attempt = new Attempt<>(leader, leaderLocator.sendToLeader(leader, request));
     return attempt
         .reply()
         .exceptionallyCompose(_ ->
@@ -77,7 +75,7 @@ public final class GroupClient {
           return Futures.await(firstAttempt.reply());
         }
         leader = leaderLocator.awaitLeader(request.groupId(), backoff);
-        return transport.call(leader, request);
+        return Futures.await(leaderLocator.sendToLeader(leader, request));
       } catch (FencelineException e) {
         if (!isTransient(e.getErrorCode())) {
           throw e;
@@ -101,6 +99,11 @@ public final class GroupClient {
   /** Returns the configured coordinators and those learned since, including removed ones. */
   public List<Address> listCoordinatorAddresses() {
     return leaderLocator.listCoordinatorAddresses();
+  }
+
+  /** Says which coordinators a group without a leader needs. */
+  public String describeOutage() {
+    return leaderLocator.describeOutage();
   }
 
   void addCoordinatorAddresses(List<Address> addresses) {

@@ -1,4 +1,8 @@
 package io.fenceline.rpc.cluster;
+import java.util.stream.Collectors;
+import java.util.Collection;
+import java.util.HashMap;
+import io.fenceline.rpc.transport.Relay;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -20,7 +24,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Caches each group's leader. At most one query to each coordinator is in flight. Thread-safe. */
+/**
+ * Caches each group's leader, and a coordinator through which to reach a leader that this node
+ * cannot. At most one query to each coordinator is in flight. Thread-safe.
+ */
 final class LeaderLocator {
   private static final long MIN_QUERY_INTERVAL_NANOS = 20 * Times.MILLISECOND;
 
@@ -28,11 +35,28 @@ final class LeaderLocator {
   private final Set<Address> coordinatorAddresses = ConcurrentHashMap.newKeySet();
   private final Set<Address> queriedAddresses = ConcurrentHashMap.newKeySet();
   private final Map<GroupId, CompletableFuture<Address>> leaders = new ConcurrentHashMap<>();
+  private final Map<Address, Address> relaysByLeader = new ConcurrentHashMap<>();
+  private final Map<Address, String> namesByAddress = new HashMap<>();
+  private volatile List<Address> awaitedAddresses = List.of();
   private volatile long lastQueryNanos = System.nanoTime() - MIN_QUERY_INTERVAL_NANOS;
 
   LeaderLocator(Transport transport, ClusterConfig config) {
     this.transport = transport;
-    config.coordinators().forEach(coordinator -> coordinatorAddresses.add(coordinator.address()));
+    config.coordinators().forEach(coordinator -> namesByAddress.put(coordinator.address(), coordinator.nodeId().name()));
+    coordinatorAddresses.addAll(namesByAddress.keySet());
+  }
+
+  /** Sends directly, unless {@code leader} is late with a ping and another coordinator reaches it. */
+  <R> CompletableFuture<R> sendToLeader(Address leader, GroupRequest<R> request) {
+    if (!transport.isSuspected(leader)) {
+      return transport.send(leader, request);
+    }
+    Address relay = relaysByLeader.get(leader);
+    if (relay == null) {
+      queryCoordinators();
+      return transport.send(leader, request);
+    }
+    return Relay.sendThrough(transport, relay, leader, request);
   }
 
   /** Returns the group's leader, or fails with {@code UNAVAILABLE} after {@code timeout}. */
@@ -46,8 +70,7 @@ final class LeaderLocator {
     } catch (TimeoutException | ExecutionException e) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE,
-          "Group %s has no reachable leader: it needs a quorum of the coordinators %s"
-              .formatted(groupId, coordinatorAddresses),
+          "Group %s has no reachable leader: %s".formatted(groupId, describeOutage()),
           e);
     } catch (InterruptedException e) {
       throw Futures.toCancellation(e);
@@ -61,6 +84,7 @@ final class LeaderLocator {
   }
 
   void invalidateLeader(GroupId groupId, Address address) {
+    relaysByLeader.remove(address);
     leaders.computeIfPresent(
         groupId, (_, leader) -> leader.isDone() && leader.join().equals(address) ? null : leader);
   }
@@ -94,6 +118,7 @@ final class LeaderLocator {
 
   private void recordLeadership(Address address, Leadership leadership) {
     coordinatorAddresses.addAll(leadership.coordinatorAddresses());
+    awaitedAddresses = leadership.awaitedAddresses();
     for (GroupId groupId : leadership.ledGroupIds()) {
       if (!getLeaderFuture(groupId).complete(address)) {
         leaders.computeIfPresent(
@@ -101,5 +126,27 @@ final class LeaderLocator {
             (_, leader) -> leader.isDone() ? CompletableFuture.completedFuture(address) : leader);
       }
     }
+    leadership
+        .followedLeaders()
+        .forEach((groupId, leader) -> {
+          if (transport.isSuspected(leader)) {
+            relaysByLeader.put(leader, address);
+            getLeaderFuture(groupId).complete(leader);
+          }
+        });
+  }
+
+  String describeOutage() {
+    List<Address> addresses = awaitedAddresses;
+    return addresses.isEmpty()
+        ? "it needs a quorum of " + describeCoordinators(coordinatorAddresses)
+        : "the coordinators are waiting for " + describeCoordinators(addresses);
+  }
+
+  private String describeCoordinators(Collection<Address> addresses) {
+    return addresses.stream()
+        .map(address -> namesByAddress.getOrDefault(address, "the coordinator") + " at " + address)
+        .sorted()
+        .collect(Collectors.joining(", "));
   }
 }

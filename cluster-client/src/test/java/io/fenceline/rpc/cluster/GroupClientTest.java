@@ -1,4 +1,6 @@
 package io.fenceline.rpc.cluster;
+import java.time.Duration;
+import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,6 +57,14 @@ class GroupClientTest {
     assertThat(attempts).containsExactly(FIRST, FIRST);
   }
 
+  @Test
+  void namesCoordinatorThatOthersWaitFor() {
+    leader = new Address("third", 1);
+
+    assertThatThrownBy(() -> client.call(new Locate(GroupId.CATALOG, true), Duration.ZERO))
+        .hasMessageEndingWith("the coordinators are waiting for the coordinator at third:1");
+  }
+
   private Address sendRequest(boolean isValid) {
     return Futures.await(client.send(new Locate(GroupId.CATALOG, isValid)));
   }
@@ -75,7 +85,7 @@ class GroupClientTest {
     private Object answerRequest(Address address, Request<?> request) {
       boolean isLeader = address.equals(leader);
       if (request instanceof GetLeadership) {
-        return new Leadership(isLeader ? List.of(GroupId.CATALOG) : List.of(), List.of());
+        return new Leadership(isLeader ? List.of(GroupId.CATALOG) : List.of(), List.of(), Map.of(), isLeader ? List.of() : List.of(leader));
       }
       attempts.add(address);
       if (!isLeader || !((Locate) request).isValid()) {

@@ -1,4 +1,5 @@
 package io.fenceline.coordinator.gate;
+import io.fenceline.coordinator.state.FeatureLevel;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,8 +19,8 @@ import java.util.Optional;
 /**
  * Starts attempts and recovers from those that end without completing.
  *
- * <p>Invariant: the first entry logged after a task's recovery deadline fails its run, unless the
- * task has made progress.
+ * <p>Invariant: the first entry logged after a task's recovery deadline marks it failed, unless it has
+ * made progress. That fails a batch run, whereas a stream starts again from its cursor.
  */
 final class AttemptCommands {
 
@@ -107,8 +108,12 @@ final class AttemptCommands {
       String problem =
           "were not published within %d s of an interruption"
               .formatted(time.policy().recovery().timeoutNanos() / Times.SECOND);
-      failTask(
-          task.get(), describeFailure(ErrorCode.TASK_DEADLINE_EXCEEDED, task.get(), problem), time);
+      RunFailure failure = describeFailure(ErrorCode.TASK_DEADLINE_EXCEEDED, task.get(), problem);
+      if (task.get().kind() == TaskKind.STREAM && time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+        transitions.restartOverdueTask(task.get(), failure.message(), time);
+      } else {
+        failTask(task.get(), failure, time);
+      }
     }
   }
 

@@ -1,4 +1,5 @@
 package io.fenceline.coordinator.gate;
+import io.fenceline.coordinator.lease.LeaseTable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +21,7 @@ final class AttemptHistory {
 
   private final RecordStore records;
   private final GateCounters counters;
+  private final LeaseTable leases;
 
   /** The hash code of each event's run id, so that listing one run reads only its events. */
   private final int[] runHashes = new int[CAPACITY];
@@ -29,7 +31,8 @@ final class AttemptHistory {
 
   private long lastSequence;
 
-  AttemptHistory(RecordStore records, GateCounters counters) {
+  AttemptHistory(RecordStore records, GateCounters counters, LeaseTable leases) {
+    this.leases = leases;
     this.records = records;
     this.counters = counters;
     records.listPrefix(GateKeys.EVENTS, AttemptEvent.class).forEach(this::indexEvent);
@@ -58,7 +61,8 @@ final class AttemptHistory {
             lease.holder(),
             lease.fenceToken(),
             durationNanos,
-            detail);
+            detail,
+ leases.findRenewalTime(lease.fenceToken()));
     appendEvent(event);
     if (type == AttemptEvent.Type.EXPIRED || type == AttemptEvent.Type.REVOKED) {
       rememberFencedAttempt(event, time);
@@ -89,7 +93,7 @@ final class AttemptHistory {
               fencing.workerId(),
               fenceToken,
               0,
-              "fenceToken=%d is stale: %s".formatted(fenceToken, fencing.detail())));
+              "fenceToken=%d is stale: %s".formatted(fenceToken, fencing.detail()), null));
     }
   }
 

@@ -28,7 +28,7 @@ final class GateState {
     publications = new PublicationIndex(records);
     runs = new RunTable(records, publications);
     tasks = new TaskTable(records);
-    history = new AttemptHistory(records, counters);
+    history = new AttemptHistory(records, counters, leases);
   }
 
   /** Stores the tables that are on the heap. Nearly every commit changes them. */

@@ -39,6 +39,7 @@ public record Task(
    *     down
    * @param errorCount those that reported an error other than a transient one
    * @param lostLeaseCount those that expired or were revoked
+   * @param isOverdue the task was marked failed at its deadline, and no attempt has ended since
    */
   public record Recovery(
       long startNanos,
@@ -47,7 +48,13 @@ public record Task(
       int errorCount,
       int lostLeaseCount,
       Attempt lastAttempt,
-      String lastMessage) {
+      String lastMessage,
+      boolean isOverdue) {
+    Recovery markOverdue() {
+      return new Recovery(
+          startNanos, startWallNanos, attemptCount, errorCount, lostLeaseCount, lastAttempt, lastMessage, true);
+    }
+
     long getDurationNanos(LogTime time) {
       return Math.max(time.elapsedNanos() - startNanos, time.wallNanos() - startWallNanos);
     }
@@ -55,6 +62,11 @@ public record Task(
 
   public int getAttemptIndex() {
     return recovery == null ? 0 : recovery.attemptCount();
+  }
+
+  /** Returns whether a recovery deadline is running. */
+  boolean hasDeadline() {
+    return recovery != null && !recovery.isOverdue();
   }
 
   Task withAttempt(@Nullable Attempt newAttempt, @Nullable Recovery newRecovery) {

@@ -94,7 +94,7 @@ final class TaskTable {
     if (task.attempt() != null) {
       tasksByToken.put(task.attempt().lease().fenceToken(), task);
     }
-    if (task.recovery() != null) {
+    if (task.hasDeadline()) {
       recoveringTasks.add(task);
     }
   }
@@ -103,7 +103,7 @@ final class TaskTable {
     if (task.attempt() != null) {
       tasksByToken.remove(task.attempt().lease().fenceToken());
     }
-    if (task.recovery() != null) {
+    if (task.hasDeadline()) {
       recoveringTasks.remove(task);
     }
   }

@@ -48,17 +48,18 @@ final class TaskTransitions {
     long endWallNanos = time.wallNanos() - (time.elapsedNanos() - endNanos);
     Task.Recovery previous =
         Objects.requireNonNullElse(
-            task.recovery(), new Task.Recovery(endNanos, endWallNanos, 0, 0, 0, attempt, ""));
+            task.recovery(), new Task.Recovery(endNanos, endWallNanos, 0, 0, 0, attempt, "", false));
     boolean isReported = type == AttemptEvent.Type.FAILED;
     var recovery =
         new Task.Recovery(
-            previous.startNanos(),
-            previous.startWallNanos(),
+            previous.isOverdue() ? endNanos : previous.startNanos(),
+            previous.isOverdue() ? endWallNanos : previous.startWallNanos(),
             previous.attemptCount() + 1,
             previous.errorCount() + (isReported && !cause.errorCode().isRetryable() ? 1 : 0),
             previous.lostLeaseCount() + (isReported ? 0 : 1),
             attempt,
-            cause.message());
+            cause.message(),
+ false);
     putChangedTask(task.withAttempt(null, recovery));
     return recovery;
   }
@@ -74,6 +75,16 @@ final class TaskTransitions {
       endAttempt(task, AttemptEvent.Type.COMPLETED, "", time);
       deleteTask(task, true);
     }
+  }
+
+  /**
+   * Marks the task failed, and lets it wait for a new attempt. Its counts of errors and lost leases
+   * stay, so that a stream that causes them still ends.
+   */
+  void restartOverdueTask(Task task, String reason, LogTime time) {
+    endAttempt(task, AttemptEvent.Type.FAILED, reason, time);
+    endRecovery(task, AttemptEvent.Type.ABANDONED, reason, time);
+    putChangedTask(task.withAttempt(null, requireNonNull(task.recovery()).markOverdue()));
   }
 
   void dropTask(Task task, String reason, LogTime time) {
@@ -94,15 +105,15 @@ final class TaskTransitions {
   private void endAttempt(Task task, AttemptEvent.Type type, String detail, LogTime time) {
     Task.Attempt attempt = task.attempt();
     if (attempt != null) {
-      state.leases.endLease(attempt.lease().fenceToken());
       state.history.recordEvent(
           type, task, attempt, time.elapsedNanos() - attempt.grantNanos(), detail, time);
+      state.leases.endLease(attempt.lease().fenceToken());
     }
   }
 
   private void endRecovery(Task task, AttemptEvent.Type type, String detail, LogTime time) {
     Task.Recovery recovery = task.recovery();
-    if (recovery != null) {
+    if (recovery != null && task.hasDeadline()) {
       Task.Attempt attempt = Objects.requireNonNullElse(task.attempt(), recovery.lastAttempt());
       state.history.recordEvent(
           type, task, attempt, time.elapsedNanos() - recovery.startNanos(), detail, time);

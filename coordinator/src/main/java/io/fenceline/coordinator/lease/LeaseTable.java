@@ -1,4 +1,6 @@
 package io.fenceline.coordinator.lease;
+import io.fenceline.coordinator.state.FeatureLevel;
+import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -36,8 +38,13 @@ public final class LeaseTable {
   /** Exceeds the number of tokens that the entries lost in a recovery can have issued. */
   private static final long MIN_EPOCH_STEP = 1L << 36;
 
-  /** {@code nextPart} is the least blob part that the lease can still commit. */
-  private record Entry(Lease lease, long expiryNanos, long nextPart) {}
+  /**
+   * A lease that has not been ended.
+   *
+   * @param nextPart the least blob part that the lease can still commit
+   * @param renewalTime the wall time of its grant or last renewal; null before release 0.4.0
+   */
+  private record Entry(Lease lease, long expiryNanos, long nextPart, @Nullable Long renewalTime) {}
 
   /** The tokens in {@code [start, end)}, which a new token epoch skipped. */
   private record SkippedTokens(long start, long end) {}
@@ -109,8 +116,8 @@ public final class LeaseTable {
   public void expireLeases(LogTime time, ObjLongConsumer<Lease> onExpired) {
     while (hasExpiredLease(time)) {
       Entry entry = entriesByExpiry.first();
-      endLease(entry.lease().fenceToken());
       onExpired.accept(entry.lease(), entry.expiryNanos());
+      endLease(entry.lease().fenceToken());
     }
   }
 
@@ -127,6 +134,12 @@ public final class LeaseTable {
   public boolean hasExpiredLease(LogTime time) {
     return !entriesByExpiry.isEmpty()
         && entriesByExpiry.first().expiryNanos() <= time.elapsedNanos();
+  }
+
+  /** Returns the wall time of a held lease's grant or last renewal. */
+  public @Nullable Long findRenewalTime(long fenceToken) {
+    Entry entry = entriesByToken.get(fenceToken);
+    return entry == null ? null : entry.renewalTime();
   }
 
   public boolean isEmpty() {
@@ -206,7 +219,7 @@ public final class LeaseTable {
 
   void setNextPart(long fenceToken, long nextPart) {
     Entry entry = requireNonNull(entriesByToken.get(fenceToken));
-    entriesByToken.put(fenceToken, new Entry(entry.lease(), entry.expiryNanos(), nextPart));
+    entriesByToken.put(fenceToken, new Entry(entry.lease(), entry.expiryNanos(), nextPart, entry.renewalTime()));
   }
 
   private Optional<Lease> findCurrentLease(long fenceToken, LogTime time) {
@@ -217,7 +230,7 @@ public final class LeaseTable {
 
   private void extendLease(Lease lease, LogTime time) {
     long nextPart = isHeld(lease.fenceToken()) ? getNextPart(lease.fenceToken()) : 0;
-    indexEntry(new Entry(lease, time.elapsedNanos() + time.policy().leaseNanos(), nextPart));
+    indexEntry(new Entry(lease, time.elapsedNanos() + time.policy().leaseNanos(), nextPart, time.policy().isAtLeast(FeatureLevel.RELEASE_0_4) ? time.wallNanos() : null));
   }
 
   private void indexEntry(Entry entry) {

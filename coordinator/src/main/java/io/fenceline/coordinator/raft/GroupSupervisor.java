@@ -99,9 +99,9 @@ final class GroupSupervisor {
       member.startElection();
     } else if (roundCount % ROUNDS_PER_WARNING == 0 && self.phase() == VoteGate.Phase.CLOSED) {
       LOGGER.warn(
-          "Group {} is waiting for its members {}; last entries so far: {}. See docs/operations.md",
+          "Group {} is waiting for the coordinators at {}; last entries so far: {}. See docs/operations.md",
           groupId,
-          ReplicaState.findNewest(replicas).members(),
+          ReplicaState.listAbsentMembers(replicas),
           replicas.stream()
               .map(replica -> replica.address() + "=" + replica.lastPosition().index())
               .toList());

@@ -59,7 +59,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   private final Replica<C, M> replica;
   private RocksKeyValueStore store;
   private volatile LogPosition snapshotPosition = LogPosition.EMPTY;
-  private final AtomicLong appliedCommandCount = new AtomicLong();
+  private final AtomicLong unsavedCommandCount = new AtomicLong();
   private volatile long leaderTerm;
   private volatile boolean isStarted;
 
@@ -88,9 +88,9 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
     return snapshotPosition;
   }
 
-  /** Returns the number of commands that this process has applied. */
-  long getAppliedCommandCount() {
-    return appliedCommandCount.get();
+  /** Returns the number of commands applied since the last snapshot was started. */
+  long getUnsavedCommandCount() {
+    return unsavedCommandCount.get();
   }
 
   /** Returns the term in which this replica leads, or 0. */
@@ -177,6 +177,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    unsavedCommandCount.set(0);
     runOrHalt(() ->
         RaftSnapshots.addCheckpoint(writer, writer.getCurrentMeta(), flushStore())
             .whenComplete((_, failure) -> {
@@ -234,7 +235,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
       batch.forEach(committed -> applyCommand(committed, completions));
       replica.finishBatch();
     });
-    appliedCommandCount.addAndGet(batch.size());
+    unsavedCommandCount.addAndGet(batch.size());
     sendReplies(completions);
   }
 

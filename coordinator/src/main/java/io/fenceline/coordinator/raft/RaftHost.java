@@ -1,4 +1,8 @@
 package io.fenceline.coordinator.raft;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.HashMap;
+import io.fenceline.rpc.transport.Relay;
 
 import io.fenceline.coordinator.raft.storage.LogDatabase;
 import io.fenceline.coordinator.raft.storage.RaftDirectory;
@@ -223,7 +227,24 @@ public final class RaftHost implements AutoCloseable {
         (_, _) ->
             CompletableFuture.completedFuture(
                 members.stream().map(RaftMember::getKnownTerm).toList()));
-    router.register(GetLeadership.class, _ -> new Leadership(listLedGroupIds(), listMembers()));
+    router.register(GetLeadership.class, _ -> describeLeadership());
+    Relay.registerRoute(router, context.getTransport());
+  }
+
+  private Leadership describeLeadership() {
+    Map<GroupId, Address> followedLeaders = new HashMap<>();
+    Set<Address> awaitedAddresses = new LinkedHashSet<>();
+    for (RaftMember member : listLocalMembers()) {
+      Address leader = member.findLeader();
+      if (leader == null) {
+        awaitedAddresses.addAll(
+            ReplicaState.listAbsentMembers(listReachableReplicas(member.getGroupId())));
+      } else if (!leader.equals(resources.address()) && transport.isResponsive(leader)) {
+        followedLeaders.put(member.getGroupId(), leader);
+      }
+    }
+    return new Leadership(
+        listLedGroupIds(), listMembers(), followedLeaders, List.copyOf(awaitedAddresses));
   }
 
   private void registerMetrics(NodeContext context, List<RaftMember> members) {

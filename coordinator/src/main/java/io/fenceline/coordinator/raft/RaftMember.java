@@ -1,4 +1,5 @@
 package io.fenceline.coordinator.raft;
+import org.jspecify.annotations.Nullable;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
@@ -42,7 +43,6 @@ public final class RaftMember {
   private final LogCopier logCopier;
 
   // Confined to the thread of GroupSupervisor.
-  private long snapshotCommandCount;
   private long electionTerm;
   private long electionStartNanos;
 
@@ -189,15 +189,20 @@ public final class RaftMember {
     endpoint.injectTimeoutNow(metaStorage.getTerm());
   }
 
+  /** Returns the leader that this replica is, or has recently heard. */
+  @Nullable Address findLeader() {
+    PeerId leader = isSettled() ? node.getLeaderId() : null;
+    return leader == null ? null : new Address(leader.getIp(), leader.getPort());
+  }
+
   void transferLeadership(Address successor) {
     node.transferLeadershipTo(toPeerId(successor));
   }
 
   /** Starts a snapshot if {@code commandCount} commands were applied since the last one. */
   void takeSnapshotIfDue(int commandCount) {
-    long appliedCommandCount = applier.getAppliedCommandCount();
-    if (appliedCommandCount - snapshotCommandCount >= commandCount) {
-      snapshotCommandCount = appliedCommandCount;
+    // JRaft can skip a request, such as one during its first batch, so the next round repeats it.
+    if (applier.getUnsavedCommandCount() >= commandCount) {
       node.snapshot(_ -> {});
     }
   }

@@ -1,4 +1,5 @@
 package io.fenceline.coordinator.raft;
+import java.util.ArrayList;
 
 import io.fenceline.coordinator.raft.storage.LogPosition;
 import io.fenceline.rpc.transport.Address;
@@ -28,6 +29,13 @@ public record ReplicaState(
         replicas,
         Comparator.comparing(ReplicaState::lastPosition)
             .thenComparingInt(replica -> replica.members().size()));
+  }
+
+  /** Returns the members of the newest configuration that are not among {@code replicas}. */
+  static List<Address> listAbsentMembers(List<ReplicaState> replicas) {
+    List<Address> members = new ArrayList<>(findNewest(replicas).members());
+    replicas.forEach(replica -> members.remove(replica.address()));
+    return members;
   }
 
   public int getQuorumSize() {

@@ -66,6 +66,20 @@ class RecoveryTest {
   }
 
   @Test
+  void expiryAfterDowntimeNamesLastRenewal() {
+    gate.advanceTime(Duration.ofSeconds(3));
+    long expectedTime = gate.getWallNanos();
+    gate.call(new RenewLeases(GROUP_ID, WORKER_A, List.of(lease.fenceToken())));
+
+    gate.addDowntime(Duration.ofMinutes(1));
+    gate.advanceTime(Lease.DURATION);
+
+    AttemptEvent expiry = gate.call(new ListEvents(GROUP_ID, runId, 0, 100)).getLast();
+    assertThat(expiry.type()).isEqualTo(AttemptEvent.Type.EXPIRED);
+    assertThat(expiry.renewalTime()).isBetween(expectedTime, expectedTime + 10);
+  }
+
+  @Test
   void checkpointKeepsTaskThatLostItsLeaseAfterEarlierCheckpoint() {
     gate.group.restartReplica();
     gate.commitWindows(lease, 0, 4);

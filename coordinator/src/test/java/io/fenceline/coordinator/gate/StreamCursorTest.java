@@ -1,4 +1,5 @@
 package io.fenceline.coordinator.gate;
+import io.fenceline.rpc.gate.GateQuery.ListEvents;
 
 import static io.fenceline.coordinator.gate.GateFixture.GROUP_ID;
 import static io.fenceline.coordinator.gate.GateFixture.WORKER_A;
@@ -104,6 +105,34 @@ class StreamCursorTest {
     assertThat(gate.call(new StopStream(runId, "bob")).stoppedBy()).isEqualTo("alice");
     assertThat(status.windows()).isEqualTo(new WindowRange(0, 3));
     gate.assertRejected(createCommit(lease, 3, 4, "x"), ErrorCode.STALE_FENCE_TOKEN);
+  }
+
+  @Test
+  void streamIsMarkedFailedAtDeadlineAndResumesFromItsCursor() {
+    gate.commitWindows(lease, 0, 3);
+    gate.revokeLease(lease);
+
+    gate.advanceTime(Duration.ofSeconds(56));
+    gate.group.restartReplica();
+    gate.advanceTime(Duration.ofMinutes(10));
+    gate.commitWindows(gate.grantWaitingTask(WORKER_B), 3, 4);
+
+    assertThat(gate.getRun(runId).state()).isEqualTo(RunState.RUNNING);
+    assertThat(gate.getRun(runId).cursor()).isEqualTo(4);
+    assertThat(gate.call(new ListEvents(GROUP_ID, runId, 0, 100)))
+        .extracting(event -> event.type().name())
+        .containsExactly("GRANTED", "REVOKED", "ABANDONED", "GRANTED");
+  }
+
+  @Test
+  void streamThatKeepsCrashingWorkersFailsDespiteResumptions() {
+    gate.revokeLease(lease);
+    for (int count = 1; count < LogPolicy.CURRENT.recovery().maxLostLeaseCount(); count++) {
+      gate.advanceTime(Duration.ofMinutes(1));
+      gate.revokeLease(gate.grantWaitingTask(WORKER_B));
+    }
+
+    assertThat(gate.getRun(runId).failure().message()).contains("10 consecutive attempts");
   }
 
   @Test

@@ -47,9 +47,7 @@ class RaftDamageTest {
       raft.commitValues(50);
       raft.stopNode(0);
       raft.startNode(0, false);
-      raft.commitValues(50);
-      raft.awaitAcknowledgedValues(0);
-      raft.stopNode(0);
+      stopWithSnapshot(raft);
       raft.saveDisks("intact");
       List<Path> files =
           listFiles(raft).stream()
@@ -103,10 +101,9 @@ class RaftDamageTest {
   }
 
   private static Path stopWithSnapshot(RaftFixture raft) throws IOException {
-    do {
-      raft.commitValues(50);
-    } while (raft.getDataDirectory(0).resolve("raft", "catalog.snapshots").toFile().list().length
-        == 0);
+    raft.commitValues(50);
+    raft.awaitAcknowledgedValues(0);
+    raft.awaitSnapshot(0);
     raft.stopNode(0);
     return listFiles(raft).stream()
         .filter(file -> file.endsWith(METADATA_FILE_NAME))

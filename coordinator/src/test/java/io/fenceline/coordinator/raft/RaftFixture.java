@@ -128,6 +128,14 @@ final class RaftFixture implements AutoCloseable {
             await().atMost(TIMEOUT).until(this::findLeader, Optional::isPresent).orElseThrow());
   }
 
+  /** Waits until a replica has a complete snapshot, which it writes in the background. */
+  void awaitSnapshot(int index) {
+    Path snapshots = getDataDirectory(index).resolve("raft", "catalog.snapshots");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(snapshots).isDirectoryContaining("glob:**/snapshot_*"));
+  }
+
   void commitValues(int count) {
     IntStream.range(0, count).forEach(_ -> commitValue());
   }

@@ -179,6 +179,7 @@ class RaftRecoveryTest {
   void restartsSoleMemberFromSnapshotAndLog() {
     try (var raft = new RaftFixture(directory, 1)) {
       raft.commitValues(150);
+      raft.awaitSnapshot(0);
 
       raft.stopNode(0);
       raft.startNode(0, false);

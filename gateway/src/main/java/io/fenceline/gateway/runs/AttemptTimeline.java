@@ -1,4 +1,6 @@
 package io.fenceline.gateway.runs;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 import io.fenceline.client.runs.TaskAttempt;
 import io.fenceline.core.Times;
@@ -27,6 +29,7 @@ final class AttemptTimeline {
   private static TaskAttempt describeAttempt(List<AttemptEvent> events, Schedule schedule) {
     AttemptEvent first = events.getFirst();
     AttemptEvent end = null;
+    AttemptEvent abandonment = null;
     var rejectedWrites = new ArrayList<TaskAttempt.RejectedWrite>();
     for (AttemptEvent event : events) {
       switch (event.type()) {
@@ -36,7 +39,8 @@ final class AttemptTimeline {
                 new TaskAttempt.RejectedWrite(
                     Times.toInstant(event.time()),
                     formatName(event.type()).replace("_rejected", "")));
-        case GRANTED, RECOVERED, ABANDONED -> {}
+        case ABANDONED -> abandonment = event;
+        case GRANTED, RECOVERED -> {}
       }
     }
     return new TaskAttempt(
@@ -47,9 +51,11 @@ final class AttemptTimeline {
         WindowResolver.findWindowEnd(schedule, first.windows().start()),
         WindowResolver.findWindowEnd(schedule, first.windows().end() - 1),
         first.type() == AttemptEvent.Type.GRANTED ? Times.toInstant(first.time()) : null,
+        end == null || end.renewalTime() == null ? null : Times.toInstant(end.renewalTime()),
         end == null ? null : Times.toInstant(end.time()),
         end == null ? "running" : formatName(end.type()),
-        end == null ? "" : end.detail(),
+        Stream.of(end, abandonment).filter(Objects::nonNull).map(AttemptEvent::detail).distinct().collect(Collectors.joining(". ")),
+        abandonment == null ? null : Times.toInstant(abandonment.time()),
         rejectedWrites);
   }
 

@@ -117,9 +117,11 @@ final class StatusCollector {
     } else if (lastKnownNodes.isEmpty()) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE,
-          "The catalog did not answer: it needs a majority of the coordinators");
+          "The catalog did not answer: " + context.getGroupClient().describeOutage());
     } else {
-      warnings.add("The catalog did not answer; a node counts as up if this gateway reaches it");
+      warnings.add(
+          "The catalog did not answer: %s. A node counts as up if this gateway reaches it"
+              .formatted(context.getGroupClient().describeOutage()));
       return lastKnownNodes.stream().map(this::probeNode).toList().stream()
           .map(Futures::await)
           .toList();

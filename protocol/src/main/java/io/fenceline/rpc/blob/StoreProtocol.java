@@ -73,4 +73,7 @@ public final class StoreProtocol {
    * Makes the store check its copy now, and discard it if it is corrupt or not the committed one.
    */
   public record ScrubBlob(BlobId blobId) implements Request<Ack> {}
+
+  /** Asks whether every blob of a store has all its copies, on stores that answer. */
+  public record IsRepaired() implements Request<Boolean> {}
 }

@@ -20,8 +20,17 @@ public final class MembershipProtocol {
   /** Asks any coordinator which groups it leads. */
   public record GetLeadership() implements Request<Leadership> {}
 
-  /** The groups that a coordinator leads, and all the coordinators that it knows. */
-  public record Leadership(List<GroupId> ledGroupIds, List<Address> coordinatorAddresses) {}
+  /**
+   * The groups that a coordinator leads, and all the coordinators that it knows.
+   *
+   * @param followedLeaders the other groups' leaders that it reaches, and can relay requests to
+   * @param awaitedAddresses while one of its groups has no leader, the members that do not answer
+   */
+  public record Leadership(
+      List<GroupId> ledGroupIds,
+      List<Address> coordinatorAddresses,
+      Map<GroupId, Address> followedLeaders,
+      List<Address> awaitedAddresses) {}
 
   /** Registers a node, or reports that it is still alive. */
   public record Heartbeat(NodeInfo node, Map<String, Long> metrics)

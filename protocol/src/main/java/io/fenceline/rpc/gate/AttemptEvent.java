@@ -1,4 +1,5 @@
 package io.fenceline.rpc.gate;
+import org.jspecify.annotations.Nullable;
 
 import io.fenceline.core.NodeId;
 
@@ -10,6 +11,7 @@ import io.fenceline.core.NodeId;
  * @param windows the windows that the attempt was granted
  * @param durationNanos for {@code RECOVERED} and {@code ABANDONED}, the time since the task first
  *     lost a lease; for an event that ends an attempt, the time since its grant; otherwise 0
+ * @param renewalTime the wall time of the last renewal of the lease, if the attempt still held it
  */
 public record AttemptEvent(
     long sequence,
@@ -22,7 +24,8 @@ public record AttemptEvent(
     NodeId workerId,
     long fenceToken,
     long durationNanos,
-    String detail) {
+    String detail,
+    @Nullable Long renewalTime) {
   /** What happened to the attempt. */
   public enum Type {
     GRANTED,
@@ -32,13 +35,13 @@ public record AttemptEvent(
     EXPIRED,
     /** Ends the attempt: the scheduler ended its lease early. */
     REVOKED,
-    /** Ends the attempt: its worker reported an error. */
+    /** Ends the attempt: its worker reported an error, or its stream missed the deadline. */
     FAILED,
     /** Ends the attempt: its run ended. */
     CANCELLED,
     /** The attempt made the task's first progress since the task lost a lease. */
     RECOVERED,
-    /** The task lost a lease, and its run ended before the task recovered. */
+    /** The task lost a lease, and it was marked failed or its run ended before it recovered. */
     ABANDONED,
     /** The attempt had been fenced, and its commit was rejected. */
     COMMIT_REJECTED,

@@ -1,4 +1,6 @@
 package io.fenceline.testing.operations;
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,9 +45,13 @@ class CoordinatorDiskIT {
       cluster.startAllNodes();
       history.verifyAndExtend(cluster);
 
-      cluster.killAllNodes();
       Path corruptDisk = cluster.getNode("coordinator-3").getDataDirectory();
-      flipBits(corruptDisk.resolve("raft", "catalog.snapshots"));
+      Path snapshots = corruptDisk.resolve("raft", "catalog.snapshots");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> assertThat(snapshots).isDirectoryContaining("glob:**/snapshot_*"));
+      cluster.killAllNodes();
+      flipBits(snapshots);
       cluster.startAllNodes();
       history.verifyAndExtend(cluster);
       assertThat(corruptDisk).isDirectoryContaining("glob:**/raft.corrupt-*");

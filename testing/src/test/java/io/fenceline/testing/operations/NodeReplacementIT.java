@@ -33,11 +33,17 @@ class NodeReplacementIT {
       assertThat(cluster.runCli("cluster", "drain", "store-1").stderr())
           .contains("add a store first");
       assertThat(cluster.runCli("cluster", "remove", "store-1").stderr()).contains("is running");
+      assertThat(cluster.runCli("cluster", "check-stop", "store-1").stderr())
+          .contains("not safe to stop", "in 0 failure domains");
+      assertThat(cluster.runCli("cluster", "check-stop", "worker-1").stderr())
+          .contains("No other worker");
+      awaitSafeStop(cluster, "coordinator-1");
       startNewNodes(cluster, new NodeCounts(4, 2, 1, 2));
 
       cluster.runCli("cluster", "add", "coordinator-4").requireOutput();
       for (String name : List.of("coordinator-1", "store-1", "worker-1")) {
         cluster.runCli("cluster", "drain", name).requireOutput();
+        awaitSafeStop(cluster, name);
         removeNode(cluster, name);
       }
       history.verifyAndExtend(cluster);
@@ -45,6 +51,8 @@ class NodeReplacementIT {
       cluster.wipeNode(cluster.getNode("coordinator-2"));
       assertThat(cluster.runCli("cluster", "drain", "coordinator-3").stderr())
           .contains("would have no quorum");
+      assertThat(cluster.runCli("cluster", "check-stop", "coordinator-3").stderr())
+          .contains("not a majority", "coordinator-2 is down");
       startNewNodes(cluster, new NodeCounts(5, 0, 0, 0));
       cluster.runCli("cluster", "add", "coordinator-5").requireOutput();
       removeNode(cluster, "coordinator-2");
@@ -54,6 +62,14 @@ class NodeReplacementIT {
       assertThat(cluster.runCli("cluster", "status").requireOutput())
           .doesNotContain("coordinator-1", "coordinator-2", "store-1", "worker-1");
     }
+  }
+
+  private static void awaitSafeStop(TestCluster cluster, String name) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() ->
+            assertThat(cluster.runCli("cluster", "check-stop", name).stderr())
+                .contains("is safe to stop"));
   }
 
   private static void removeNode(TestCluster cluster, String name) {

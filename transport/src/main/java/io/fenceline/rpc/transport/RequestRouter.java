@@ -62,14 +62,22 @@ public final class RequestRouter {
         .exceptionally(failure -> encodeFailure(callId, type, FencelineException.from(failure)));
   }
 
-  private CompletableFuture<Frame> invokeHandler(Frame request, Caller caller) {
-    Route route = routes.get(request.type());
+  Class<?> getRequestType(String typeName) {
+    return getRoute(typeName).requestType();
+  }
+
+  private Route getRoute(String typeName) {
+    Route route = routes.get(typeName);
     if (route == null) {
-      return CompletableFuture.failedFuture(
-          new FencelineException(
-              ErrorCode.UNAVAILABLE, "The node has no handler for " + request.type()));
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE, "The node has no handler for " + typeName);
     }
+    return route;
+  }
+
+  private CompletableFuture<Frame> invokeHandler(Frame request, Caller caller) {
     try {
+      Route route = getRoute(request.type());
       RequestCodecs codecs = RequestCodecs.of(route.requestType());
       long callId = request.callId();
       return route

@@ -29,6 +29,8 @@ public enum Check {
   TASKS_RECOVER_WITHIN_DEADLINE,
   /** Promise 5. */
   STREAMS_ARE_CONTIGUOUS,
+  /** Promises 5 and 6: once the faults have ended, no subscriber waits long for a window. */
+  STREAMS_RESUME_AFTER_FAULTS,
   /** Promise 6: the export is exactly the acknowledged input, in order. */
   INPUT_IS_RECORDED_ONCE,
   /** Promises 3 and 6. */
@@ -47,6 +49,7 @@ public enum Check {
           case STAGED_OUTPUT_IS_INVISIBLE -> ResultChecks::checkStagedOutputIsInvisible;
           case TASKS_RECOVER_WITHIN_DEADLINE -> Recovery::checkDeadline;
           case STREAMS_ARE_CONTIGUOUS -> ResultChecks::checkStreamOrder;
+          case STREAMS_RESUME_AFTER_FAULTS -> SubscriptionGaps::checkGapsAfterFaults;
           case INPUT_IS_RECORDED_ONCE -> InputChecks::checkExactlyOnce;
           case SNAPSHOTS_ARE_COMPLETE -> InputChecks::checkSnapshots;
           case CLIENTS_FINISH -> Check::checkClientsFinish;

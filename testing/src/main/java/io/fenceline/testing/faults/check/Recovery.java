@@ -16,8 +16,13 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The time from an attempt's loss of its lease to the task's next publication or its run's end. */
-record Recovery(Attempt attempt, long startTime, long endTime) {
+/**
+ * The time from an attempt's loss of its lease to the task's next publication or its failure.
+ *
+ * @param loggedTime when the gate logged the loss, which needs a quorum and so can be late
+ */
+record Recovery(Attempt attempt, long loggedTime, long endTime) {
+  private static final Duration LEASE_DURATION = Duration.ofSeconds(10);
   private static final Duration DEADLINE = Duration.ofSeconds(60);
 
   /** The time that a new leader has to fail the overdue tasks. */
@@ -26,7 +31,8 @@ record Recovery(Attempt attempt, long startTime, long endTime) {
   static void checkDeadline(History history, Consumer<String> violations) {
     List<Span> outages = history.listEvents(Outage.class).stream().map(Outage::span).toList();
     for (Recovery recovery : listRecoveries(history)) {
-      if (recovery.endTime > recovery.computeDeadline(outages)) {
+      if (recovery.getDuration().compareTo(DEADLINE.plus(recovery.sumOutages(outages))) > 0
+          || recovery.endTime > recovery.computeDeadline(outages)) {
         violations.accept(
             "%s was republished or failed after %s"
                 .formatted(recovery.attempt, recovery.getDuration()));
@@ -64,11 +70,12 @@ record Recovery(Attempt attempt, long startTime, long endTime) {
       List<Attempt> successors,
       List<RunStatus> statuses,
       List<Provenance> provenances) {
-    long startTime = Objects.requireNonNull(attempt.endTime());
+    long loggedTime = Objects.requireNonNull(attempt.endTime());
     List<Long> endTimes = new ArrayList<>(List.of(Long.MAX_VALUE));
-    statuses.stream()
-        .flatMap(status -> Stream.ofNullable(status.finishTime()))
-        .filter(time -> time >= startTime)
+    Stream.concat(
+            statuses.stream().map(RunStatus::finishTime),
+            Stream.concat(Stream.of(attempt), successors.stream()).map(Attempt::abandonTime))
+        .filter(time -> time != null && time >= loggedTime)
         .forEach(endTimes::add);
     // Any other run also skips the windows that were published between two of its attempts.
     boolean verifiesWindows =
@@ -86,11 +93,27 @@ record Recovery(Attempt attempt, long startTime, long endTime) {
       }
       previous = next;
     }
-    return new Recovery(attempt, startTime, Math.max(startTime, Collections.min(endTimes)));
+    return new Recovery(attempt, loggedTime, Math.max(loggedTime, Collections.min(endTimes)));
   }
 
+  /** Counts from 10 s after the lease's last renewal, unless it was revoked before that. */
   Duration getDuration() {
-    return Duration.ofNanos(endTime - startTime);
+    return Duration.ofNanos(
+        endTime - Math.min(loggedTime, getRenewalTime() + LEASE_DURATION.toNanos()));
+  }
+
+  private long getRenewalTime() {
+    return Objects.requireNonNull(attempt.renewalTime());
+  }
+
+  /** Returns the time without a quorum between the last renewal and the end of the recovery. */
+  private Duration sumOutages(List<Span> outages) {
+    return Duration.ofNanos(
+        outages.stream()
+            .mapToLong(outage ->
+                Math.min(outage.receiveTime(), endTime) - Math.max(outage.sendTime(), getRenewalTime()))
+            .filter(nanos -> nanos > 0)
+            .sum());
   }
 
   /** Returns when the attempt's first window was published, and when the attempt completed. */
@@ -109,11 +132,11 @@ record Recovery(Attempt attempt, long startTime, long endTime) {
   }
 
   /**
-   * Only an outage at the deadline postpones it, to just after the end of that outage and of any
-   * that follow at once. {@code outages} are in order of time.
+   * A second limit, counted from the logged loss: only an outage at this deadline postpones it, to
+   * just after the end of that outage and of any that follow at once. {@code outages} are in order of time.
    */
   private long computeDeadline(List<Span> outages) {
-    long deadline = startTime + DEADLINE.toNanos();
+    long deadline = loggedTime + DEADLINE.toNanos();
     for (Span outage : outages) {
       if (outage.sendTime() <= deadline) {
         deadline = Math.max(deadline, outage.receiveTime() + GRACE_NANOS);

@@ -134,10 +134,14 @@ public record Report(
     Map<String, Long> maxima = new TreeMap<>();
     for (Recovery recovery : Recovery.listRecoveries(history)) {
       maxima.merge(
-          "ms at most from the end of a lease to republication or failure",
+          "ms at most from the end of a lease (10 s after its last renewal, or sooner) to republication or failure",
           recovery.getDuration().toMillis(),
           Math::max);
     }
+    SubscriptionGaps.measureGapsAfterFaults(history)
+        .values()
+        .forEach(gap ->
+            maxima.merge("ms at most without a window after the last fault", gap.toMillis(), Math::max));
     Map<String, Long> previousTimes = new HashMap<>();
     for (Delivery delivery : history.listEvents(Delivery.class)) {
       long time = delivery.span().receiveTime();

@@ -87,7 +87,10 @@ public sealed interface Event {
       String kind,
       long fenceToken,
       @Nullable Long firstWindowEnd,
+      @Nullable Long lastWindowEnd,
+      @Nullable Long renewalTime,
       @Nullable Long endTime,
+      @Nullable Long abandonTime,
       String outcome,
       List<String> rejectedWrites)
       implements Event {
@@ -102,6 +105,9 @@ public sealed interface Event {
 
   /** An interval of seconds in which a gate shard had no quorum. */
   record Outage(Span span) implements Event {}
+
+  /** The end of the last fault, and the live runs that had subscribers then. */
+  record FaultsEnd(long time, List<String> streamRunIds) implements Event {}
 
   /** A response with status 500, after which the client repeated the request. */
   record ServerError(String request, String message) implements Event {}

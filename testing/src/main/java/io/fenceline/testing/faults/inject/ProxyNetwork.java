@@ -50,7 +50,12 @@ final class ProxyNetwork implements Closeable {
 
   /** Returns whether the selected links had any traffic. */
   boolean blockLinks(Predicate<Link> selector, Duration duration) {
-    return applyRule(partitions, selector, duration);
+    return blockLinks(selector, () -> Futures.sleep(duration));
+  }
+
+  /** Blocks the selected links while {@code action} runs. */
+  boolean blockLinks(Predicate<Link> selector, Runnable action) {
+    return applyRule(partitions, selector, action);
   }
 
   /**
@@ -61,7 +66,7 @@ final class ProxyNetwork implements Closeable {
     return applyRule(
         replyLosses,
         selector.and(_ -> ThreadLocalRandom.current().nextDouble() < REPLY_LOSS_PROBABILITY),
-        duration);
+        () -> Futures.sleep(duration));
   }
 
   @Override
@@ -72,7 +77,7 @@ final class ProxyNetwork implements Closeable {
   }
 
   private static boolean applyRule(
-      List<Predicate<Link>> rules, Predicate<Link> selector, Duration duration) {
+      List<Predicate<Link>> rules, Predicate<Link> selector, Runnable action) {
     var hasMatched = new AtomicBoolean();
     Predicate<Link> rule =
         selector.and(_ -> {
@@ -80,8 +85,11 @@ final class ProxyNetwork implements Closeable {
           return true;
         });
     rules.add(rule);
-    Futures.sleep(duration);
-    rules.remove(rule);
+    try {
+      action.run();
+    } finally {
+      rules.remove(rule);
+    }
     return hasMatched.get();
   }
 

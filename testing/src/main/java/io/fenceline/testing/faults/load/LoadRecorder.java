@@ -1,4 +1,5 @@
 package io.fenceline.testing.faults.load;
+import io.fenceline.testing.faults.history.Event.FaultsEnd;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.core.Futures;
@@ -46,6 +47,7 @@ public final class LoadRecorder {
   private final AtomicLong lastRecordId = new AtomicLong();
   private final List<Thread> loops = new ArrayList<>();
   private final Queue<Runnable> finalReads = new LinkedBlockingQueue<>();
+  private final List<RunClient> streams = new ArrayList<>();
   private volatile boolean isStopping;
 
   private LoadRecorder(ClientConfig config, HistoryWriter history, long seed) throws IOException {
@@ -76,6 +78,7 @@ public final class LoadRecorder {
         recorder.startLiveLoad();
         recorder.startLoop(Duration.ofMillis(500), () -> recorder.recordOutage(quorumWait));
         faultInjection.run();
+        recorder.awaitStreamsAfterFaults();
       } finally {
         recorder.isStopping = true;
       }
@@ -151,6 +154,7 @@ public final class LoadRecorder {
 
   private void startStream(FlowSpec flow, long from) {
     var run = new RunClient(liveDataset, flow, from, null, Map.of("mode", "live"));
+    streams.add(run);
     Thread subscriber = startThread(new Subscriber(liveDataset, run.pollStatus(0))::followRun);
     startLoop(
         Duration.ofSeconds(1),
@@ -176,6 +180,19 @@ public final class LoadRecorder {
       replay.awaitSuccess();
       replay.readHashes(from, to);
     });
+  }
+
+  /** Keeps the load until each stream has published a window that ends after the last fault. */
+  private void awaitStreamsAfterFaults() {
+    long endTime = history.getTime();
+    history.writeEvent(
+        new FaultsEnd(endTime, streams.stream().map(run -> run.pollStatus(0).runId()).toList()));
+    for (RunClient run : streams) {
+      while (run.pollStatus(0).publishedThrough() <= endTime
+          && history.getTime() - endTime < HttpApi.RETRY_TIMEOUT.toNanos()) {
+        Futures.sleep(HttpApi.RETRY_INTERVAL);
+      }
+    }
   }
 
   private void recordOutage(Runnable quorumWait) {

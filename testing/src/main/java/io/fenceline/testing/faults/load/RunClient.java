@@ -231,7 +231,10 @@ final class RunClient {
         getText(node, "kind"),
         getLong(node, "fence_token"),
         findTime(node, "first_window_end"),
+        findTime(node, "last_window_end"),
+        findTime(node, "renewal_time"),
         findTime(node, "end_time"),
+        findTime(node, "abandon_time"),
         getText(node, "outcome"),
         node.required("rejected_writes")
             .valueStream()

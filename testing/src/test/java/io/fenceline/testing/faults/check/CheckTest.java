@@ -74,9 +74,8 @@ class CheckTest {
               SECOND_DELIVERY,
               new SubscriptionEnd("run"),
               createStatus(7, "run", 2 * SECOND, ""),
-              new Attempt(
-                  "run", FLOW, 1, "stream", 1, SECOND, 12 * SECOND, "expired", List.of("commit")),
-              new Attempt("run", FLOW, 1, "stream", 2, 2 * SECOND, null, "running", List.of()),
+              createAttempt("run", 1, "stream", 1, SECOND, 12 * SECOND, "expired", List.of("commit")),
+              createAttempt("run", 1, "stream", 2, 2 * SECOND, null, "running", List.of()),
               REPUBLICATION,
               EXPORT,
               new Counters(2, 1, 0)));
@@ -195,14 +194,11 @@ class CheckTest {
         new RunStatus(
             createSpan(8), "other", "replay", FLOW, mode, 0, null, "running", 0, null, ""));
     events.add(
-        new Attempt("replay", FLOW, 2, kind, 3, 2 * SECOND, 12 * SECOND, "expired", List.of()));
+        createAttempt("replay", 2, kind, 3, 2 * SECOND, 12 * SECOND, "expired", List.of()));
     events.add(
-        new Attempt(
-            "replay", FLOW, 2, kind, 4, 2 * SECOND, secondEndTime * SECOND, "expired", List.of()));
+        createAttempt("replay", 2, kind, 4, 2 * SECOND, secondEndTime * SECOND, "expired", List.of()));
     events.add(
-        new Attempt(
-            "replay",
-            FLOW,
+        createAttempt("replay",
             2,
             kind,
             5,
@@ -231,6 +227,32 @@ class CheckTest {
     events.add(new Outage(new Span(90 * SECOND, 95 * SECOND)));
 
     assertThat(Check.TASKS_RECOVER_WITHIN_DEADLINE.findViolations(new History(events)))
+        .hasSize(expectedViolationCount);
+  }
+
+  /** The lease was last renewed at second 2, and its expiry is logged only with the task's failure. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, 72, 0", "0, 0, 73, 1", "5, 12, 80, 1", "5, 13, 80, 0", "5, 80, 80, 0"})
+  void startsRecoveryAtLastRenewalAndExcusesOnlyTimeWithoutQuorum(
+      long outageStart, long outageEnd, long failureSecond, int expectedViolationCount) {
+    long time = failureSecond * SECOND;
+    events.add(
+        new Attempt("late", FLOW, 2, "range", 3, SECOND, SECOND, 2 * SECOND, time, time, "expired", List.of()));
+    events.add(new Outage(new Span(outageStart * SECOND, outageEnd * SECOND)));
+    var history = new History(events);
+
+    assertThat(Check.TASKS_RECOVER_WITHIN_DEADLINE.findViolations(history))
+        .hasSize(expectedViolationCount);
+    assertThat(Report.checkHistory(history).maxima()).containsValue((failureSecond - 12) * 1_000);
+  }
+
+  /** Windows arrive at seconds 5 and 6. */
+  @ParameterizedTest
+  @CsvSource({"4, 0", "-14, 0", "-16, 1", "7, 1"})
+  void limitsSubscriptionGapAfterLastFault(long faultsEndSecond, int expectedViolationCount) {
+    events.add(new Event.FaultsEnd(faultsEndSecond * SECOND, List.of("run")));
+
+    assertThat(Check.STREAMS_RESUME_AFTER_FAULTS.findViolations(new History(events)))
         .hasSize(expectedViolationCount);
   }
 
@@ -324,6 +346,14 @@ class CheckTest {
         Stream.of(versions).map(version -> version.withKnownTime(0)).toList(),
         outcome,
         versions[0].knownTime());
+  }
+
+  /** The last renewal was 10 s before {@code endTime}. */
+  private static Attempt createAttempt(
+      String runId, long taskId, String kind, long fenceToken, long firstWindowEnd, Long endTime, String outcome, List<String> rejectedWrites) {
+    Long renewalTime = endTime == null ? null : endTime - 10 * SECOND;
+    return new Attempt(
+        runId, FLOW, taskId, kind, fenceToken, firstWindowEnd, null, renewalTime, endTime, null, outcome, rejectedWrites);
   }
 
   private static Export createExport(Version... versions) {

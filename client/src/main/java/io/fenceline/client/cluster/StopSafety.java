@@ -1,0 +1,10 @@
+package io.fenceline.client.cluster;
+
+import java.util.List;
+
+/**
+ * Whether the cluster would keep its data and its service without one node.
+ *
+ * @param reasons what must change first; empty if {@code isSafe}
+ */
+public record StopSafety(boolean isSafe, List<String> reasons) {}
