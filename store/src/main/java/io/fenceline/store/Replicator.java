@@ -1,9 +1,9 @@
 package io.fenceline.store;
-import io.fenceline.core.Times;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.blob.BlobBatches;
 import io.fenceline.rpc.blob.BlobPlacement;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
@@ -141,14 +141,17 @@ final class Replicator {
     commitNanosByNewBlob.keySet().removeAll(newBlobIds);
   }
 
-  /** Omits the blobs that wait for their first check, of which a store under load always has some. */
+  /**
+   * Omits the blobs that wait for their first check, of which a store under load always has some.
+   */
   private long countOverdueBlobs() {
     if (commitNanosByNewBlob.isEmpty()) {
       return uncheckedBlobIds.size();
     }
     long minCommitNanos = System.nanoTime() - FIRST_CHECK_TIMEOUT_NANOS;
     return uncheckedBlobIds.stream()
-        .filter(blobId -> commitNanosByNewBlob.getOrDefault(blobId, minCommitNanos) <= minCommitNanos)
+        .filter(
+            blobId -> commitNanosByNewBlob.getOrDefault(blobId, minCommitNanos) <= minCommitNanos)
         .count();
   }
 

@@ -1,5 +1,4 @@
 package io.fenceline.store;
-import io.fenceline.rpc.blob.StoreProtocol.IsRepaired;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
@@ -9,6 +8,7 @@ import io.fenceline.core.Times;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.GetDiskStall;
+import io.fenceline.rpc.blob.StoreProtocol.IsRepaired;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;

@@ -59,7 +59,9 @@ final class StoreFixture implements AutoCloseable {
     this.directory = directory;
     coordinator = openContext("coordinator", NodeRole.COORDINATOR, "coordinator", directory);
     RequestRouter router = coordinator.getRouter();
-    router.register(GetLeadership.class, _ -> new Leadership(config.listGroupIds(), List.of(), Map.of(), List.of()));
+    router.register(
+        GetLeadership.class,
+        _ -> new Leadership(config.listGroupIds(), List.of(), Map.of(), List.of()));
     router.register(
         Heartbeat.class,
         heartbeat -> {

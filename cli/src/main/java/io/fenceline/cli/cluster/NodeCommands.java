@@ -1,10 +1,10 @@
 package io.fenceline.cli.cluster;
-import io.fenceline.core.FencelineException;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.client.cluster.StopSafety;
 
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.client.cluster.NodeApi;
+import io.fenceline.client.cluster.StopSafety;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import java.time.Duration;
 import picocli.CommandLine.Command;

@@ -1,8 +1,4 @@
 package io.fenceline.rpc.cluster;
-import java.util.stream.Collectors;
-import java.util.Collection;
-import java.util.HashMap;
-import io.fenceline.rpc.transport.Relay;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -12,8 +8,11 @@ import io.fenceline.core.Times;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.rpc.cluster.MembershipProtocol.Leadership;
 import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.Relay;
 import io.fenceline.rpc.transport.Transport;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 
 /**
  * Caches each group's leader, and a coordinator through which to reach a leader that this node
@@ -42,11 +42,16 @@ final class LeaderLocator {
 
   LeaderLocator(Transport transport, ClusterConfig config) {
     this.transport = transport;
-    config.coordinators().forEach(coordinator -> namesByAddress.put(coordinator.address(), coordinator.nodeId().name()));
+    config
+        .coordinators()
+        .forEach(
+            coordinator -> namesByAddress.put(coordinator.address(), coordinator.nodeId().name()));
     coordinatorAddresses.addAll(namesByAddress.keySet());
   }
 
-  /** Sends directly, unless {@code leader} is late with a ping and another coordinator reaches it. */
+  /**
+   * Sends directly, unless {@code leader} is late with a ping and another coordinator reaches it.
+   */
   <R> CompletableFuture<R> sendToLeader(Address leader, GroupRequest<R> request) {
     if (!transport.isSuspected(leader)) {
       return transport.send(leader, request);

@@ -1,6 +1,4 @@
 package io.fenceline.rpc.cluster;
-import java.time.Duration;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,8 +13,10 @@ import io.fenceline.rpc.cluster.MembershipProtocol.Leadership;
 import io.fenceline.rpc.transport.Address;
 import io.fenceline.rpc.transport.Request;
 import io.fenceline.rpc.transport.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -85,7 +85,11 @@ class GroupClientTest {
     private Object answerRequest(Address address, Request<?> request) {
       boolean isLeader = address.equals(leader);
       if (request instanceof GetLeadership) {
-        return new Leadership(isLeader ? List.of(GroupId.CATALOG) : List.of(), List.of(), Map.of(), isLeader ? List.of() : List.of(leader));
+        return new Leadership(
+            isLeader ? List.of(GroupId.CATALOG) : List.of(),
+            List.of(),
+            Map.of(),
+            isLeader ? List.of() : List.of(leader));
       }
       attempts.add(address);
       if (!isLeader || !((Locate) request).isValid()) {

@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.gate;
-import io.fenceline.coordinator.state.FeatureLevel;
 
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
+import io.fenceline.coordinator.state.FeatureLevel;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
@@ -19,8 +19,8 @@ import java.util.Optional;
 /**
  * Starts attempts and recovers from those that end without completing.
  *
- * <p>Invariant: the first entry logged after a task's recovery deadline marks it failed, unless it has
- * made progress. That fails a batch run, whereas a stream starts again from its cursor.
+ * <p>Invariant: the first entry logged after a task's recovery deadline marks it failed, unless it
+ * has made progress. That fails a batch run, whereas a stream starts again from its cursor.
  */
 final class AttemptCommands {
 
@@ -109,7 +109,8 @@ final class AttemptCommands {
           "were not published within %d s of an interruption"
               .formatted(time.policy().recovery().timeoutNanos() / Times.SECOND);
       RunFailure failure = describeFailure(ErrorCode.TASK_DEADLINE_EXCEEDED, task.get(), problem);
-      if (task.get().kind() == TaskKind.STREAM && time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+      if (task.get().kind() == TaskKind.STREAM
+          && time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
         transitions.restartOverdueTask(task.get(), failure.message(), time);
       } else {
         failTask(task.get(), failure, time);

@@ -1,8 +1,8 @@
 package io.fenceline.coordinator.gate;
-import io.fenceline.coordinator.lease.LeaseTable;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.rpc.gate.AttemptEvent;
@@ -62,7 +62,7 @@ final class AttemptHistory {
             lease.fenceToken(),
             durationNanos,
             detail,
- leases.findRenewalTime(lease.fenceToken()));
+            leases.findRenewalTime(lease.fenceToken()));
     appendEvent(event);
     if (type == AttemptEvent.Type.EXPIRED || type == AttemptEvent.Type.REVOKED) {
       rememberFencedAttempt(event, time);
@@ -93,7 +93,8 @@ final class AttemptHistory {
               fencing.workerId(),
               fenceToken,
               0,
-              "fenceToken=%d is stale: %s".formatted(fenceToken, fencing.detail()), null));
+              "fenceToken=%d is stale: %s".formatted(fenceToken, fencing.detail()),
+              null));
     }
   }
 

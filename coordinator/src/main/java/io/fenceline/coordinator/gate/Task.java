@@ -52,7 +52,14 @@ public record Task(
       boolean isOverdue) {
     Recovery markOverdue() {
       return new Recovery(
-          startNanos, startWallNanos, attemptCount, errorCount, lostLeaseCount, lastAttempt, lastMessage, true);
+          startNanos,
+          startWallNanos,
+          attemptCount,
+          errorCount,
+          lostLeaseCount,
+          lastAttempt,
+          lastMessage,
+          true);
     }
 
     long getDurationNanos(LogTime time) {

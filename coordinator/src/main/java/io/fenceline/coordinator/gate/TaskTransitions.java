@@ -48,7 +48,8 @@ final class TaskTransitions {
     long endWallNanos = time.wallNanos() - (time.elapsedNanos() - endNanos);
     Task.Recovery previous =
         Objects.requireNonNullElse(
-            task.recovery(), new Task.Recovery(endNanos, endWallNanos, 0, 0, 0, attempt, "", false));
+            task.recovery(),
+            new Task.Recovery(endNanos, endWallNanos, 0, 0, 0, attempt, "", false));
     boolean isReported = type == AttemptEvent.Type.FAILED;
     var recovery =
         new Task.Recovery(
@@ -59,7 +60,7 @@ final class TaskTransitions {
             previous.lostLeaseCount() + (isReported ? 0 : 1),
             attempt,
             cause.message(),
- false);
+            false);
     putChangedTask(task.withAttempt(null, recovery));
     return recovery;
   }

@@ -1,9 +1,8 @@
 package io.fenceline.coordinator.lease;
-import io.fenceline.coordinator.state.FeatureLevel;
-import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.coordinator.state.FeatureLevel;
 import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.KeyValueStore;
 import io.fenceline.coordinator.state.LogTime;
@@ -24,6 +23,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leases and fence tokens of one group, in table tags 1 and 2 of its store.
@@ -219,7 +219,8 @@ public final class LeaseTable {
 
   void setNextPart(long fenceToken, long nextPart) {
     Entry entry = requireNonNull(entriesByToken.get(fenceToken));
-    entriesByToken.put(fenceToken, new Entry(entry.lease(), entry.expiryNanos(), nextPart, entry.renewalTime()));
+    entriesByToken.put(
+        fenceToken, new Entry(entry.lease(), entry.expiryNanos(), nextPart, entry.renewalTime()));
   }
 
   private Optional<Lease> findCurrentLease(long fenceToken, LogTime time) {
@@ -230,7 +231,12 @@ public final class LeaseTable {
 
   private void extendLease(Lease lease, LogTime time) {
     long nextPart = isHeld(lease.fenceToken()) ? getNextPart(lease.fenceToken()) : 0;
-    indexEntry(new Entry(lease, time.elapsedNanos() + time.policy().leaseNanos(), nextPart, time.policy().isAtLeast(FeatureLevel.RELEASE_0_4) ? time.wallNanos() : null));
+    indexEntry(
+        new Entry(
+            lease,
+            time.elapsedNanos() + time.policy().leaseNanos(),
+            nextPart,
+            time.policy().isAtLeast(FeatureLevel.RELEASE_0_4) ? time.wallNanos() : null));
   }
 
   private void indexEntry(Entry entry) {

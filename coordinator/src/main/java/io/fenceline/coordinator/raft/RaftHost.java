@@ -1,8 +1,4 @@
 package io.fenceline.coordinator.raft;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.HashMap;
-import io.fenceline.rpc.transport.Relay;
 
 import io.fenceline.coordinator.raft.storage.LogDatabase;
 import io.fenceline.coordinator.raft.storage.RaftDirectory;
@@ -21,11 +17,15 @@ import io.fenceline.rpc.cluster.NodeMetrics;
 import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.Relay;
 import io.fenceline.rpc.transport.RequestRouter;
 import io.fenceline.rpc.transport.SocketTransport;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;

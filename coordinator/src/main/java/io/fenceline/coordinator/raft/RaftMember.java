@@ -1,5 +1,4 @@
 package io.fenceline.coordinator.raft;
-import org.jspecify.annotations.Nullable;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
@@ -23,6 +22,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One replica's JRaft node: its life cycle, elections and membership. Thread-safe. */
 public final class RaftMember {

@@ -1,8 +1,8 @@
 package io.fenceline.coordinator.raft;
-import java.util.ArrayList;
 
 import io.fenceline.coordinator.raft.storage.LogPosition;
 import io.fenceline.rpc.transport.Address;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -1,5 +1,4 @@
 package io.fenceline.coordinator.gate;
-import io.fenceline.rpc.gate.GateQuery.ListEvents;
 
 import static io.fenceline.coordinator.gate.GateFixture.GROUP_ID;
 import static io.fenceline.coordinator.gate.GateFixture.WORKER_A;
@@ -17,6 +16,7 @@ import io.fenceline.rpc.gate.GateCommand.FailAttempt;
 import io.fenceline.rpc.gate.GateCommand.RetryRun;
 import io.fenceline.rpc.gate.GateCommand.RollUp;
 import io.fenceline.rpc.gate.GateCommand.StopStream;
+import io.fenceline.rpc.gate.GateQuery.ListEvents;
 import io.fenceline.rpc.gate.GateQuery.ReadRun;
 import io.fenceline.rpc.gate.GateQuery.RunPage;
 import io.fenceline.rpc.gate.RunFailure;

@@ -33,7 +33,9 @@ public final class NodeRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    router.add(NodeApi.CHECK_STOP, (_, request) -> new StopCheck(context).checkNode(getStatus(request).node()));
+    router.add(
+        NodeApi.CHECK_STOP,
+        (_, request) -> new StopCheck(context).checkNode(getStatus(request).node()));
     router.add(NodeApi.ADD_NODE, (_, request) -> addNode(getStatus(request)));
     router.add(NodeApi.DRAIN_NODE, (_, request) -> drainNode(getStatus(request)));
     router.add(NodeApi.REMOVE_NODE, (_, request) -> removeNode(getStatus(request)));
@@ -89,7 +91,10 @@ public final class NodeRoutes implements RouteGroup {
 
   private void checkRemainingStores(NodeInfo drainedStore) {
     long domainCount =
-        StopCheck.countFailureDomains(groups.call(new ListNodes(NodeRole.STORE)).stream().filter(store -> !store.node().equals(drainedStore)).toList());
+        StopCheck.countFailureDomains(
+            groups.call(new ListNodes(NodeRole.STORE)).stream()
+                .filter(store -> !store.node().equals(drainedStore))
+                .toList());
     int copyCount = context.getConfig().copyCount();
     checkState(
         domainCount >= copyCount,

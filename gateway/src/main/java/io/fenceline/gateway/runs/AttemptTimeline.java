@@ -1,6 +1,4 @@
 package io.fenceline.gateway.runs;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 import io.fenceline.client.runs.TaskAttempt;
 import io.fenceline.core.Times;
@@ -9,8 +7,10 @@ import io.fenceline.rpc.gate.AttemptEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Folds a run's events into one record for each attempt. */
 final class AttemptTimeline {
@@ -54,7 +54,11 @@ final class AttemptTimeline {
         end == null || end.renewalTime() == null ? null : Times.toInstant(end.renewalTime()),
         end == null ? null : Times.toInstant(end.time()),
         end == null ? "running" : formatName(end.type()),
-        Stream.of(end, abandonment).filter(Objects::nonNull).map(AttemptEvent::detail).distinct().collect(Collectors.joining(". ")),
+        Stream.of(end, abandonment)
+            .filter(Objects::nonNull)
+            .map(AttemptEvent::detail)
+            .distinct()
+            .collect(Collectors.joining(". ")),
         abandonment == null ? null : Times.toInstant(abandonment.time()),
         rejectedWrites);
   }

@@ -1,7 +1,7 @@
 package io.fenceline.rpc.gate;
-import org.jspecify.annotations.Nullable;
 
 import io.fenceline.core.NodeId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry in a shard's bounded history of attempts. The events of one attempt share a fence token.

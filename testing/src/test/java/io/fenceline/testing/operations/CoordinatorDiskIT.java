@@ -1,8 +1,7 @@
 package io.fenceline.testing.operations;
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
@@ -10,6 +9,7 @@ import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;

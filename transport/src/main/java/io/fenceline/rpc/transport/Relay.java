@@ -27,7 +27,9 @@ public record Relay(
             encodeValue(codecs.request(), request),
             request.getTimeout().toNanos(),
             request.getSilenceTimeout().toNanos());
-    return transport.send(relay, wrapper).thenApply(reply -> (R) decodeValue(codecs.reply(), reply));
+    return transport
+        .send(relay, wrapper)
+        .thenApply(reply -> (R) decodeValue(codecs.reply(), reply));
   }
 
   /** Makes the node of {@code router} relay requests over {@code transport}. */

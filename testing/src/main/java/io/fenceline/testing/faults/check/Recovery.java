@@ -111,7 +111,8 @@ record Recovery(Attempt attempt, long loggedTime, long endTime) {
     return Duration.ofNanos(
         outages.stream()
             .mapToLong(outage ->
-                Math.min(outage.receiveTime(), endTime) - Math.max(outage.sendTime(), getRenewalTime()))
+                Math.min(outage.receiveTime(), endTime)
+                    - Math.max(outage.sendTime(), getRenewalTime()))
             .filter(nanos -> nanos > 0)
             .sum());
   }
@@ -133,7 +134,8 @@ record Recovery(Attempt attempt, long loggedTime, long endTime) {
 
   /**
    * A second limit, counted from the logged loss: only an outage at this deadline postpones it, to
-   * just after the end of that outage and of any that follow at once. {@code outages} are in order of time.
+   * just after the end of that outage and of any that follow at once. {@code outages} are in order
+   * of time.
    */
   private long computeDeadline(List<Span> outages) {
     long deadline = loggedTime + DEADLINE.toNanos();

@@ -141,7 +141,8 @@ public record Report(
     SubscriptionGaps.measureGapsAfterFaults(history)
         .values()
         .forEach(gap ->
-            maxima.merge("ms at most without a window after the last fault", gap.toMillis(), Math::max));
+            maxima.merge(
+                "ms at most without a window after the last fault", gap.toMillis(), Math::max));
     Map<String, Long> previousTimes = new HashMap<>();
     for (Delivery delivery : history.listEvents(Delivery.class)) {
       long time = delivery.span().receiveTime();

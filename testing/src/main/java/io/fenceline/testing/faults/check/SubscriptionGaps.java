@@ -25,7 +25,9 @@ final class SubscriptionGaps {
         });
   }
 
-  /** Returns each run's longest gap, which is unbounded if it delivered nothing after the faults. */
+  /**
+   * Returns each run's longest gap, which is unbounded if it delivered nothing after the faults.
+   */
   static Map<String, Duration> measureGapsAfterFaults(History history) {
     Map<String, Duration> gaps = new TreeMap<>();
     for (FaultsEnd end : history.listEvents(FaultsEnd.class)) {

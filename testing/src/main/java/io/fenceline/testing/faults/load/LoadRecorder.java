@@ -1,11 +1,11 @@
 package io.fenceline.testing.faults.load;
-import io.fenceline.testing.faults.history.Event.FaultsEnd;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.testing.faults.history.Event.ClientFailure;
 import io.fenceline.testing.faults.history.Event.Counters;
+import io.fenceline.testing.faults.history.Event.FaultsEnd;
 import io.fenceline.testing.faults.history.Event.Outage;
 import io.fenceline.testing.faults.history.Event.Seal;
 import io.fenceline.testing.faults.history.FlowSpec;

@@ -74,7 +74,8 @@ class CheckTest {
               SECOND_DELIVERY,
               new SubscriptionEnd("run"),
               createStatus(7, "run", 2 * SECOND, ""),
-              createAttempt("run", 1, "stream", 1, SECOND, 12 * SECOND, "expired", List.of("commit")),
+              createAttempt(
+                  "run", 1, "stream", 1, SECOND, 12 * SECOND, "expired", List.of("commit")),
               createAttempt("run", 1, "stream", 2, 2 * SECOND, null, "running", List.of()),
               REPUBLICATION,
               EXPORT,
@@ -193,19 +194,13 @@ class CheckTest {
     events.add(
         new RunStatus(
             createSpan(8), "other", "replay", FLOW, mode, 0, null, "running", 0, null, ""));
+    events.add(createAttempt("replay", 2, kind, 3, 2 * SECOND, 12 * SECOND, "expired", List.of()));
     events.add(
-        createAttempt("replay", 2, kind, 3, 2 * SECOND, 12 * SECOND, "expired", List.of()));
+        createAttempt(
+            "replay", 2, kind, 4, 2 * SECOND, secondEndTime * SECOND, "expired", List.of()));
     events.add(
-        createAttempt("replay", 2, kind, 4, 2 * SECOND, secondEndTime * SECOND, "expired", List.of()));
-    events.add(
-        createAttempt("replay",
-            2,
-            kind,
-            5,
-            thirdWindowEnd * SECOND,
-            100 * SECOND,
-            "completed",
-            List.of()));
+        createAttempt(
+            "replay", 2, kind, 5, thirdWindowEnd * SECOND, 100 * SECOND, "completed", List.of()));
     assertThat(Check.TASKS_RECOVER_WITHIN_DEADLINE.findViolations(new History(events)))
         .hasSize(expectedViolationCount);
   }
@@ -230,14 +225,28 @@ class CheckTest {
         .hasSize(expectedViolationCount);
   }
 
-  /** The lease was last renewed at second 2, and its expiry is logged only with the task's failure. */
+  /**
+   * The lease was last renewed at second 2, and its expiry is logged only with the task's failure.
+   */
   @ParameterizedTest
   @CsvSource({"0, 0, 72, 0", "0, 0, 73, 1", "5, 12, 80, 1", "5, 13, 80, 0", "5, 80, 80, 0"})
   void startsRecoveryAtLastRenewalAndExcusesOnlyTimeWithoutQuorum(
       long outageStart, long outageEnd, long failureSecond, int expectedViolationCount) {
     long time = failureSecond * SECOND;
     events.add(
-        new Attempt("late", FLOW, 2, "range", 3, SECOND, SECOND, 2 * SECOND, time, time, "expired", List.of()));
+        new Attempt(
+            "late",
+            FLOW,
+            2,
+            "range",
+            3,
+            SECOND,
+            SECOND,
+            2 * SECOND,
+            time,
+            time,
+            "expired",
+            List.of()));
     events.add(new Outage(new Span(outageStart * SECOND, outageEnd * SECOND)));
     var history = new History(events);
 
@@ -350,10 +359,28 @@ class CheckTest {
 
   /** The last renewal was 10 s before {@code endTime}. */
   private static Attempt createAttempt(
-      String runId, long taskId, String kind, long fenceToken, long firstWindowEnd, Long endTime, String outcome, List<String> rejectedWrites) {
+      String runId,
+      long taskId,
+      String kind,
+      long fenceToken,
+      long firstWindowEnd,
+      Long endTime,
+      String outcome,
+      List<String> rejectedWrites) {
     Long renewalTime = endTime == null ? null : endTime - 10 * SECOND;
     return new Attempt(
-        runId, FLOW, taskId, kind, fenceToken, firstWindowEnd, null, renewalTime, endTime, null, outcome, rejectedWrites);
+        runId,
+        FLOW,
+        taskId,
+        kind,
+        fenceToken,
+        firstWindowEnd,
+        null,
+        renewalTime,
+        endTime,
+        null,
+        outcome,
+        rejectedWrites);
   }
 
   private static Export createExport(Version... versions) {

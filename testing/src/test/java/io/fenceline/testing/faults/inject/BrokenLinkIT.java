@@ -24,7 +24,8 @@ class BrokenLinkIT {
   void feedAndStreamContinueWhileOnlyCoordinatorsReachLeaders(@TempDir Path logDirectory)
       throws IOException {
     try (var faults =
-        new FaultCluster(TestCluster.builder().workers(1).gateways(1).gateShards(1), logDirectory)) {
+        new FaultCluster(
+            TestCluster.builder().workers(1).gateways(1).gateShards(1), logDirectory)) {
       faults.startNodes();
       TestCluster cluster = faults.getCluster();
       sendPrice(cluster, 1.5);
