@@ -5,7 +5,6 @@ import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.client.ingest.ImportClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,8 +22,14 @@ public final class AddModelCommand extends ClientCommand {
       names = "--known-time",
       paramLabel = "TIME",
       description =
-          "The time from which the version existed: after all its training data was known.")
-  private @Nullable Instant knownTime;
+          "The time from which the version existed: after all its training data was known. A date means the end of that day.")
+  private @Nullable String knownTime;
+
+  @Option(
+      names = "--timezone",
+      paramLabel = "ZONE",
+      description = "The zone of a --known-time that is only a date. Default: UTC.")
+  private @Nullable String timezone;
 
   @Option(names = "--live", description = "Make the model live. The version is known from now.")
   private boolean isLive;
@@ -32,7 +37,7 @@ public final class AddModelCommand extends ClientCommand {
   @Override
   protected void execute() {
     ImportClient.requireReadableFile(file);
-    var request = new ExtensionApi.AddModelRequest(name, knownTime, isLive);
+    var request = new ExtensionApi.AddModelRequest(name, knownTime, timezone, isLive);
     ExtensionApi.ModelVersion version =
         createClient()
             .getConnection()

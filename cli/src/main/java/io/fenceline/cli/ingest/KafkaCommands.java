@@ -131,13 +131,15 @@ public final class KafkaCommands {
     @Override
     protected void execute() throws IOException {
       KafkaSourceList list = callEndpoint(KafkaApi.LIST, new Empty());
-      var table = new TextTable("DATASET", "NAME", "NEXT OFFSETS", "SKIPPED", "ERROR");
+      var table =
+          new TextTable("DATASET", "NAME", "NEXT OFFSETS", "SKIPPED", "UNSEEN FIELDS", "ERROR");
       for (KafkaSourceStatus status : list.sources()) {
         table.addRow(
             status.source().dataset(),
             status.source().name(),
             status.nextOffsets(),
             status.skippedRecordCount(),
+            String.join(",", status.unseenFields()),
             status.error());
       }
       printLine(json.formatOutput(list.sources(), table));

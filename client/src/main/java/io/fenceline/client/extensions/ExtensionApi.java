@@ -38,8 +38,18 @@ public final class ExtensionApi {
 
   public record PluginList(List<PluginSummary> plugins) {}
 
-  /** Has either a {@code knownTime}, or {@code live}, with which the cluster assigns it. */
-  public record AddModelRequest(String name, @Nullable Instant knownTime, boolean live) {}
+  /**
+   * Has either a {@code knownTime}, or {@code live}, with which the cluster assigns it.
+   *
+   * @param knownTime a time with an offset, or a date, which means that day's last nanosecond
+   * @param timezone the zone of a date; UTC if null
+   */
+  public record AddModelRequest(
+      String name, @Nullable String knownTime, @Nullable String timezone, boolean live) {
+    public AddModelRequest(String name, @Nullable Instant knownTime, boolean live) {
+      this(name, knownTime == null ? null : knownTime.toString(), null, live);
+    }
+  }
 
   public record ModelVersion(String name, Instant knownTime, int treeCount, int featureCount) {}
 

@@ -83,12 +83,14 @@ public final class KafkaApi {
    * A source's committed position.
    *
    * @param nextOffsets by topic and partition, as in {@code trades-0}
+   * @param unseenFields the names in its options that no record has had, which may be misspelled
    * @param error why it is not consuming some or all partitions
    */
   public record KafkaSourceStatus(
       KafkaSource source,
       Map<String, Long> nextOffsets,
       long skippedRecordCount,
+      List<String> unseenFields,
       @Nullable String error) {}
 
   public record KafkaSourceList(List<KafkaSourceStatus> sources) {}

@@ -2,11 +2,11 @@ package io.fenceline.flow.syntax;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fenceline.core.EditDistance;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 
 /** Finds the name that a user probably meant. */
 public final class Suggestions {
@@ -20,7 +20,7 @@ public final class Suggestions {
   public static String suggestName(String name, Collection<String> candidates, String fallback) {
     String lowercase = name.toLowerCase(Locale.ROOT);
     ToIntFunction<String> distance =
-        candidate -> computeEditDistance(lowercase, candidate.toLowerCase(Locale.ROOT));
+        candidate -> EditDistance.computeDistance(lowercase, candidate.toLowerCase(Locale.ROOT));
     return candidates.stream()
         .filter(candidate -> distance.applyAsInt(candidate) <= Math.min(2, name.length() / 2))
         .min(Comparator.comparingInt(distance).thenComparing(Comparator.naturalOrder()))
@@ -40,18 +40,5 @@ public final class Suggestions {
         candidates.isEmpty()
             ? "There are no " + pluralNoun + "."
             : "The " + pluralNoun + " are: " + names + suffix);
-  }
-
-  private static int computeEditDistance(String left, String right) {
-    int[] distances = IntStream.rangeClosed(0, right.length()).toArray();
-    for (int row = 0; row < left.length(); row++) {
-      int diagonal = distances[0]++;
-      for (int column = 0; column < right.length(); column++) {
-        int substitution = diagonal + (left.charAt(row) == right.charAt(column) ? 0 : 1);
-        diagonal = distances[column + 1];
-        distances[column + 1] = Math.min(substitution, Math.min(diagonal, distances[column]) + 1);
-      }
-    }
-    return distances[right.length()];
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.gateway.extensions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.client.extensions.ExtensionApi.AddModelRequest;
@@ -18,6 +19,7 @@ import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.feed.FeedAppender;
+import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import java.time.Instant;
@@ -45,7 +47,9 @@ public final class ModelRoutes implements RouteGroup {
 
   private ModelVersion addVersion(AddModelRequest request, byte[] file) {
     String name = request.name();
-    Instant knownTime = request.knownTime();
+    var zone = TimeZoneRules.parseName(requireNonNullElse(request.timezone(), "UTC"));
+    Instant knownTime =
+        request.knownTime() == null ? null : zone.parseKnownTime(request.knownTime());
     Arguments.checkArgument(
         (knownTime == null) == request.live(),
         "Pass either --known-time, with the time from which the version existed, or --live");

@@ -9,7 +9,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  * named {@code TOPIC-PARTITION}. See docs/formats/ingest.md.
  *
  * @param leaderEpochs the leader epoch of the record before each partition's next offset
+ * @param seenFields the optional fields that at least one stored record had
  */
 record KafkaCheckpoint(
     int formatVersion,
     Map<String, TopicIdentity> topics,
     Map<String, Long> nextOffsets,
     Map<String, Integer> leaderEpochs,
-    long skippedRecordCount) {
+    long skippedRecordCount,
+    Set<String> seenFields) {
   private static final int FORMAT_VERSION = 2;
 
   /**
@@ -40,11 +44,13 @@ record KafkaCheckpoint(
     topics = sortEntries(topics);
     nextOffsets = sortEntries(nextOffsets);
     leaderEpochs = sortEntries(leaderEpochs);
+    seenFields =
+        Collections.unmodifiableSet(new TreeSet<>(requireNonNullElse(seenFields, Set.of())));
   }
 
   static KafkaCheckpoint parseJson(@Nullable String json) {
     return json == null
-        ? new KafkaCheckpoint(FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0)
+        ? new KafkaCheckpoint(FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0, Set.of())
         : Codec.fromJson(json, KafkaCheckpoint.class).checkFormatVersion();
   }
 
@@ -73,7 +79,7 @@ record KafkaCheckpoint(
     var identities = new TreeMap<>(topics);
     identities.put(topic, identity);
     return new KafkaCheckpoint(
-        FORMAT_VERSION, identities, nextOffsets, leaderEpochs, skippedRecordCount);
+        FORMAT_VERSION, identities, nextOffsets, leaderEpochs, skippedRecordCount, seenFields);
   }
 
   KafkaCheckpoint withPositions(Map<TopicPartition, OffsetAndMetadata> positions) {
@@ -84,7 +90,8 @@ record KafkaCheckpoint(
       offsets.put(name, position.offset());
       epochs.compute(name, (_, _) -> position.leaderEpoch().orElse(null));
     });
-    return new KafkaCheckpoint(FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount);
+    return new KafkaCheckpoint(
+        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields);
   }
 
   /** Makes {@code partitions} start at their oldest remaining records. */
@@ -95,15 +102,23 @@ record KafkaCheckpoint(
       offsets.remove(getPartitionName(partition));
       epochs.remove(getPartitionName(partition));
     }
-    return new KafkaCheckpoint(FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount);
+    return new KafkaCheckpoint(
+        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields);
   }
 
   KafkaCheckpoint withSkippedRecord() {
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount + 1);
+        FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount + 1, seenFields);
   }
 
-  /** Version 1 has neither topics nor leader epochs. */
+  KafkaCheckpoint withSeenFields(Collection<String> names) {
+    var fields = new TreeSet<>(seenFields);
+    fields.addAll(names);
+    return new KafkaCheckpoint(
+        FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount, fields);
+  }
+
+  /** Version 1 has no topics, leader epochs or seen fields. */
   private static <V> Map<String, V> sortEntries(@Nullable Map<String, V> entries) {
     return Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(entries, Map.of())));
   }

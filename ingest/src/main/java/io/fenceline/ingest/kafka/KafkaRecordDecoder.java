@@ -13,9 +13,9 @@ import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceFile;
 import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -34,38 +34,24 @@ import tools.jackson.core.JsonToken;
  */
 final class KafkaRecordDecoder {
   private final ReadOptions options;
+  private final OptionalFields optionalFields;
 
-  /** The fields that the options name and a record may omit. */
-  private final List<String> optionalNames;
-
-  /** The normalized names of all fields that are selected by name. */
-  private final Set<String> selectedNames;
+  /** {@code presentNames} are the optional fields that at least one of the records has. */
+  record DecodedRecords(RecordBatch batch, List<String> presentNames) {}
 
   KafkaRecordDecoder(ReadOptions options) {
     this.options = options;
-    optionalNames =
-        Stream.of(
-                Stream.of(options.deleted(), options.knownTime()).filter(Objects::nonNull),
-                options.columns().stream(),
-                options.types().keySet().stream().sorted())
-            .flatMap(names -> names)
-            .toList();
-    selectedNames =
-        Stream.of(
-                optionalNames.stream(),
-                options.key().stream(),
-                Stream.of(options.eventTime(), options.recordId()).filter(Objects::nonNull),
-                ReadOptions.DEFAULT_NAMES.stream())
-            .flatMap(names -> names)
-            .map(ColumnNames::normalizeName)
-            .collect(Collectors.toSet());
+    optionalFields = new OptionalFields(options);
   }
 
   /**
    * Returns the rows of {@code records}, or nothing if there are several and the caller must split
    * them. Throws the reason why a single record is invalid.
+   *
+   * @param seenNames the optional fields that earlier records had
    */
-  Optional<RecordBatch> decodeRecords(List<ConsumerRecord<byte[], byte[]>> records, Schema schema) {
+  Optional<DecodedRecords> decodeRecords(
+      List<ConsumerRecord<byte[], byte[]>> records, Schema schema, Set<String> seenNames) {
     boolean isSingle = records.size() == 1;
     ConsumerRecord<byte[], byte[]> first = records.getFirst();
     String name = "%s-%d offset %d".formatted(first.topic(), first.partition(), first.offset());
@@ -80,11 +66,17 @@ final class KafkaRecordDecoder {
       if (!isSingle && hasMixedSpellings(countsByField, records.size())) {
         return Optional.empty();
       }
+      List<String> presentNames = optionalFields.listPresentNames(countsByField.keySet());
+      // Among several records, a field may first appear after its misspelling.
+      optionalFields.checkSpelling(
+          name,
+          countsByField.keySet(),
+          isSingle ? Stream.concat(seenNames.stream(), presentNames.stream()).toList() : seenNames);
       var file = SourceFile.of(name, joinValues(records, countsByField.keySet()));
       RecordBatch batch = new FeedDecoder(schema, options).decodeBatch(file);
       // A new column takes its type and spelling from its first value alone.
       return isSingle || schema.columns().containsAll(batch.schema().columns())
-          ? Optional.of(batch)
+          ? Optional.of(new DecodedRecords(batch, presentNames))
           : Optional.empty();
     } catch (FencelineException e) {
       if (isSingle) {
@@ -100,18 +92,17 @@ final class KafkaRecordDecoder {
         .collect(Collectors.groupingBy(ColumnNames::normalizeName))
         .entrySet()
         .stream()
-        .filter(group -> group.getValue().size() > 1 && selectedNames.contains(group.getKey()))
+        .filter(group -> group.getValue().size() > 1 && optionalFields.isSelected(group.getKey()))
         .flatMap(group -> group.getValue().stream())
         .anyMatch(field -> countsByField.getOrDefault(field, 0) < recordCount);
   }
 
   /** Returns JSON Lines whose first object has a null for each optional field that all omit. */
   private byte[] joinValues(List<ConsumerRecord<byte[], byte[]>> records, Set<String> fields) {
-    Set<String> presentNames =
-        fields.stream().map(ColumnNames::normalizeName).collect(Collectors.toSet());
+    Set<String> addedNames = new HashSet<>();
     var prefix = new StringBuilder("{");
-    for (String name : optionalNames) {
-      if (presentNames.add(ColumnNames.normalizeName(name))) {
+    for (String name : optionalFields.listAbsentNames(fields)) {
+      if (addedNames.add(ColumnNames.normalizeName(name))) {
         prefix.append(Codec.toJson(name)).append(":null,");
       }
     }

@@ -134,7 +134,12 @@ public final class KafkaRegistry {
                     .map(entry -> new String(entry.value(), UTF_8)))
             .orElse(null);
     return new KafkaSourceStatus(
-        source, checkpoint.nextOffsets(), checkpoint.skippedRecordCount(), error);
+        source,
+        checkpoint.nextOffsets(),
+        checkpoint.skippedRecordCount(),
+        new OptionalFields(ReadOptions.orDefault(source.options()))
+            .listAbsentNames(checkpoint.seenFields()),
+        error);
   }
 
   private Optional<ProducerInfo> findProducer(KafkaSource source) {

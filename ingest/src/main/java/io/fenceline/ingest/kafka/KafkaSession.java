@@ -141,15 +141,17 @@ final class KafkaSession {
       List<ConsumerRecord<byte[], byte[]>> records,
       Map<TopicPartition, OffsetAndMetadata> endPositions) {
     Schema schema = context.getSchema(source.dataset());
-    Optional<RecordBatch> batch;
+    Optional<KafkaRecordDecoder.DecodedRecords> decoded;
     try {
-      batch = decoder.decodeRecords(records, schema);
+      decoded = decoder.decodeRecords(records, schema, checkpoint.seenFields());
     } catch (FencelineException e) {
       skipRecord(endPositions, e);
       return;
     }
-    if (batch.isPresent()) {
-      commitBatch(batch.get(), checkpoint.withPositions(endPositions));
+    if (decoded.isPresent()) {
+      commitBatch(
+          decoded.get().batch(),
+          checkpoint.withPositions(endPositions).withSeenFields(decoded.get().presentNames()));
     } else {
       var firstHalf = records.subList(0, records.size() / 2);
       appendRecords(firstHalf, getEndPositions(firstHalf));

@@ -3,6 +3,7 @@ package io.fenceline.ingest.mapping;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
@@ -47,7 +48,7 @@ public record TimeZoneRules(String name, ZoneRules rules) {
   }
 
   /** Accepts a region such as {@code Europe/Paris}, or a fixed offset. */
-  static TimeZoneRules parseName(String name) {
+  public static TimeZoneRules parseName(String name) {
     if (DateTimeZone.getAvailableIDs().contains(name)) {
       return new TimeZoneRules(name, RULES_BY_NAME.computeIfAbsent(name, TimeZoneRules::loadRules));
     }
@@ -74,6 +75,14 @@ public record TimeZoneRules(String name, ZoneRules rules) {
               .formatted(offsets.isEmpty() ? "does not exist" : "is ambiguous", name));
     }
     return local.toInstant(offsets.getFirst());
+  }
+
+  /** Parses a known time as {@link Times#parse} does, but a date as its last nanosecond. */
+  public Instant parseKnownTime(String text) {
+    Instant time = Times.toInstant(Times.parse(text));
+    return text.contains(":")
+        ? time
+        : findFirstInstant(UTC.toLocalTime(time).plusDays(1)).minusNanos(1);
   }
 
   /** Returns the first instant at which the zone's clocks show {@code local} or a later time. */

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
@@ -63,8 +65,33 @@ class KafkaRecordDecoderTest {
         .hasMessageContainingAll("trades-0 offset 7", "ticker");
   }
 
-  /** Each of {@code fields} completes one record. Single quotes stand for double quotes. */
+  @Test
+  void refusesAFieldThatResemblesANameWhichNoRecordHasHad() {
+    String options = "{'deleted': 'cancelled', 'columns': ['price']}";
+
+    assertThat(decodeRecords(options, "'canceled': true", "'cancelled': true")).isEmpty();
+    assertThatThrownBy(() -> decodeRecords(options, "'canceled': true"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_ARGUMENT)
+        .hasMessageContainingAll("offset 7", "'canceled'", "'cancelled'");
+  }
+
+  @Test
+  void acceptsASimilarFieldThatIsKnownToBeAnother() {
+    String size = "{'columns': ['size']}";
+
+    assertThat(decodeRecords(Set.of("size"), size, "'side': 'B'")).isPresent();
+    assertThat(decodeRecords(size, "'side': 'B', 'size': 1")).isPresent();
+    assertThat(decodeRecords("{'columns': ['size', 'side']}", "'side': 'B'")).isPresent();
+    assertThat(decodeRecords("{'columns': ['bid_1']}", "'bid_2': 1")).isPresent();
+  }
+
   private static Optional<RecordBatch> decodeRecords(String options, String... fields) {
+    return decodeRecords(Set.of(), options, fields);
+  }
+
+  /** Each of {@code fields} completes one record. Single quotes stand for double quotes. */
+  private static Optional<RecordBatch> decodeRecords(
+      Set<String> seenNames, String options, String... fields) {
     var records =
         Stream.of(fields)
             .map(text ->
@@ -75,6 +102,7 @@ class KafkaRecordDecoderTest {
             .map(value -> new ConsumerRecord<>("trades", 0, 7, new byte[0], value))
             .toList();
     return new KafkaRecordDecoder(ReadOptions.fromJson(options.replace('\'', '"')))
-        .decodeRecords(records, PRICES);
+        .decodeRecords(records, PRICES, seenNames)
+        .map(KafkaRecordDecoder.DecodedRecords::batch);
   }
 }

@@ -106,6 +106,18 @@ class KafkaIT {
   }
 
   @Test
+  void stopsAtAMisspelledNameAndListsNamesThatNoRecordHasHad() {
+    sendRecord("typo", 0, formatRecord(1));
+
+    addSource("typo", "--columns=prise", "--skip-invalid");
+    Recordings.waitUntil(() -> String.valueOf(getStatus("typo").error()).contains("'price'"));
+    addSource("typo", "--columns=price", "--deleted=cancelled");
+    Recordings.waitUntil(() -> getStatus("typo").unseenFields().equals(List.of("cancelled")));
+
+    assertThat(Recordings.exportColumn(cluster, "typo", "price")).containsExactly("1.5");
+  }
+
+  @Test
   void refusesATopicThatDoesNotExist() {
     CliResult result =
         cluster.runCli(

@@ -222,6 +222,24 @@ class ExamplesIT {
   }
 
   @Test
+  void modelWithOnlyAKnownDateExistsFromTheEndOfThatDay() {
+    Path model = writeModel(1);
+
+    CliResult utc = cluster.runCli("model", "add", "utc", model, "--known-time=2024-03-10");
+    CliResult local =
+        cluster.runCli(
+            "model",
+            "add",
+            "local",
+            model,
+            "--known-time=2024-03-10",
+            "--timezone=America/New_York");
+
+    assertThat(utc.stderr()).contains("from 2024-03-10T23:59:59.999999999Z");
+    assertThat(local.stderr()).contains("from 2024-03-11T03:59:59.999999999Z");
+  }
+
+  @Test
   void liveModelVersionIsKnownFromItsArrival() {
     cluster
         .runCli("model", "add", "live_stump", writeModel(1), "--known-time", "2024-01-01")

@@ -1,0 +1,84 @@
+package io.fenceline.ingest.kafka;
+
+import static io.fenceline.ingest.table.ColumnNames.normalizeName;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.EditDistance;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.table.ColumnNames;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The fields that a source's options name and a record may omit. Immutable. */
+final class OptionalFields {
+  private static final int MAX_EDIT_COUNT = 2;
+  private static final int CHARACTERS_PER_EDIT = 4;
+
+  private final List<String> names;
+
+  /** The normalized names of all fields that are selected by name, optional or not. */
+  private final Set<String> selectedNames;
+
+  OptionalFields(ReadOptions options) {
+    names =
+        Stream.of(
+                Stream.of(options.deleted(), options.knownTime()).filter(Objects::nonNull),
+                options.columns().stream(),
+                options.types().keySet().stream().sorted())
+            .flatMap(stream -> stream)
+            .distinct()
+            .toList();
+    selectedNames =
+        Stream.of(
+                names.stream(),
+                options.key().stream(),
+                Stream.of(options.eventTime(), options.recordId()).filter(Objects::nonNull),
+                ReadOptions.DEFAULT_NAMES.stream())
+            .flatMap(stream -> stream)
+            .map(ColumnNames::normalizeName)
+            .collect(Collectors.toSet());
+  }
+
+  boolean isSelected(String field) {
+    return selectedNames.contains(normalizeName(field));
+  }
+
+  /** Returns the optional names that none of {@code fields} matches. */
+  List<String> listAbsentNames(Collection<String> fields) {
+    Set<String> presentNames =
+        fields.stream().map(ColumnNames::normalizeName).collect(Collectors.toSet());
+    return names.stream().filter(name -> !presentNames.contains(normalizeName(name))).toList();
+  }
+
+  /** Returns the optional names that one of {@code fields} matches. */
+  List<String> listPresentNames(Collection<String> fields) {
+    List<String> absentNames = listAbsentNames(fields);
+    return names.stream().filter(name -> !absentNames.contains(name)).toList();
+  }
+
+  /** Refuses an unselected field that resembles a name which none of {@code seenNames} matches. */
+  void checkSpelling(String recordName, Collection<String> fields, Collection<String> seenNames) {
+    for (String name : listAbsentNames(seenNames)) {
+      for (String field : fields) {
+        if (!isSelected(field) && isSimilar(normalizeName(name), normalizeName(field))) {
+          throw new FencelineException(
+              ErrorCode.INVALID_ARGUMENT,
+              "%s has field '%s', and no record has had '%s'. Add the source again with the name corrected, or name '%2$s' in --columns or --type if it is another field"
+                  .formatted(recordName, field, name));
+        }
+      }
+    }
+  }
+
+  /** Names that differ only in digits, such as {@code bid_1} and {@code bid_2}, are distinct. */
+  private static boolean isSimilar(String name, String field) {
+    return EditDistance.computeDistance(name, field)
+            <= Math.min(MAX_EDIT_COUNT, name.length() / CHARACTERS_PER_EDIT)
+        && !name.replaceAll("\\d", "").equals(field.replaceAll("\\d", ""));
+  }
+}
