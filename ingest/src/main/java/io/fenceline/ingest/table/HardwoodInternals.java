@@ -16,10 +16,12 @@ import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
 
 /**
@@ -80,6 +82,9 @@ final class HardwoodInternals {
 
   static byte[][] decodeBinaries(
       ColumnSchema column, Encoding encoding, ByteBuffer input, int count) throws IOException {
+    if (encoding == Encoding.PLAIN || encoding == Encoding.BYTE_STREAM_SPLIT) {
+      checkBinaryLengths(column, input.slice().order(ByteOrder.LITTLE_ENDIAN), count);
+    }
     byte[][] values = new byte[count][];
     openDecoder(column, encoding, input, count).readByteArrays(values, null, 0);
     return values;
@@ -127,6 +132,21 @@ final class HardwoodInternals {
         };
     decoder.initialize(count);
     return decoder;
+  }
+
+  /** The library's own check overflows for a length near 2^31, which it then allocates. */
+  private static void checkBinaryLengths(ColumnSchema column, ByteBuffer input, int count)
+      throws EOFException {
+    if (column.type() == PhysicalType.INT96) {
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      int length = column.type() == PhysicalType.BYTE_ARRAY ? input.getInt() : column.typeLength();
+      if (length < 0 || length > input.remaining()) {
+        throw new EOFException("a value of %d bytes exceeds its page".formatted(length));
+      }
+      input.position(input.position() + length);
+    }
   }
 
   /** The library's delta decoders allocate the sizes that a page states. */

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,9 +67,21 @@ class CorruptFileTest {
         .hasMessageMatching("(?s)t: not a complete, valid ARROW file: .*(offsets|data buffer).*");
   }
 
+  @Test
+  void refusesAParquetStringThatIsLongerThanItsPage() throws IOException {
+    byte[] bytes = Files.readAllBytes(Path.of("src/test/resources/formats/magic.parquet"));
+    int valueIndex = new String(bytes, StandardCharsets.ISO_8859_1).indexOf("\b\0\0\0PAR1PAR1");
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(valueIndex, Integer.MAX_VALUE - 2);
+
+    assertThatThrownBy(() -> readFirstChunk(bytes)).hasMessageContaining("exceeds its page");
+  }
+
   private static void readFirstChunk(byte[] bytes) {
     try (var table = TableReader.open(SourceFile.of("t", bytes), ReadOptions.createDefault())) {
-      table.readChunk(List.of(0));
+      SourceChunk chunk = table.readChunk(List.of(0));
+      if (chunk != null) {
+        var _ = chunk.decoder().apply(0);
+      }
     }
   }
 }
