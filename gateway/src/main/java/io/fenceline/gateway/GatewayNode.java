@@ -39,10 +39,10 @@ public final class GatewayNode implements AutoCloseable {
     var users = new UserRoutes(cluster, Tokens.readTokenFile(options.adminTokenFile()));
     routeGroups.add(users);
     routeGroups.add(new StatusRoutes(context));
-    routeGroups.add(new CacheRoutes(context));
+
     routeGroups.add(new ConsoleRoutes());
     routeGroups.add(new NodeRoutes(context));
-    addAnalystRoutes(cluster);
+    addAnalystRoutes(context, cluster);
 
     routeGroups.add(new IngestRoutes(context));
 
@@ -57,12 +57,13 @@ public final class GatewayNode implements AutoCloseable {
                 users.getAuthenticator(), context.getMetrics(), context.getTimeSource()));
   }
 
-  private void addAnalystRoutes(ClusterClients cluster) {
+  private void addAnalystRoutes(NodeContext context, ClusterClients cluster) {
     var calendars = new CalendarRegistry(cluster.catalog());
     var plugins = new PluginRegistry(cluster.catalog());
     var binder =
         new FlowBinder(
             calendars, plugins::findJar, new ModelFeatures(cluster.catalog(), cluster.blobs()));
+    routeGroups.add(new CacheRoutes(context, binder.getNodeUses()));
     var flowRegistry = new FlowRegistry(cluster);
     var scanner = new RecordScanner(cluster);
     routeGroups.add(calendars);

@@ -8,7 +8,7 @@ import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.WorkerCapacity;
 import io.fenceline.worker.bars.BarLoader;
-import io.fenceline.worker.bars.BarService;
+import io.fenceline.worker.bars.BlockService;
 import io.fenceline.worker.driver.BatchDriver;
 import io.fenceline.worker.driver.Driver;
 import io.fenceline.worker.driver.LiveDriver;
@@ -48,7 +48,7 @@ public final class WorkerNode implements AutoCloseable {
       Executors.newCachedThreadPool(BatchThreads.createFactory("task-"));
   private final ExecutorService streamThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
-  private final BarService barService;
+  private final BlockService blockService;
   private final TaskRunner runner;
   private final WorkerSession session;
 
@@ -58,10 +58,12 @@ public final class WorkerNode implements AutoCloseable {
     long diskByteLimit =
         options.computeDiskByteLimit(context.getDataDirectory().toFile().getUsableSpace());
     InputServices inputs = createInputServices(context, scratchMemory, diskByteLimit);
-    barService = new BarService(context, plans, inputs.segments(), BAR_CACHE_BYTE_COUNT);
-    var barLoader = new BarLoader(barService, READ_AHEAD_BYTE_COUNT / options.slotCount());
+    blockService = new BlockService(context, plans, inputs, BAR_CACHE_BYTE_COUNT);
+    var barLoader =
+        new BarLoader(
+            blockService, inputs.manifests(), READ_AHEAD_BYTE_COUNT / options.slotCount());
     long maxViewByteCount = Math.max(diskByteLimit, HEAP_BYTE_COUNT);
-    var batchDriver = new BatchDriver(inputs.manifests(), barLoader);
+    var batchDriver = new BatchDriver(barLoader);
     runner =
         new TaskRunner(
             plans,
@@ -92,7 +94,7 @@ public final class WorkerNode implements AutoCloseable {
     session.close();
     taskThreads.shutdown();
     streamThreads.shutdown();
-    barService.close();
+    blockService.close();
   }
 
   private void startAttempt(TaskAttempt attempt) {

@@ -74,6 +74,13 @@ public final class Schedule {
         calendar, isWholeSession ? Math.max(duration, calendar.findMaxSessionLength()) : duration);
   }
 
+  /** Returns this schedule with a window at every bar. */
+  public Schedule withWindowPerBar() {
+    return windowDuration == barDuration
+        ? this
+        : new Schedule(calendar, barDuration, barDuration, delay, hasWholeSessionDays);
+  }
+
   public Schedule withDelay(long newDelay) {
     return new Schedule(calendar, barDuration, windowDuration, newDelay, hasWholeSessionDays);
   }
@@ -172,6 +179,13 @@ public final class Schedule {
   /** Returns the bar count of the longest session, or 0 without a calendar. */
   public int getMaxBarsPerSession() {
     return maxBarsPerSession;
+  }
+
+  public int getMaxBarsPerWindow() {
+    return Math.clamp(
+        windowDuration / barDuration,
+        1,
+        calendar == null ? Integer.MAX_VALUE : Math.max(1, maxBarsPerSession));
   }
 
   private TimeGrid.Sessions getSessionGrid() {

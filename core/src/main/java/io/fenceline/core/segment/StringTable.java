@@ -10,6 +10,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 
 /** An immutable array of strings, read in place: count + 1 offsets, then the UTF-8 bytes. */
 public record StringTable(MemorySegment memory) {
@@ -65,6 +67,73 @@ public record StringTable(MemorySegment memory) {
     int index =
         BinarySearch.findFirst(0, size(), each -> KeyOrder.compare(getString(each), string) >= 0);
     return index < size() && getString(index).equals(string) ? index : -1;
+  }
+
+  /** Returns the {@link #findIndex} of each of {@code strings} that the table has. */
+  public BitSet findIndexes(List<String> strings) {
+    var indexes = new BitSet();
+    strings.stream().mapToInt(this::findIndex).filter(index -> index >= 0).forEach(indexes::set);
+    return indexes;
+  }
+
+  /** Returns a hash of a string's bytes, which is equal in every table and process. */
+  public int hashString(int index) {
+    int hash = 0;
+    for (int offset = getOffset(index), end = getOffset(index + 1); offset < end; offset++) {
+      hash = 31 * hash + memory.get(JAVA_BYTE, offset);
+    }
+    return hash;
+  }
+
+  /**
+   * Returns the union of two tables that are sorted by {@link KeyOrder}, and writes the new index
+   * of each of their strings to {@code indexes} and {@code otherIndexes}.
+   */
+  public StringTable mergeSorted(StringTable other, int[] indexes, int[] otherIndexes) {
+    byte[] left = memory.toArray(JAVA_BYTE);
+    byte[] right = other.memory.toArray(JAVA_BYTE);
+    int[] leftOffsets = copyOffsets();
+    int[] rightOffsets = other.copyOffsets();
+    byte[] merged = new byte[Math.addExact(left.length, right.length)];
+    int[] offsets = new int[indexes.length + otherIndexes.length + 1];
+    int count = 0;
+    for (int index = 0, otherIndex = 0;
+        index < indexes.length || otherIndex < otherIndexes.length;
+        count++) {
+      int order =
+          index == indexes.length
+              ? 1
+              : otherIndex == otherIndexes.length
+                  ? -1
+                  : Arrays.compareUnsigned(
+                      left,
+                      leftOffsets[index],
+                      leftOffsets[index + 1],
+                      right,
+                      rightOffsets[otherIndex],
+                      rightOffsets[otherIndex + 1]);
+      int start = order <= 0 ? leftOffsets[index] : rightOffsets[otherIndex];
+      int length = (order <= 0 ? leftOffsets[index + 1] : rightOffsets[otherIndex + 1]) - start;
+      System.arraycopy(order <= 0 ? left : right, start, merged, offsets[count], length);
+      offsets[count + 1] = offsets[count] + length;
+      if (order <= 0) {
+        indexes[index++] = count;
+      }
+      if (order >= 0) {
+        otherIndexes[otherIndex++] = count;
+      }
+    }
+    int headerLength = Integer.BYTES * (count + 1);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(headerLength + offsets[count]).order(ByteOrder.LITTLE_ENDIAN);
+    for (int index = 0; index <= count; index++) {
+      buffer.putInt(headerLength + offsets[index]);
+    }
+    return new StringTable(MemorySegment.ofArray(buffer.put(merged, 0, offsets[count]).array()));
+  }
+
+  private int[] copyOffsets() {
+    return memory.asSlice(0, getOffset(0)).toArray(JAVA_INT_UNALIGNED);
   }
 
   public boolean hasSameStrings(StringTable other) {

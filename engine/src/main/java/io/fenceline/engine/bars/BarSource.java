@@ -7,7 +7,8 @@ import io.fenceline.core.record.StringDictionary;
  *
  * <p>A <em>step</em> is a bar index that stands for the view as of that bar's end plus the delay. A
  * bar is first released at the step with its own index, and may be revised at later steps. An
- * {@code aggregateIndex} refers to the plan's list of aggregates. Null is NaN. Not thread-safe.
+ * {@code aggregateIndex} counts the plan's aggregates and then its columns. Null is NaN. Not
+ * thread-safe.
  */
 public interface BarSource {
   /** Receives the new value of a revised cell. */

@@ -4,7 +4,7 @@ import io.fenceline.engine.bars.BarSource;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
-/** Copies an aggregate's bars and revisions from stage 1. */
+/** Copies the bars and revisions of an aggregate or a column from the source. */
 final class AggregateState extends NodeState {
   private static final int MAX_PENDING_COUNT = 128;
 
@@ -64,7 +64,7 @@ final class AggregateState extends NodeState {
 
   @Override
   void loadBars(long firstBar, long step) {
-    for (long bar = firstBar; bar <= step; bar++) {
+    for (long bar = firstBar; bar <= step && selection == context.keySelection; bar++) {
       Arrays.fill(getRow(bar), context.keys.getKeyCount(), selection.getWidth(), Double.NaN);
     }
     if (firstBar == step) {

@@ -30,10 +30,12 @@ public final class NodeGraph {
   private int releaseHistory;
 
   private int aggregateCount;
+  private int nextColumnIndex;
   private long lastStep = Long.MIN_VALUE;
 
   public NodeGraph(Plan plan, BarSource source) {
     context = new GraphContext(plan.getSchedule(), source);
+    nextColumnIndex = plan.getAggregates().size();
     int[] retentions = Retentions.computeRetentions(plan);
     RowStorage[] storage = RowStorage.chooseStorage(plan);
     for (Node node : plan.getNodes()) {
@@ -61,6 +63,7 @@ public final class NodeGraph {
       case Node.BarOfSession _ -> new ScalarState(spec, context.schedule::getBarOfSession);
       case Node.AtKey atKey -> ScalarState.createAtKey(spec, atKey.key());
       case Node.Aggregate _ -> new AggregateState(spec, aggregateCount++);
+      case Node.Column _ -> new AggregateState(spec, nextColumnIndex++);
       case Node.Elementwise call -> {
         ElementwiseKernel kernel =
             call.operator().createKernel(Options.NONE, ElementwiseKernel.class);
@@ -132,6 +135,22 @@ public final class NodeGraph {
   /** Returns a node's value for each slot at the current window. The row is reused later. */
   public double[] getRow(int nodeId) {
     return states.get(nodeId).getRow(lastStep);
+  }
+
+  /** Returns a node's row of a retained bar, as it is at the current window. */
+  public double[] getRow(int nodeId, long bar) {
+    return states.get(nodeId).getRow(bar);
+  }
+
+  /** Reports each cell of a node that the last step changed, and possibly others. */
+  public void readChanges(int nodeId, BarSource.RevisionSink sink) {
+    NodeState state = states.get(nodeId);
+    state.changes.forEachBar((slots, bar) -> {
+      double[] row = state.getRow(bar);
+      for (int index = 0; index < slots.getCount(); index++) {
+        sink.accept(bar, slots.getSlot(index), row[slots.getSlot(index)]);
+      }
+    });
   }
 
   /** Returns the slots of all keys, in key order. */

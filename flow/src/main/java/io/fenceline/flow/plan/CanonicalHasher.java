@@ -108,6 +108,7 @@ final class CanonicalHasher {
       case Node.FirstRelease _ -> addText("first_release");
       case Node.AdjustmentFactor _ -> addText("adjustment_factor");
       case Node.Predict _ -> addText("predict");
+      case Node.Column _ -> throw new IllegalArgumentException("A column has the hash of its term");
     };
   }
 

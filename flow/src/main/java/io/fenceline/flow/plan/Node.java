@@ -16,6 +16,11 @@ public sealed interface Node {
     return List.of();
   }
 
+  /** Returns whether a key's value can depend on other keys. */
+  default boolean readsOtherKeys() {
+    return this instanceof CrossSection || this instanceof Panel || this instanceof AtKey;
+  }
+
   /** A number; NaN is null. */
   record Constant(double value) implements Node {}
 
@@ -48,6 +53,9 @@ public sealed interface Node {
       return operator.getResultType(value.type());
     }
   }
+
+  /** In a fragment, an expression that another fragment computes. It is read like an aggregate. */
+  record Column() implements Node {}
 
   /** An element-wise operator. */
   record Elementwise(OperatorDefinition operator, List<Integer> arguments) implements Node {}

@@ -40,7 +40,7 @@ record NodeDemand(
       case Node.TimeSeries call -> estimateTimeSeries(call, retention);
       case Node.CrossSection call -> estimateCrossSection(call, retention);
       case Node.Panel _ -> new NodeDemand(2, argumentCount, MEMBER_NANOS * argumentCount);
-      case Node.Aggregate _ -> new NodeDemand(0, 0, 3 * CELL_NANOS);
+      case Node.Aggregate _, Node.Column _ -> new NodeDemand(0, 0, 3 * CELL_NANOS);
       default -> new NodeDemand(0, argumentCount, CELL_NANOS);
     };
   }

@@ -4,9 +4,13 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.operator.Typing;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A compiled flow: a directed acyclic graph of {@link Node}s with a static lookback.
@@ -30,18 +34,29 @@ public final class Plan {
   private final List<Term> terms;
   private final List<Output> outputs;
   private final OptionalInt filter;
+  private final int outputRetention;
   private final int[] reaches;
   private final int[] histories;
 
   Plan(
-      Header header, List<Term> terms, List<Node> nodes, List<Output> outputs, OptionalInt filter) {
+      Header header,
+      List<Term> terms,
+      List<Node> nodes,
+      List<Output> outputs,
+      OptionalInt filter,
+      int outputRetention) {
+    this.outputRetention = outputRetention;
     this.header = header;
     this.nodes = List.copyOf(nodes);
     this.terms = List.copyOf(terms);
     this.outputs = List.copyOf(outputs);
     this.filter = filter;
-    this.reaches = terms.stream().mapToInt(term -> Math.toIntExact(term.getReach())).toArray();
+    this.reaches = new int[nodes.size()];
+    Arrays.setAll(
+        reaches,
+        id -> nodes.get(id) instanceof Node.Column ? 0 : Math.toIntExact(terms.get(id).getReach()));
     this.histories = new int[nodes.size()];
+    outputs.forEach(output -> histories[output.node()] = outputRetention);
     for (int id = nodes.size() - 1; id >= 0; id--) {
       for (int argument : nodes.get(id).arguments()) {
         histories[argument] = Math.max(histories[argument], histories[id] + reaches[id]);
@@ -55,6 +70,7 @@ public final class Plan {
     this.terms = other.terms;
     this.outputs = other.outputs;
     this.filter = other.filter;
+    this.outputRetention = other.outputRetention;
     this.reaches = other.reaches;
     this.histories = other.histories;
   }
@@ -66,6 +82,56 @@ public final class Plan {
     Schedule schedule = getSchedule().withDelay(delay);
     return new Plan(
         new Header(getName(), ContentHash.ZERO, schedule, getInputs(), getParameters()), this);
+  }
+
+  /**
+   * Returns this plan with the nodes {@code nodeIds} as columns, and without those that only they
+   * read.
+   */
+  public Plan replaceWithColumns(Collection<Integer> nodeIds) {
+    if (nodeIds.isEmpty()) {
+      return this;
+    }
+    var builder =
+        new PlanBuilder(
+            getSchedule(),
+            Stream.concat(listColumnIds().stream(), nodeIds.stream())
+                .map(this::getNodeHash)
+                .collect(Collectors.toSet()));
+    outputs.forEach(output -> builder.addOutput(output.name(), terms.get(output.node())));
+    filter.ifPresent(id -> builder.setFilter(terms.get(id)));
+    return builder.buildFragment(header, outputRetention);
+  }
+
+  /**
+   * Returns the whole plan of a node, as this plan reads it: at its windows if it has no history,
+   * and otherwise at every bar. The flow id is the column's identity, which is equal in all flows
+   * that have the expression.
+   *
+   * @param retention the greatest age at which the node's revisions are needed
+   */
+  public Plan extractColumn(int nodeId, int retention) {
+    Schedule schedule = histories[nodeId] == 0 ? getSchedule() : getSchedule().withWindowPerBar();
+    var builder = new PlanBuilder(schedule);
+    builder.addOutput("column", terms.get(nodeId));
+    ContentHash columnId = builder.hashColumn(terms.get(nodeId), retention);
+    return builder.buildFragment(
+        new Header(getName(), columnId, schedule, getInputs(), Map.of()), retention);
+  }
+
+  /** Returns the ids of the {@link Node.Column}s, ascending. */
+  public List<Integer> listColumnIds() {
+    return IntStream.range(0, nodes.size())
+        .filter(id -> nodes.get(id) instanceof Node.Column)
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Returns the greatest age at which the outputs are restated. It is 0 except in a column's plan.
+   */
+  public int getOutputRetention() {
+    return outputRetention;
   }
 
   /** Returns the name in the {@code flow} statement, which is not part of the flow id. */
@@ -99,8 +165,13 @@ public final class Plan {
     return terms.get(nodeId).getTyping();
   }
 
-  Term getTerm(int nodeId) {
-    return terms.get(nodeId);
+  /** Returns a hash of the node's whole expression, even if the node is a column. */
+  public ContentHash getNodeHash(int nodeId) {
+    return terms.get(nodeId).getHash();
+  }
+
+  public Revisions getRevisions(int nodeId) {
+    return terms.get(nodeId).getRevisions();
   }
 
   /** Returns an upper bound, in bars, of the age at which the node reads its arguments. */
@@ -154,6 +225,16 @@ public final class Plan {
   /** Estimates the heap that one window's evaluation needs. */
   public long estimateMemoryBytes(long keyCount) {
     return PlanEstimates.estimateMemoryBytes(this, keyCount);
+  }
+
+  /** Estimates the heap that each node needs, by node id. */
+  public long[] estimateNodeBytes(long keyCount) {
+    return PlanEstimates.estimateNodeBytes(this, keyCount);
+  }
+
+  /** Estimates the CPU nanoseconds that each node spends on a window, by node id. */
+  public double[] estimateNodeNanos(long keyCount) {
+    return PlanEstimates.estimateNodeNanos(this, keyCount);
   }
 
   /** Estimates the CPU nanoseconds of one more window in a range, without the scan of records. */

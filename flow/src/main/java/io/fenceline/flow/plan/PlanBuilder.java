@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -34,8 +35,15 @@ public final class PlanBuilder {
   private final List<Node> nodes = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
   private OptionalInt filter = OptionalInt.empty();
+  private final Set<ContentHash> columnHashes;
 
   public PlanBuilder(Schedule schedule) {
+    this(schedule, Set.of());
+  }
+
+  /** Builds a fragment, in which the terms with {@code columnHashes} are {@link Node.Column}s. */
+  PlanBuilder(Schedule schedule, Set<ContentHash> columnHashes) {
+    this.columnHashes = columnHashes;
     this.schedule = schedule;
     Calendar calendar = schedule.getCalendar();
     barsId =
@@ -104,13 +112,17 @@ public final class PlanBuilder {
       if (nodeIds.containsKey(term.getHash())) {
         continue;
       }
+      boolean isColumn = columnHashes.contains(term.getHash());
       List<Term> missing =
           term.getArguments().stream()
               .filter(argument -> !nodeIds.containsKey(argument.getHash()))
               .toList();
-      if (missing.isEmpty()) {
+      if (isColumn || missing.isEmpty()) {
         nodeIds.put(term.getHash(), nodes.size());
-        nodes.add(term.createNode(term.getArguments().stream().map(this::getNodeId).toList()));
+        nodes.add(
+            isColumn
+                ? new Node.Column()
+                : term.createNode(term.getArguments().stream().map(this::getNodeId).toList()));
         terms.add(term);
       } else {
         stack.push(term);
@@ -122,6 +134,21 @@ public final class PlanBuilder {
 
   private int getNodeId(Term term) {
     return Objects.requireNonNull(nodeIds.get(term.getHash()));
+  }
+
+  Plan buildFragment(Plan.Header header, int outputRetention) {
+    return new Plan(header, terms, nodes, outputs, filter, outputRetention);
+  }
+
+  /** Hashes all that determines the values of {@code term} at each window. */
+  ContentHash hashColumn(Term term, int retention) {
+    return new CanonicalHasher("column")
+        .addHash(barsId)
+        .addLong(schedule.getWindowStep())
+        .addLong(schedule.getDelay())
+        .addHash(term.getHash())
+        .addLong(retention)
+        .finishHash();
   }
 
   public Plan build(
@@ -156,6 +183,7 @@ public final class PlanBuilder {
         terms,
         nodes,
         outputs,
-        filter);
+        filter,
+        0);
   }
 }

@@ -1,7 +1,7 @@
 package io.fenceline.flow.plan;
 
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.Moments;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -34,29 +34,47 @@ final class PlanEstimates {
   private PlanEstimates() {}
 
   static long estimateMemoryBytes(Plan plan, long keyCount) {
+    long scratchRowCount =
+        plan.getNodes().stream()
+            .mapToLong(node -> NodeDemand.estimateDemand(node, 1).scratchRowCount())
+            .max()
+            .orElse(0);
+    int leafCount = plan.getAggregates().size() + plan.listColumnIds().size();
+    long rowCount =
+        FIXED_ROW_COUNT
+            + 2L * plan.getOutputs().size()
+            + scratchRowCount
+            + (long) BLOCK_ROW_COUNT * leafCount;
+    return rowCount * getRowBytes(keyCount)
+        + Arrays.stream(estimateNodeBytes(plan, keyCount)).sum();
+  }
+
+  static long[] estimateNodeBytes(Plan plan, long keyCount) {
     int[] retentions = Retentions.computeRetentions(plan);
-    long byteCount = (FIXED_ROW_COUNT + 2L * plan.getOutputs().size()) * getRowBytes(keyCount);
     RowStorage[] storage = RowStorage.chooseStorage(plan);
-    long scratchByteCount = 0;
+    long[] byteCounts = new long[retentions.length];
     for (int id = 0; id < retentions.length; id++) {
       NodeDemand demand = NodeDemand.estimateDemand(plan.getNodes().get(id), retentions[id]);
       long rowBytes = getRowBytes(plan.getTyping(id).global() ? 1 : keyCount);
       long storedRowCount = storage[id] == RowStorage.STORED ? retentions[id] + 1L : 1;
-      byteCount += (storedRowCount + demand.cachedRowCount()) * rowBytes;
-      byteCount +=
-          (retentions[id] + plan.getReach(id) + 1L)
-              * countPanelComponents(plan, id)
-              * PANEL_COMPONENT_BYTES;
-      scratchByteCount = Math.max(scratchByteCount, demand.scratchRowCount() * rowBytes);
+      byteCounts[id] =
+          (storedRowCount + demand.cachedRowCount()) * rowBytes
+              + (retentions[id] + plan.getReach(id) + 1L)
+                  * countPanelComponents(plan, id)
+                  * PANEL_COMPONENT_BYTES;
     }
-    long blockByteCount = getRowBytes(keyCount) * BLOCK_ROW_COUNT * plan.getAggregates().size();
-    return byteCount + scratchByteCount + blockByteCount;
+    return byteCounts;
   }
 
   static long estimateWindowCost(Plan plan, long keyCount) {
     long rowCount = plan.isSummary() ? 1 : keyCount;
-    long nanos = rowCount * plan.getOutputs().size() * OUTPUT_VALUE_NANOS;
-    long barsPerWindow = getBarsPerWindow(plan.getSchedule());
+    return rowCount * plan.getOutputs().size() * OUTPUT_VALUE_NANOS
+        + (long) Arrays.stream(estimateNodeNanos(plan, keyCount)).sum();
+  }
+
+  static double[] estimateNodeNanos(Plan plan, long keyCount) {
+    double[] nanos = new double[plan.getNodes().size()];
+    long barsPerWindow = plan.getSchedule().getMaxBarsPerWindow();
     int[] retentions = Retentions.computeRetentions(plan);
     var mixesKeys = new BitSet();
     for (int id = 0; id < retentions.length; id++) {
@@ -67,8 +85,11 @@ final class PlanEstimates {
           !(node instanceof Node.FirstRelease)
               && node.arguments().stream().anyMatch(mixesKeys::get);
       long valueCount = Math.min(barsPerWindow, plan.getHistory(id) + 1L);
-      nanos +=
-          valueCount * plan.getReach(id) * countPanelComponents(plan, id) * PANEL_COMPONENT_NANOS;
+      nanos[id] +=
+          (double) valueCount
+              * plan.getReach(id)
+              * countPanelComponents(plan, id)
+              * PANEL_COMPONENT_NANOS;
       // A new bar that only the node's lookback reads costs about half as much as one with a value.
       double keyNanos =
           (valueCount + Math.min(barsPerWindow - valueCount, plan.getReach(id)) / 2.0)
@@ -81,7 +102,7 @@ final class PlanEstimates {
             Math.clamp(revisedAge + 1L - barsPerWindow, 0, REVISED_BAR_COUNT)
                 * (readsMixedKeys ? demand.barNanos() : demand.sparseRevisionNanos());
       }
-      nanos += (long) (keyNanos * (plan.getTyping(id).global() && !readsAllKeys ? 1 : keyCount));
+      nanos[id] += keyNanos * (plan.getTyping(id).global() && !readsAllKeys ? 1 : keyCount);
     }
     return nanos;
   }
@@ -95,12 +116,5 @@ final class PlanEstimates {
 
   private static long getRowBytes(long width) {
     return ROW_OVERHEAD_BYTES + width * CELL_BYTES;
-  }
-
-  private static long getBarsPerWindow(Schedule schedule) {
-    long barCount = schedule.getWindowDuration() / schedule.getBarDuration();
-    return schedule.getCalendar() == null
-        ? barCount
-        : Math.min(barCount, schedule.getMaxBarsPerSession());
   }
 }

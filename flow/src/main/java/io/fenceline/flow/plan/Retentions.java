@@ -10,6 +10,7 @@ public final class Retentions {
    */
   public static int[] computeRetentions(Plan plan) {
     int[] retentions = new int[plan.getNodes().size()];
+    plan.getOutputs().forEach(output -> retentions[output.node()] = plan.getOutputRetention());
     for (int id = retentions.length - 1; id >= 0; id--) {
       Node node = plan.getNodes().get(id);
       int age = node instanceof Node.FirstRelease ? 0 : retentions[id] + plan.getReach(id);

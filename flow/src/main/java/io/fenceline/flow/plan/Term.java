@@ -18,6 +18,7 @@ public final class Term {
   private final Function<List<Integer>, Node> nodeFactory;
   private final ContentHash hash;
   private final long reach;
+  private final Revisions revisions;
   private final long lookbackBars;
 
   Term(
@@ -42,6 +43,7 @@ public final class Term {
           case Node.Panel call -> call.operator().getReach(call.options());
           default -> 0;
         };
+    revisions = Revisions.derive(prototype, typing, arguments);
     lookbackBars = reach + arguments.stream().mapToLong(Term::getLookbackBars).max().orElse(0);
   }
 
@@ -52,6 +54,10 @@ public final class Term {
   /** Returns the greatest age of a bar on which this expression depends. */
   public long getLookbackBars() {
     return lookbackBars;
+  }
+
+  Revisions getRevisions() {
+    return revisions;
   }
 
   long getReach() {

@@ -3,6 +3,7 @@ package io.fenceline.gateway.cluster;
 import io.fenceline.client.cluster.CacheApi;
 import io.fenceline.client.http.Empty;
 import io.fenceline.core.Futures;
+import io.fenceline.gateway.flows.NodeUses;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
@@ -11,13 +12,14 @@ import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.worker.WorkerProtocol.DropBarCache;
 
 /** Serves {@link CacheApi}. */
-public record CacheRoutes(NodeContext context) implements RouteGroup {
+public record CacheRoutes(NodeContext context, NodeUses nodeUses) implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {
     router.add(CacheApi.DROP_CACHES, (_, _) -> dropCaches());
   }
 
   private Empty dropCaches() {
+    nodeUses.clearCounts();
     context.getNodeDirectory().reloadNodes(NodeRole.WORKER).stream()
         .filter(NodeStatus::isUp)
         .map(worker -> context.getTransport().send(worker.node().address(), new DropBarCache()))

@@ -4,10 +4,13 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.fragment.Fragment;
+import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.DatasetStatistics;
+import io.fenceline.rpc.gate.ColumnChoice;
 import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.RunMode;
@@ -36,19 +39,27 @@ public record BoundFlow(
     return plan.getInputs().stream().map(this::getDataset).toList();
   }
 
-  public FlowDescriptor createDescriptor(RunMode mode) {
+  /** Describes a run in which the nodes {@code sharedNodeIds} are shared columns. */
+  public FlowDescriptor createDescriptor(
+      RunMode mode, boolean isRecomputed, List<Integer> sharedNodeIds) {
+    Fragment fragment =
+        mode != RunMode.BATCH
+            ? Fragment.of(plan, keyCount)
+            : isRecomputed
+                ? FragmentPlanner.planIsolatedFlow(plan, keyCount, "")
+                : FragmentPlanner.planFlow(plan, keyCount, sharedNodeIds);
     return new FlowDescriptor(
         plan.getFlowId(),
         definition.encode(),
         Plan.KERNEL_VERSION,
         computeInputKey(),
-        estimateCost(mode));
+        estimateCost(mode, fragment),
+        new ColumnChoice(keyCount, sharedNodeIds));
   }
 
-  public CostEstimate estimateCost(RunMode mode) {
-
+  private CostEstimate estimateCost(RunMode mode, Fragment fragment) {
     Schedule schedule = plan.getSchedule();
-    long evaluationNanos = plan.estimateWindowCost(keyCount);
+    long evaluationNanos = fragment.estimateWindowCost();
     long recordCount =
         listInputDatasets().stream()
             .mapToLong(dataset -> estimateRecordsPerWindow(dataset.statistics()))
@@ -61,11 +72,11 @@ public record BoundFlow(
     long setupNanos =
         (long)
             ((double) warmUpNanos
-                * plan.getLookbackBars()
+                * fragment.countLookbackBars()
                 * schedule.getBarDuration()
                 / schedule.getWindowDuration());
     return new CostEstimate(
-        setupNanos, evaluationNanos + scanNanos, plan.estimateMemoryBytes(keyCount));
+        setupNanos, evaluationNanos + scanNanos, fragment.estimateMemoryBytes());
   }
 
   private long estimateRecordsPerWindow(DatasetStatistics statistics) {

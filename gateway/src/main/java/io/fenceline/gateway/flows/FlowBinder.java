@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 public final class FlowBinder {
 
   private final CalendarRegistry calendars;
+  private final NodeUses nodeUses = new NodeUses();
   private final Function<String, Optional<byte[]>> pluginFinder;
   private final ModelFeatures modelFeatures;
 
@@ -36,6 +37,10 @@ public final class FlowBinder {
     this.calendars = calendars;
     this.pluginFinder = pluginFinder;
     this.modelFeatures = modelFeatures;
+  }
+
+  public NodeUses getNodeUses() {
+    return nodeUses;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.fenceline.gateway.flows;
 
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.http.Arguments;
@@ -10,6 +11,7 @@ import io.fenceline.gateway.http.Router;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 
 /** Checks flows, and lists their names and versions. */
@@ -54,7 +56,7 @@ public final class FlowRoutes implements RouteGroup {
         Duration.ofNanos(schedule.getDelay()),
         plan.getLookbackBars(),
         keyCount,
-        plan.estimateMemoryBytes(keyCount));
+        FragmentPlanner.planFlow(plan, keyCount, List.of()).estimateMemoryBytes());
   }
 
   private FlowApi.FlowVersionList listVersions(FlowApi.ListVersionsRequest request) {

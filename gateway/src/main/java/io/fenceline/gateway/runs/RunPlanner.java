@@ -11,7 +11,10 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.fragment.Fragment;
+import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.datasets.RecordScanner;
@@ -22,6 +25,9 @@ import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.Snapshot;
+import io.fenceline.rpc.gate.ColumnChoice;
+import io.fenceline.rpc.gate.CostEstimate;
+import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
@@ -65,7 +71,7 @@ final class RunPlanner {
             ? cluster.catalog().call(new CatalogQuery.ListDatasets())
             : sealed.listDatasets();
     String idempotencyKey = IdempotencyKeys.getOrGenerate(request.idempotencyKey());
-    var runs = new ArrayList<SweepGrouper.PlannedRun>();
+    List<BoundFlow> flows = new ArrayList<>();
     List<Map<String, Double>> combinations = expandGrid(request.params(), grid);
     for (Map<String, Double> params : combinations) {
       BoundFlow flow =
@@ -74,18 +80,29 @@ final class RunPlanner {
               params,
               datasets,
               sealed == null ? _ -> {} : sealed::checkMissingDataset);
+      checkArgument(
+          !flows.isEmpty()
+              || (long) flow.definition().encode().length * combinations.size()
+                  <= MAX_SWEEP_DEFINITION_BYTES,
+          "The sweep's flow definitions exceed " + MAX_SWEEP_DEFINITION_BYTES + " bytes; split it");
+      flows.add(flow);
+    }
+    if (sharesColumns(request)) {
+      flows.forEach(flow -> binder.getNodeUses().addFlow(flow.plan()));
+    }
+    List<RunSpec> specs = new ArrayList<>();
+    for (BoundFlow flow : flows) {
       RunId runId =
           cluster
               .gate()
-              .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + runs.size());
-      RunSpec spec = createSpec(runId, owner, flow, sealed, request);
-      runs.add(new SweepGrouper.PlannedRun(spec, flow));
-      checkArgument(
-          (long) spec.flow().definition().length * combinations.size()
-              <= MAX_SWEEP_DEFINITION_BYTES,
-          "The sweep's flow definitions exceed " + MAX_SWEEP_DEFINITION_BYTES + " bytes; split it");
+              .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + specs.size());
+      specs.add(createSpec(runId, owner, flow, sealed, request));
     }
-    return SweepGrouper.assignGroups(runs);
+    return specs;
+  }
+
+  private static boolean sharesColumns(RunRequest request) {
+    return (request.mode() == null || request.mode() == Run.Mode.BATCH) && !request.recompute();
   }
 
   private RunSpec createSpec(
@@ -121,10 +138,14 @@ final class RunPlanner {
                     mode,
                     request.recompute(),
                     request.speed())));
+    List<Integer> sharedNodeIds =
+        sharesColumns(request)
+            ? binder.getNodeUses().chooseSharedNodes(flow, windows.getWindowCount())
+            : List.of();
     return new RunSpec(
         runId,
         owner,
-        flow.createDescriptor(mode),
+        flow.createDescriptor(mode, request.recompute(), sharedNodeIds),
         sealed == null ? null : sealed.resolveSnapshot(flow.listInputDatasets()),
         mode,
         windows,
@@ -154,7 +175,7 @@ final class RunPlanner {
     return new RunSpec(
         runId,
         owner,
-        original.flow(),
+        describeVerification(original.flow()),
         snapshotId,
         RunMode.BATCH,
         finishedWindows,
@@ -162,6 +183,29 @@ final class RunPlanner {
         0,
         original.metadata(),
         null);
+  }
+
+  /** A verification shares no columns, so it can need more memory than the run did. */
+  private static FlowDescriptor describeVerification(FlowDescriptor flow) {
+    if (flow.columns() == null) {
+      return flow;
+    }
+    long keyCount = flow.columns().keyCount();
+    Fragment fragment =
+        FragmentPlanner.planIsolatedFlow(
+            FlowCompiler.compile(FlowDefinition.decode(flow.definition())), keyCount, "");
+    var cost =
+        new CostEstimate(
+            flow.cost().setupNanos(),
+            Math.max(flow.cost().windowNanos(), fragment.estimateWindowCost()),
+            fragment.estimateMemoryBytes());
+    return new FlowDescriptor(
+        flow.flowId(),
+        flow.definition(),
+        flow.kernelVersion(),
+        flow.inputKey(),
+        cost,
+        new ColumnChoice(keyCount, List.of()));
   }
 
   /** Sealing a live dataset leaves its frontier as it is; sealing any other could move it. */

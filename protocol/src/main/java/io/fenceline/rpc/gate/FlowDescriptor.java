@@ -1,6 +1,7 @@
 package io.fenceline.rpc.gate;
 
 import io.fenceline.core.ContentHash;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A flow as the gate sees it.
@@ -9,10 +10,21 @@ import io.fenceline.core.ContentHash;
  * @param kernelVersion only workers with this version of the numeric kernels get its tasks
  * @param inputKey equal for flows that share input work, such as a hash of their datasets and
  *     schedule; such flows are placed together
+ * @param columns null evaluates the flow as one fragment
  */
 public record FlowDescriptor(
     ContentHash flowId,
     byte[] definition,
     int kernelVersion,
     ContentHash inputKey,
-    CostEstimate cost) {}
+    CostEstimate cost,
+    @Nullable ColumnChoice columns) {
+  public FlowDescriptor(
+      ContentHash flowId,
+      byte[] definition,
+      int kernelVersion,
+      ContentHash inputKey,
+      CostEstimate cost) {
+    this(flowId, definition, kernelVersion, inputKey, cost, null);
+  }
+}

@@ -139,6 +139,7 @@ public final class ReferenceEvaluator {
               view.multiplyValues(
                   product, keys.get(key), schedule.getBarEnd(bar), schedule.getBarEnd(lastBar)));
         }
+        case Node.Column _ -> throw new IllegalArgumentException("The plan is a fragment");
         case Node.Predict _ -> throw new UnsupportedOperationException("predict has no reference");
       };
     }

@@ -5,12 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.BarSource;
-import io.fenceline.flow.plan.MergedPlan;
-import io.fenceline.flow.plan.Plan;
-import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -31,40 +27,6 @@ class EvaluatorFuzzTest {
         throw new AssertionError("%s\nseed=%s\n%s".formatted(e, seed, test.text()), e);
       }
     }
-  }
-
-  @Test
-  void mergedFlowsEqualSeparateOnes() {
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-      var random = new SplittableRandom(seed);
-      NestedCase test = NestedCase.generate(seed);
-      List<Plan> plans =
-          List.of(
-              test.plan(), NestedCase.generate(seed, text -> extendLookbacks(text, random)).plan());
-      BarSource source = test.bars().createBatchSource();
-      var merged = new Evaluator(MergedPlan.of(plans), source);
-      List<Evaluator> separate = plans.stream().map(plan -> new Evaluator(plan, source)).toList();
-
-      for (int index = random.nextInt(test.windows().length);
-          index < test.windows().length;
-          index++) {
-        Iterator<Evaluator> expected = separate.iterator();
-        for (WindowResult result : merged.evaluateFlows(test.windows()[index])) {
-          assertThat(result.findDifference(expected.next().evaluateWindow(result.window())))
-              .as("seed=%s", seed)
-              .isEmpty();
-        }
-        assertThat(expected).isExhausted();
-      }
-    }
-  }
-
-  private static String extendLookbacks(String text, SplittableRandom random) {
-    return Pattern.compile("(?<=, )([2-9]|\\d\\d+)(?=[,)])")
-        .matcher(text)
-        .replaceAll(match ->
-            Integer.toString(
-                Integer.parseInt(match.group()) + Math.max(0, random.nextInt(-9, 10))));
   }
 
   private static void assertTasksEqual(

@@ -1,114 +1,113 @@
 package io.fenceline.worker.bars;
 
-import io.fenceline.core.Times;
-import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
-import io.fenceline.engine.bars.block.BarBlockGroup;
-import io.fenceline.engine.bars.block.BarBlockPlanner;
-import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.engine.columns.FragmentLoader;
+import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.task.TaskContext;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Collects the bar blocks for a prefix of a task's windows, in bounded memory. Thread-safe. */
+/** Loads a task's fragment for a prefix of its windows. Thread-safe. */
 public final class BarLoader {
-  /** Bounds how long one task can keep others waiting for the scan threads. */
-  private static final int MAX_PENDING_GROUP_COUNT = 32;
+  private static final Logger LOGGER = LoggerFactory.getLogger(BarLoader.class);
 
   /** A stream that is further behind shares its scans among the workers, as a batch run does. */
   private static final int MAX_URGENT_WINDOW_COUNT = 120;
 
-  /** The size of a bar of 8,192 keys, which is assumed until a block has arrived. */
-  private static final long ASSUMED_BAR_BYTE_COUNT = 64 << 10;
+  /** What to evaluate for the windows up to {@code lastWindow}. */
+  public record LoadedBars(Plan plan, BarSource source, long lastWindow) {}
 
-  /** When scans are slow, a task commits a prefix well before its recovery deadline. */
-  private static final long MAX_LOAD_NANOS = 5 * Times.SECOND;
-
-  /** The bars of the windows up to {@code lastWindow}, with their lookback. */
-  public record LoadedBars(BarSource source, long lastWindow) {}
-
-  private final BarService service;
+  private final BlockService service;
+  private final ManifestCache manifests;
   private final long maxByteCount;
 
-  /** {@code maxByteCount} limits the blocks that a task holds beyond those that it must have. */
-  public BarLoader(BarService service, long maxByteCount) {
+  /**
+   * {@code maxByteCount} limits the bars, and the columns, that a task holds beyond those that it
+   * must have.
+   */
+  public BarLoader(BlockService service, ManifestCache manifests, long maxByteCount) {
     this.service = service;
+    this.manifests = manifests;
     this.maxByteCount = maxByteCount;
   }
 
-  /** Loads from {@code firstWindow} to a window at or before {@code maxLastWindow}. */
-  public LoadedBars loadBars(
-      TaskContext task,
-      Map<String, List<SegmentRef>> segments,
-      long firstWindow,
-      long maxLastWindow) {
-    Plan plan = task.getPlan();
-    List<BarBlockGroup> groups =
-        BarBlockPlanner.planGroups(plan, segments, firstWindow, maxLastWindow);
-    boolean isNearPresent =
-        task.getRun().mode() == RunMode.LIVE
-            && maxLastWindow - firstWindow < MAX_URGENT_WINDOW_COUNT;
-    List<List<BarBlock>> blocks =
-        loadPrefix(task, groups, plan.getSchedule().getLastBarOfWindow(firstWindow), isNearPresent);
-    long lastWindow = maxLastWindow;
-    if (blocks.size() < groups.size()) {
-      long firstMissingBar = groups.get(blocks.size()).extent().firstBar();
-      lastWindow =
-          plan.getSchedule().findWindowAtOrBefore(plan.getSchedule().getBarStart(firstMissingBar));
-    }
-    return new LoadedBars(
-        new BlockBarSource(plan, groups.subList(0, blocks.size()), blocks), lastWindow);
-  }
-
-  private List<List<BarBlock>> loadPrefix(
-      TaskContext task, List<BarBlockGroup> groups, long lastRequiredBar, boolean isNearPresent) {
-    List<List<BarBlock>> blocks = new ArrayList<>();
-    Queue<List<CompletableFuture<BarBlock>>> pendingGroups = new ArrayDeque<>();
-    long byteCount = 0;
-    long startNanos = System.nanoTime();
-    while (true) {
-      int nextIndex = blocks.size() + pendingGroups.size();
-      if (nextIndex < groups.size()
-          && pendingGroups.size() < MAX_PENDING_GROUP_COUNT
-          && byteCount < maxByteCount) {
-        BarBlockGroup group = groups.get(nextIndex);
-        boolean isRequired = group.extent().firstBar() <= lastRequiredBar;
-        pendingGroups.add(
-            isNearPresent
-                ? service.getLocalBlocks(task.getRun().flow(), group, true)
-                : service.getBlocks(
-                    task.getRun().flow(), group, isRequired && task.isRecovering()));
-        byteCount += isRequired ? 0 : estimateByteCount(group);
-      } else if (pendingGroups.isEmpty()
-          || (System.nanoTime() - startNanos > MAX_LOAD_NANOS
-              && groups.get(blocks.size()).extent().firstBar() > lastRequiredBar
-              && !pendingGroups.element().stream().allMatch(CompletableFuture::isDone))) {
-        return blocks;
-      } else {
-        BarBlockGroup group = groups.get(blocks.size());
-        blocks.add(pendingGroups.remove().stream().map(block -> awaitBlock(task, block)).toList());
-        if (group.extent().firstBar() > lastRequiredBar) {
-          byteCount += blocks.getLast().stream().mapToLong(BarBlock::getByteCount).sum();
-          byteCount -= estimateByteCount(group);
+  /**
+   * Loads from the task's next window to one at or before {@code maxLastWindow}. A shared column
+   * covers more windows and keys than the task needs, so its errors are not the run's: the task
+   * then does without it.
+   */
+  public LoadedBars loadBars(TaskContext task, long maxLastWindow) {
+    RunSpec run = task.getRun();
+    var sharingKey = new FragmentCache.Key(run.flow(), null);
+    if (!run.recompute()) {
+      try {
+        return loadFragment(task, sharingKey, maxLastWindow);
+      } catch (FencelineException e) {
+        if (!BlockOwners.isDeterministic(e)
+            || service.getFragment(sharingKey).columns().isEmpty()) {
+          throw e;
         }
+        LOGGER.info("Run {} continues without shared columns: {}", run.runId(), e.getMessage());
       }
     }
+    return loadFragment(task, new FragmentCache.Key(run.flow(), run.runId().text()), maxLastWindow);
+  }
+
+  private LoadedBars loadFragment(TaskContext task, FragmentCache.Key key, long maxLastWindow) {
+    Fragment fragment = service.getFragment(key);
+    Plan plan = fragment.plan();
+    Schedule schedule = plan.getSchedule();
+    long firstWindow = task.getOutput().getNextWindow();
+    long asOfTime = schedule.getAsOfTime(maxLastWindow);
+    var fetcher =
+        new BlockFetcher(
+            service,
+            key,
+            choosePriority(task, maxLastWindow - firstWindow),
+            maxByteCount,
+            block -> awaitBlock(task, block),
+            () -> task.addProgress(1));
+    WindowRange runWindows =
+        task.getRun().isStream()
+            ? new WindowRange(firstWindow, maxLastWindow + 1)
+            : task.getRun().windows();
+    var bounds =
+        new FragmentLoader.Bounds(
+            schedule.getLastBarOfWindow(runWindows.start()),
+            schedule.getLastBarOfWindow(runWindows.end() - 1));
+    FragmentLoader.LoadedSource loaded =
+        new FragmentLoader(
+                fetcher,
+                manifests.getSegments(plan, asOfTime),
+                manifests.getFrontier(plan, asOfTime))
+            .loadPrefix(
+                fragment,
+                firstWindow,
+                Math.min(
+                    maxLastWindow, firstWindow + fragment.countWindowsWithin(maxByteCount) - 1),
+                bounds);
+    return new LoadedBars(plan, loaded.source(), loaded.lastWindow());
+  }
+
+  private static BlockService.Priority choosePriority(TaskContext task, long windowCount) {
+    if (task.getRun().mode() == RunMode.LIVE && windowCount < MAX_URGENT_WINDOW_COUNT) {
+      return BlockService.Priority.LOCAL;
+    }
+    return task.isRecovering() ? BlockService.Priority.URGENT : BlockService.Priority.BATCH;
   }
 
   private BarBlock awaitBlock(TaskContext task, CompletableFuture<BarBlock> pendingBlock) {
     BarBlock block = task.awaitWork(pendingBlock, service::getProgressCount);
     task.addProgress(block.getByteCount());
     return block;
-  }
-
-  private static long estimateByteCount(BarBlockGroup group) {
-    return ASSUMED_BAR_BYTE_COUNT * group.extent().barCount() * group.aggregates().size();
   }
 }

@@ -9,8 +9,8 @@ import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.Rendezvous;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.transport.Transport;
-import io.fenceline.worker.bars.GetBarBlocks.GroupDefinition;
-import io.fenceline.worker.bars.GetBarBlocks.Reply;
+import io.fenceline.worker.bars.GetBlocks.Definition;
+import io.fenceline.worker.bars.GetBlocks.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches bar blocks from the workers that own them.
+ * Fetches blocks from the workers that own them.
  *
  * <p>All requesters try the same owners in the same order, and wait for a busy one as long as it
  * makes progress. So overload can duplicate a group's work twice, but not once per requester.
@@ -48,7 +48,7 @@ final class BlockOwners {
 
   /** Returns empty if this worker should compute the blocks. */
   Optional<List<Payload>> fetchBlocks(
-      long placementKey, List<ContentHash> blockIds, GroupDefinition definition) {
+      long placementKey, List<ContentHash> blockIds, Definition definition) {
     List<NodeInfo> owners = listOwners(placementKey);
     return findCachedBlocks(owners, blockIds)
         .or(() -> requestComputation(owners, blockIds, definition));
@@ -61,10 +61,10 @@ final class BlockOwners {
     for (NodeInfo owner : owners) {
       if (!isLocal(owner) && !isSuspected(owner)) {
         var request =
-            new GetBarBlocks(
+            new GetBlocks(
                 blockIds, null, failedOwnerCount, !contactedOwners.contains(owner.nodeId()));
         Optional<List<Payload>> blocks =
-            callOwner(owner, () -> transport.call(owner.address(), request).blocks());
+            callOwner(owner, () -> transport.call(owner.address(), request).getVerifiedBlocks());
         if (blocks.isEmpty()) {
           failedOwnerCount++;
         } else if (!blocks.get().isEmpty()) {
@@ -77,14 +77,14 @@ final class BlockOwners {
 
   /** Suspected owners go last but are still asked, because a slow requester suspects them all. */
   private Optional<List<Payload>> requestComputation(
-      List<NodeInfo> owners, List<ContentHash> blockIds, GroupDefinition definition) {
+      List<NodeInfo> owners, List<ContentHash> blockIds, Definition definition) {
     List<NodeInfo> suspected = owners.stream().filter(this::isSuspected).toList();
     List<NodeInfo> ordered = new ArrayList<>(owners);
     ordered.removeAll(suspected);
     ordered.addAll(suspected);
     for (int index = 0; index < ordered.size() && !isLocal(ordered.get(index)); index++) {
       NodeInfo owner = ordered.get(index);
-      var request = new GetBarBlocks(blockIds, definition, index + suspected.size(), false);
+      var request = new GetBlocks(blockIds, definition, index + suspected.size(), false);
       Optional<List<Payload>> blocks = callOwner(owner, () -> pollOwner(owner, request));
       if (blocks.isPresent()) {
         return blocks;
@@ -96,6 +96,11 @@ final class BlockOwners {
   /** Returns a count that grows while the owners that this worker waits for make progress. */
   long getProgressCount() {
     return progressCount.sum();
+  }
+
+  /** Tells whether every worker would fail in the same way. */
+  static boolean isDeterministic(FencelineException failure) {
+    return failure.getErrorCode().getCategory() == ErrorCode.Category.USER;
   }
 
   private List<NodeInfo> listOwners(long placementKey) {
@@ -123,12 +128,11 @@ final class BlockOwners {
       failedOwners.remove(owner.nodeId());
       return Optional.of(blocks);
     } catch (FencelineException e) {
-      if (e.getErrorCode().isMissingBlob()
-          || e.getErrorCode().getCategory() == ErrorCode.Category.USER) {
+      if (e.getErrorCode().isMissingBlob() || isDeterministic(e)) {
         throw e;
       }
       if (failedOwners.add(owner.nodeId())) {
-        LOGGER.info("Cannot fetch bar blocks from {}: {}", owner.nodeId(), e.getMessage());
+        LOGGER.info("Cannot fetch blocks from {}: {}", owner.nodeId(), e.getMessage());
       }
       return Optional.empty();
     } finally {
@@ -136,12 +140,12 @@ final class BlockOwners {
     }
   }
 
-  private List<Payload> pollOwner(NodeInfo owner, GetBarBlocks request) {
+  private List<Payload> pollOwner(NodeInfo owner, GetBlocks request) {
     long oldProgressCount = -1;
     for (int stalledPollCount = 0; stalledPollCount < MAX_STALLED_POLL_COUNT; ) {
       Reply reply = transport.call(owner.address(), request);
       if (!reply.blocks().isEmpty()) {
-        return reply.blocks();
+        return reply.getVerifiedBlocks();
       }
       boolean hasProgressed = reply.progressCount() != oldProgressCount;
       oldProgressCount = reply.progressCount();

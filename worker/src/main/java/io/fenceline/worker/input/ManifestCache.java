@@ -47,6 +47,14 @@ public final class ManifestCache {
     return segments;
   }
 
+  /** Returns a time, at or after {@code asOfTime}, up to which all the plan's inputs are sealed. */
+  public long getFrontier(Plan plan, long asOfTime) {
+    return plan.getInputs().stream()
+        .mapToLong(input -> getManifest(input.datasetId(), asOfTime).dataset().frontier())
+        .min()
+        .orElse(asOfTime);
+  }
+
   /** Forgets the manifests of the plan's inputs, which may name segments that are retired. */
   public void invalidateManifests(Plan plan) {
     plan.getInputs().forEach(input -> manifests.invalidateKey(input.datasetId()));

@@ -7,6 +7,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
 import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.NodeRole;
@@ -15,7 +16,7 @@ import io.fenceline.rpc.transport.Address;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.transport.Request;
 import io.fenceline.rpc.transport.Transport;
-import io.fenceline.worker.bars.GetBarBlocks.Reply;
+import io.fenceline.worker.bars.GetBlocks.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,17 @@ class BlockOwnersTest {
   }
 
   @Test
+  void asksTheNextOwnerAfterADamagedBlock() {
+    List<Payload> damaged = List.of(Payload.of(new byte[] {1}));
+    Reply intact = new Reply(BLOCKS, 0);
+    BlockOwners owners =
+        createOwners(4, rank -> rank == 0 ? new Reply(damaged, intact.checksums(), 0) : intact);
+
+    assertThat(fetchBlocks(owners)).contains(BLOCKS);
+    assertThat(askedRanks).containsExactly(0, 1);
+  }
+
+  @Test
   void waitsForBusyOwnerThatMakesProgress() {
     BlockOwners owners =
         createOwners(
@@ -106,8 +118,10 @@ class BlockOwnersTest {
     return owners.fetchBlocks(
         PLACEMENT_KEY,
         List.of(),
-        new GetBarBlocks.GroupDefinition(
-            null, List.of(), new BarBlockGroup.Extent(0, 1, 1, Map.of()), false));
+        new GetBlocks.Definition(
+            new BlockRecipe.Bars(
+                null, List.of(), new BarBlockGroup.Extent(0, 1, 1, KeyBucket.ALL, Map.of())),
+            false));
   }
 
   private BlockOwners createFailingOwners(int localRank, ErrorCode errorCode) {
@@ -125,7 +139,7 @@ class BlockOwnersTest {
           @SuppressWarnings("unchecked")
           public <R> CompletableFuture<R> send(Address address, Request<R> request) {
             int rank = RANKED_WORKERS.stream().map(NodeInfo::address).toList().indexOf(address);
-            if (((GetBarBlocks) request).definition() == null) {
+            if (((GetBlocks) request).definition() == null) {
               return lookupLatency.compareTo(request.getSilenceTimeout()) > 0
                   ? CompletableFuture.failedFuture(
                       new FencelineException(ErrorCode.TIMEOUT, "injected"))

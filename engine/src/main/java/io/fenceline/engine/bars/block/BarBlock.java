@@ -1,6 +1,7 @@
 package io.fenceline.engine.bars.block;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.segment.BinarySearch;
@@ -9,17 +10,18 @@ import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.BarSource.RevisionSink;
 import io.fenceline.engine.bars.fold.StringCodes;
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.Iterator;
 
 /**
- * The versioned bars of one aggregate over a range of bars: each bar's first release, and the
- * revisions in order of their step. It is read in place from its encoding, which
+ * The versioned bars of one aggregate or column over a range of bars: each bar's first release, and
+ * the revisions in order of their step. It is read in place from its encoding, which
  * docs/formats/bar-blocks.md specifies. Immutable and thread-safe.
  */
 public final class BarBlock {
-  static final SectionFormat FORMAT = new SectionFormat("FLBB", 3);
+  static final SectionFormat FORMAT = new SectionFormat("FLBB", 4);
 
-  /** A cell's position is {@code key index * 2^BAR_BITS + bar}, as an unsigned int. */
+  /** The bars of an aggregate's block are at most 2^BAR_BITS. */
   static final int BAR_BITS = 7;
 
   static final int MAX_BAR_COUNT = 1 << BAR_BITS;
@@ -29,6 +31,15 @@ public final class BarBlock {
   private final long firstBar;
   private final long lastBar;
   private final boolean isCumulative;
+
+  /** The oldest bar that can be revised. A column's block revises bars before its own. */
+  private final long firstRevisedBar;
+
+  /** A cell's position is {@code key index * 2^barBits + bar - firstRevisedBar}, unsigned. */
+  private final int barBits;
+
+  private final MemorySegment valueKeys;
+  private final MemorySegment trueKeys;
   private final BlockKeys keys;
   private final int keyCount;
   private final StringTable strings;
@@ -46,12 +57,16 @@ public final class BarBlock {
     var header = new BlockSection(bytes, sections.next());
     firstBar = header.getLong(0);
     isCumulative = header.getLong(1) == 1;
+    firstRevisedBar = firstBar - header.getLong(2);
+    barBits = (int) header.getLong(3);
     keys =
         new BlockKeys(
             new StringTable(sections.next()),
             ContentHash.fromBytes(sections.next().toArray(JAVA_BYTE)));
     keyCount = keys.table().size();
     strings = new StringTable(sections.next());
+    valueKeys = sections.next();
+    trueKeys = sections.next();
     rowStarts = new BlockSection(bytes, sections.next());
     steps = new BlockSection(bytes, sections.next());
     stepStarts = new BlockSection(bytes, sections.next());
@@ -83,6 +98,17 @@ public final class BarBlock {
     return lastBar;
   }
 
+  long getFirstRevisedBar() {
+    return firstRevisedBar;
+  }
+
+  /**
+   * Returns the keys for which a column's block has a value, or one other than 0 if {@code isTrue}.
+   */
+  BitSet findKeys(boolean isTrue) {
+    return BitSet.valueOf((isTrue ? trueKeys : valueKeys).toArray(JAVA_LONG_UNALIGNED));
+  }
+
   /** Tells whether a bar after the first stores only the cells that differ from the bar before. */
   boolean isCumulative() {
     return isCumulative;
@@ -102,41 +128,46 @@ public final class BarBlock {
     return !isCumulative && getRowLength(bar) == keyCount;
   }
 
-  /** Writes the stored cell of each key {@code k}, if it has one, to {@code row[slots[k]]}. */
-  void readCells(long bar, int[] slots, StringCodes codes, double[] row) {
+  /** Writes the stored cell of each key that has one, and a slot, to that slot of {@code row}. */
+  void readCells(long bar, SlotMap map, StringCodes codes, double[] row) {
     if (getRowLength(bar) == 0) {
       return;
     }
     int start = rowStarts.getInt((int) (bar - firstBar));
     if (!isDense(bar)) {
-      readSparseCells(start, slots, codes, row);
-    } else if (slots[keyCount - 1] - slots[0] == keyCount - 1 && strings.size() == 0) {
-      rows.readDoubles(start, row, slots[0], keyCount);
+      readSparseCells(start, map, codes, row);
+      return;
+    }
+    if (map.isContiguous()) {
+      rows.readDoubles(start + map.keys[0], row, map.slots[0], map.slots.length);
     } else {
-      for (int key = 0; key < keyCount; key++) {
-        row[slots[key]] = codes.translate(rows.getDouble(start + key));
-      }
+      rows.gatherDoubles(start, map.keys, row, map.slots);
+    }
+    for (int index = 0, count = strings.size() == 0 ? 0 : map.slots.length;
+        index < count;
+        index++) {
+      row[map.slots[index]] = codes.translate(row[map.slots[index]]);
     }
   }
 
   /**
    * Reports the revisions at the steps [firstStep, lastStep] of the bars from {@code minBar} on, in
-   * step order. Key {@code k} is reported as {@code slots[k]}.
+   * step order. It omits the keys without a slot.
    */
   void readRevisions(
       long firstStep,
       long lastStep,
       long minBar,
-      int[] slots,
+      SlotMap map,
       StringCodes codes,
       RevisionSink sink) {
     int end = findFirstRevision(lastStep + 1);
     for (int index = findFirstRevision(firstStep); index < end; index++) {
       int position = revisedPositions.getInt(index);
-      long bar = firstBar + (position & (MAX_BAR_COUNT - 1));
-      if (bar >= minBar) {
-        sink.accept(
-            bar, slots[position >>> BAR_BITS], codes.translate(revisedValues.getDouble(index)));
+      long bar = firstRevisedBar + (position & ((1 << barBits) - 1));
+      int slot = map.slotsByKey[position >>> barBits];
+      if (bar >= minBar && slot != SlotMap.NO_SLOT) {
+        sink.accept(bar, slot, codes.translate(revisedValues.getDouble(index)));
       }
     }
   }
@@ -146,14 +177,16 @@ public final class BarBlock {
     return rowStarts.getInt(index + 1) - rowStarts.getInt(index);
   }
 
-  private void readSparseCells(int start, int[] slots, StringCodes codes, double[] row) {
-    int wordCount = Math.ceilDiv(keyCount, Long.SIZE);
-    int valueIndex = start + wordCount;
-    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-      for (long word = rows.getLong(start + wordIndex); word != 0; word &= word - 1) {
+  private void readSparseCells(int start, SlotMap map, StringCodes codes, double[] row) {
+    int valueIndex = start + map.keyWords.length;
+    for (int wordIndex = 0; wordIndex < map.keyWords.length; wordIndex++) {
+      long stored = rows.getLong(start + wordIndex);
+      for (long word = stored & map.keyWords[wordIndex]; word != 0; word &= word - 1) {
         int key = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
-        row[slots[key]] = codes.translate(rows.getDouble(valueIndex++));
+        int rank = Long.bitCount(stored & (Long.lowestOneBit(word) - 1));
+        row[map.slotsByKey[key]] = codes.translate(rows.getDouble(valueIndex + rank));
       }
+      valueIndex += Long.bitCount(stored);
     }
   }
 

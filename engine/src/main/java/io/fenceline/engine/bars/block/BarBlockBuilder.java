@@ -6,8 +6,7 @@ import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Node;
-import java.lang.foreign.MemorySegment;
-import java.util.List;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ final class BarBlockBuilder implements CellSink {
   private final @Nullable StringDictionary sourceStrings;
   private final StringDictionary usedStrings = new StringDictionary();
   private final RowEncoder rows;
-  private final RevisionEncoder revisions = new RevisionEncoder();
+  private final RevisionEncoder revisions = new RevisionEncoder(0, BarBlock.MAX_BAR_COUNT);
 
   /** In a cumulative block, the last cell that was added. */
   private int lastSlot = -1;
@@ -65,30 +64,16 @@ final class BarBlockBuilder implements CellSink {
   BarBlock build() {
     storeNullAfterLastCell();
     int[] rowStarts = rows.computeRowStarts();
-    int[] steps = revisions.listSteps();
-    List<MemorySegment> smallSections =
-        List.of(
-            MemorySegment.ofArray(new long[] {range.getFirstBar(), isCumulative ? 1 : 0}),
-            keys.table().memory(),
-            MemorySegment.ofArray(keys.hash().toBytes()),
-            StringTable.encode(usedStrings.toArray()).memory(),
-            MemorySegment.ofArray(rowStarts),
-            MemorySegment.ofArray(steps),
-            MemorySegment.ofArray(revisions.computeStepStarts(steps)));
-    byte[] bytes =
-        BarBlock.FORMAT.joinSections(
-            smallSections,
-            (long) Long.BYTES * rowStarts[range.getBarCount()],
-            (long) Integer.BYTES * revisions.getRevisionCount(),
-            (long) Double.BYTES * revisions.getRevisionCount());
-    List<BlockSection> largeSections =
-        BarBlock.FORMAT.splitSections(MemorySegment.ofArray(bytes)).stream()
-            .skip(smallSections.size())
-            .map(section -> new BlockSection(bytes, section))
-            .toList();
-    rows.writeRows(rowStarts, largeSections.get(0));
-    revisions.writeRevisions(largeSections.get(1), largeSections.get(2));
-    return BarBlock.fromBytes(bytes);
+    return new BlockContent(
+            range.getFirstBar(),
+            isCumulative,
+            keys,
+            StringTable.encode(usedStrings.toArray()),
+            rowStarts,
+            revisions,
+            new BitSet(),
+            new BitSet())
+        .encodeBlock(section -> rows.writeRows(rowStarts, section));
   }
 
   private void addCumulativeCells(int slot, int fromBar, int toBar, double value) {

@@ -1,6 +1,7 @@
 package io.fenceline.engine.bars.block;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.Segment;
@@ -24,6 +25,7 @@ public final class BarBlockComputer {
   /** Scans the group's segments once, and returns one block for each aggregate, in their order. */
   public static List<BarBlock> computeBlocks(BarBlockGroup group, SegmentLoader loader) {
     BarRange range = group.createRange();
+    KeyBucket bucket = group.extent().bucket();
     Map<String, List<Segment>> segments = loadSegments(group, range, loader);
     KeyUnion union =
         KeyUnion.of(
@@ -47,10 +49,10 @@ public final class BarBlockComputer {
                 new SegmentReader(
                     requireNonNull(cursors.get(input.name())),
                     indexedRange,
-                    findIncludedSlots(input, union.keys()),
+                    findIncludedSlots(input, union.keys(), bucket),
                     strings));
     aggregator.foldKeys(
-        findIncludedSlots(group.aggregates().getFirst().input(), union.keys()), range);
+        findIncludedSlots(group.aggregates().getFirst().input(), union.keys(), bucket), range);
     return builders.stream().map(BarBlockBuilder::build).toList();
   }
 
@@ -80,13 +82,10 @@ public final class BarBlockComputer {
     return cursors;
   }
 
-  private static BitSet findIncludedSlots(Input input, StringTable keys) {
-    var slots = new BitSet();
-    if (input.keys() == null) {
-      slots.set(0, keys.size());
-    } else {
-      input.keys().stream().mapToInt(keys::findIndex).filter(slot -> slot >= 0).forEach(slots::set);
-    }
+  private static BitSet findIncludedSlots(Input input, StringTable keys, KeyBucket bucket) {
+    BitSet slots = keys.findIndexes(requireNonNullElse(input.keys(), List.of()));
+    slots.set(0, input.keys() == null ? keys.size() : 0);
+    bucket.retainKeys(keys, slots);
     return slots;
   }
 }

@@ -22,10 +22,15 @@ public record BarBlockGroup(List<Node.Aggregate> aggregates, Schedule schedule, 
    * The part of a group that a plan does not determine. It can be sent to another worker.
    *
    * @param horizon the number of steps after the last bar whose revisions the blocks hold
+   * @param bucket the keys that have cells
    * @param segments by dataset name, every segment that can affect the blocks
    */
   public record Extent(
-      long firstBar, int barCount, int horizon, Map<String, List<SegmentRef>> segments) {}
+      long firstBar,
+      int barCount,
+      int horizon,
+      KeyBucket bucket,
+      Map<String, List<SegmentRef>> segments) {}
 
   /**
    * Returns a hash of all that determines the block of {@code aggregate}. It includes the segments,
@@ -40,7 +45,9 @@ public record BarBlockGroup(List<Node.Aggregate> aggregates, Schedule schedule, 
         schedule.getDelay(),
         extent.firstBar,
         extent.barCount,
-        extent.horizon);
+        extent.horizon,
+        extent.bucket.index(),
+        extent.bucket.count());
     for (List<SegmentRef> segments : new TreeMap<>(extent.segments).values()) {
       hashLongs(digest, segments.size());
       for (SegmentRef segment : segments) {

@@ -50,6 +50,7 @@ public final class BarBlockPlanner {
   private final long lastNeededBar;
   private final int horizon;
   private final int keyCount;
+  private final KeyBucket bucket;
 
   /** Whether all aggregates share the longest lookback, so that each range is scanned only once. */
   private final boolean sharesLookback;
@@ -60,7 +61,13 @@ public final class BarBlockPlanner {
   private final List<BarBlockGroup> groups = new ArrayList<>();
 
   private BarBlockPlanner(
-      Plan plan, List<Node.Aggregate> aggregates, int keyCount, long firstWindow, long lastWindow) {
+      Plan plan,
+      List<Node.Aggregate> aggregates,
+      int keyCount,
+      KeyBucket bucket,
+      long firstWindow,
+      long lastWindow) {
+    this.bucket = bucket;
     this.aggregates = aggregates;
     this.keyCount = keyCount;
     schedule = plan.getSchedule();
@@ -89,7 +96,11 @@ public final class BarBlockPlanner {
    * @param manifests the segments by dataset name, complete up to the last window's as-of time
    */
   public static List<BarBlockGroup> planGroups(
-      Plan plan, Map<String, List<SegmentRef>> manifests, long firstWindow, long lastWindow) {
+      Plan plan,
+      Map<String, List<SegmentRef>> manifests,
+      KeyBucket bucket,
+      long firstWindow,
+      long lastWindow) {
     List<BarBlockGroup> groups = new ArrayList<>();
     int size = BarBlock.MAX_BAR_COUNT;
     // Without a calendar, bar 1 starts at the epoch, so ranges end at round times like segments.
@@ -100,7 +111,8 @@ public final class BarBlockPlanner {
               .mapToInt(segment -> segment.statistics().keyCount())
               .max()
               .orElse(0);
-      var planner = new BarBlockPlanner(plan, aggregates, keyCount, firstWindow, lastWindow);
+      var planner =
+          new BarBlockPlanner(plan, aggregates, keyCount, bucket, firstWindow, lastWindow);
       long start = Math.floorDiv(planner.firstNeededBar - origin, size) * size + origin;
       for (; start <= planner.lastNeededBar; start += size) {
         planner.planRange(start, size, manifests);
@@ -109,6 +121,12 @@ public final class BarBlockPlanner {
     }
     groups.sort(Comparator.comparingLong(group -> group.extent().firstBar()));
     return groups;
+  }
+
+  /** Lists the groups of all keys. */
+  public static List<BarBlockGroup> planGroups(
+      Plan plan, Map<String, List<SegmentRef>> manifests, long firstWindow, long lastWindow) {
+    return planGroups(plan, manifests, KeyBucket.ALL, firstWindow, lastWindow);
   }
 
   private void planRange(long start, int size, Map<String, List<SegmentRef>> candidates) {
@@ -126,7 +144,8 @@ public final class BarBlockPlanner {
       planRange(start, size / 2, segments);
       planRange(start + size / 2, size / 2, segments);
     } else {
-      var extent = new BarBlockGroup.Extent(firstBar, range.getBarCount(), horizon, segments);
+      var extent =
+          new BarBlockGroup.Extent(firstBar, range.getBarCount(), horizon, bucket, segments);
       groups.add(
           new BarBlockGroup(
               sharesLookback ? aggregates : selectNeededAggregates(aggregates, range),

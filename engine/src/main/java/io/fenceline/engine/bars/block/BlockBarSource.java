@@ -4,51 +4,76 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 
-/** Serves blocks to stage 2. A bar that no block covers is null. Not thread-safe. */
+/**
+ * Serves blocks to stage 2, for the keys on which the plan's outputs depend. A bar that no block
+ * covers is null. Not thread-safe.
+ */
 public final class BlockBarSource implements BarSource {
-
+  private final Schedule schedule;
   private final String[] keys;
   private final StringDictionary strings = new StringDictionary();
-  private final List<AggregateBlocks> blocksByAggregate = new ArrayList<>();
 
-  /**
-   * Creates a source from computed blocks.
-   *
-   * @param groups the result of {@link BarBlockPlanner#planGroups}
-   * @param blocks for each group, the blocks of its aggregates
-   */
+  /** For each aggregate and then each column, a series for each bucket. */
+  private final List<List<BlockSeries>> seriesByIndex = new ArrayList<>();
+
+  /** The indexes of the columns whose rows are numbered by window. */
+  private final BitSet windowColumns = new BitSet();
+
+  /** Creates a source for a plan without columns. */
   public BlockBarSource(Plan plan, List<BarBlockGroup> groups, List<List<BarBlock>> blocks) {
-    Map<ContentHash, Integer> tableIndexes = new HashMap<>();
-    List<StringTable> tables = new ArrayList<>();
-    for (BarBlock block : blocks.stream().flatMap(List::stream).toList()) {
-      if (tableIndexes.putIfAbsent(block.getKeys().hash(), tables.size()) == null) {
-        tables.add(block.getKeys().table());
-      }
+    this(plan, new FragmentBlocks(groups, blocks, List.of()), KeyBucket.ALL);
+  }
+
+  /** Creates a source of the keys in {@code bucket}. */
+  public BlockBarSource(Plan plan, FragmentBlocks blocks, KeyBucket bucket) {
+    schedule = plan.getSchedule();
+    var sourceKeys = new SourceKeys(plan, blocks, bucket);
+    keys = sourceKeys.getKeys();
+    Map<ContentHash, BlockSeries> aggregateSeries = new HashMap<>();
+    for (Node.Aggregate aggregate : plan.getAggregates()) {
+      seriesByIndex.add(
+          List.of(
+              aggregateSeries.computeIfAbsent(
+                  aggregate.contentId(), _ -> new BlockSeries(keys.length))));
     }
-    KeyUnion union = KeyUnion.of(tables);
-    keys = union.keys().toArray();
-    List<Node.Aggregate> aggregates = plan.getAggregates();
-    aggregates.forEach(_ -> blocksByAggregate.add(new AggregateBlocks(keys.length)));
-    for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
-      Iterator<BarBlock> groupBlocks = blocks.get(groupIndex).iterator();
-      for (Node.Aggregate aggregate : groups.get(groupIndex).aggregates()) {
+    for (int groupIndex = 0; groupIndex < blocks.groups().size(); groupIndex++) {
+      Iterator<BarBlock> groupBlocks = blocks.barBlocks().get(groupIndex).iterator();
+      for (Node.Aggregate aggregate : blocks.groups().get(groupIndex).aggregates()) {
         BarBlock block = groupBlocks.next();
-        int[] slots = union.slots().get(requireNonNull(tableIndexes.get(block.getKeys().hash())));
-        blocksByAggregate.get(aggregates.indexOf(aggregate)).addBlock(block, slots, strings);
+        requireNonNull(aggregateSeries.get(aggregate.contentId()))
+            .addBlock(block, sourceKeys.getSlotMap(block), strings);
       }
     }
+    Iterator<List<List<BarBlock>>> columns = blocks.columnBlocks().iterator();
+    for (int id : plan.listColumnIds()) {
+      windowColumns.set(seriesByIndex.size(), plan.getHistory(id) == 0);
+      boolean isGlobal = plan.getTyping(id).global();
+      seriesByIndex.add(
+          columns.next().stream()
+              .map(bucketBlocks -> createColumnSeries(bucketBlocks, isGlobal, sourceKeys))
+              .toList());
+    }
+  }
+
+  private BlockSeries createColumnSeries(
+      List<BarBlock> blocks, boolean isGlobal, SourceKeys sourceKeys) {
+    var series = new BlockSeries(isGlobal ? 1 : keys.length);
+    blocks.forEach(block ->
+        series.addBlock(block, isGlobal ? SlotMap.GLOBAL : sourceKeys.getSlotMap(block), strings));
+    return series;
   }
 
   /** Plans and computes the blocks of the windows [firstWindow, lastWindow], without a cache. */
@@ -60,10 +85,9 @@ public final class BlockBarSource implements BarSource {
       long lastWindow) {
     List<BarBlockGroup> groups =
         BarBlockPlanner.planGroups(plan, manifests, firstWindow, lastWindow);
-    return new BlockBarSource(
-        plan,
-        groups,
-        groups.stream().map(group -> BarBlockComputer.computeBlocks(group, loader)).toList());
+    List<List<BarBlock>> blocks =
+        groups.stream().map(group -> BarBlockComputer.computeBlocks(group, loader)).toList();
+    return new BlockBarSource(plan, groups, blocks);
   }
 
   @Override
@@ -83,12 +107,22 @@ public final class BlockBarSource implements BarSource {
 
   @Override
   public void readBar(int aggregateIndex, long bar, double[] row) {
-    blocksByAggregate.get(aggregateIndex).readBar(bar, row);
+    long rowIndex =
+        windowColumns.get(aggregateIndex)
+            ? schedule.findWindowAtOrBefore(schedule.getBarEnd(bar))
+            : bar;
+    List<BlockSeries> buckets = seriesByIndex.get(aggregateIndex);
+    buckets.getFirst().readBar(rowIndex, row);
+    for (int index = 1; index < buckets.size(); index++) {
+      buckets.get(index).addCells(rowIndex, row);
+    }
   }
 
   @Override
   public void readRevisions(int aggregateIndex, long step, long minBar, RevisionSink sink) {
-    blocksByAggregate.get(aggregateIndex).readRevisions(step, step, minBar, step - 1, sink);
+    for (BlockSeries series : seriesByIndex.get(aggregateIndex)) {
+      series.readRevisions(step, step, minBar, step - 1, sink);
+    }
   }
 
   @Override
@@ -97,8 +131,8 @@ public final class BlockBarSource implements BarSource {
       readBar(aggregateIndex, firstBar + index, rows[index]);
     }
     RevisionSink sink = RevisionSink.overwriteRows(firstBar, rows);
-    blocksByAggregate
-        .get(aggregateIndex)
-        .readRevisions(firstBar, step, firstBar, firstBar + rows.length - 1, sink);
+    for (BlockSeries series : seriesByIndex.get(aggregateIndex)) {
+      series.readRevisions(firstBar, step, firstBar, firstBar + rows.length - 1, sink);
+    }
   }
 }

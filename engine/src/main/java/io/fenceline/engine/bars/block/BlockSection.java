@@ -58,6 +58,23 @@ final class BlockSection {
     }
   }
 
+  void writeDoubles(int index, double[] source, int count) {
+    MemorySegment.copy(
+        source,
+        0,
+        MemorySegment.ofArray(bytes),
+        JAVA_DOUBLE_UNALIGNED,
+        offset + (long) Double.BYTES * index,
+        count);
+  }
+
+  /** Copies the element {@code index + sourceIndexes[i]} to {@code target[targetIndexes[i]]}. */
+  void gatherDoubles(int index, int[] sourceIndexes, double[] target, int[] targetIndexes) {
+    for (int each = 0; each < sourceIndexes.length; each++) {
+      target[targetIndexes[each]] = getDouble(index + sourceIndexes[each]);
+    }
+  }
+
   void readDoubles(int index, double[] target, int targetIndex, int count) {
     MemorySegment.copy(
         MemorySegment.ofArray(bytes),

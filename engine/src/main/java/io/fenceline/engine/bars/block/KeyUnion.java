@@ -1,56 +1,44 @@
 package io.fenceline.engine.bars.block;
 
-import io.fenceline.core.record.KeyOrder;
-import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.StringTable;
-import io.fenceline.engine.bars.fold.KeyInterner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * The sorted union of sorted key tables.
+ * The sorted union of sorted key tables. It compares their bytes, and decodes no string.
  *
  * @param slots for each table, the ascending index in {@code keys} of each of its keys
  */
 record KeyUnion(StringTable keys, List<int[]> slots) {
-
   static KeyUnion of(List<StringTable> tables) {
-    // Consecutive tables are usually equal, and then no string is decoded.
-    List<StringTable> distinctTables = new ArrayList<>();
-    int[] distinctIndexes = new int[tables.size()];
-    for (int index = 0; index < tables.size(); index++) {
-      if (index == 0 || !tables.get(index).hasSameStrings(distinctTables.getLast())) {
-        distinctTables.add(tables.get(index));
-      }
-      distinctIndexes[index] = distinctTables.size() - 1;
+    if (tables.size() <= 1) {
+      StringTable table = tables.isEmpty() ? StringTable.encode(new String[0]) : tables.getFirst();
+      return new KeyUnion(table, tables.isEmpty() ? List.of() : List.of(listIndexes(table.size())));
     }
-    KeyUnion union = mergeTables(distinctTables);
-    return new KeyUnion(
-        union.keys, Arrays.stream(distinctIndexes).mapToObj(union.slots::get).toList());
+    KeyUnion left = of(tables.subList(0, tables.size() / 2));
+    KeyUnion right = of(tables.subList(tables.size() / 2, tables.size()));
+    List<int[]> slots = new ArrayList<>(left.slots);
+    slots.addAll(right.slots);
+    if (left.keys.hasSameStrings(right.keys)) {
+      return new KeyUnion(left.keys, slots);
+    }
+    int[] leftSlots = new int[left.keys.size()];
+    int[] rightSlots = new int[right.keys.size()];
+    StringTable keys = left.keys.mergeSorted(right.keys, leftSlots, rightSlots);
+    for (int index = 0; index < slots.size(); index++) {
+      int[] mergedSlots = index < left.slots.size() ? leftSlots : rightSlots;
+      int[] tableSlots = slots.get(index);
+      for (int key = 0; key < tableSlots.length; key++) {
+        tableSlots[key] = mergedSlots[tableSlots[key]];
+      }
+    }
+    return new KeyUnion(keys, slots);
   }
 
-  private static KeyUnion mergeTables(List<StringTable> tables) {
-    if (tables.size() == 1) {
-      StringTable table = tables.getFirst();
-      return new KeyUnion(table, List.of(IntStream.range(0, table.size()).toArray()));
-    }
-    var dictionary = new StringDictionary();
-    var interner = new KeyInterner(dictionary);
-    List<int[]> slots = new ArrayList<>();
-    for (StringTable table : tables) {
-      int[] codes = new int[table.size()];
-      Arrays.setAll(codes, index -> interner.internKey(table, index));
-      slots.add(codes);
-    }
-    String[] keys = dictionary.toArray();
-    Arrays.sort(keys, KeyOrder::compare);
-    int[] slotOfCode = new int[keys.length];
-    for (int slot = 0; slot < keys.length; slot++) {
-      slotOfCode[dictionary.findCode(keys[slot])] = slot;
-    }
-    slots.forEach(codes -> Arrays.setAll(codes, index -> slotOfCode[codes[index]]));
-    return new KeyUnion(StringTable.encode(keys), slots);
+  private static int[] listIndexes(int count) {
+    int[] indexes = new int[count];
+    Arrays.setAll(indexes, index -> index);
+    return indexes;
   }
 }

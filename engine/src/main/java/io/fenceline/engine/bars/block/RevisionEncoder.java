@@ -1,5 +1,7 @@
 package io.fenceline.engine.bars.block;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.stream.IntStream;
 
@@ -11,8 +13,32 @@ final class RevisionEncoder {
   private int[] countByStep = {};
   private int revisionCount;
 
+  private final int earlierBarCount;
+  private final int barBits;
+
+  /** Revised bars lie in [-earlierBarCount, barCount), relative to the block's first bar. */
+  RevisionEncoder(int earlierBarCount, int barCount) {
+    this.earlierBarCount = earlierBarCount;
+    barBits = Integer.SIZE - Integer.numberOfLeadingZeros(earlierBarCount + barCount - 1);
+  }
+
+  int getEarlierBarCount() {
+    return earlierBarCount;
+  }
+
+  int getBarBits() {
+    return barBits;
+  }
+
   void addRevision(int slot, int bar, int step, double value) {
-    words.addWord(((long) step << Integer.SIZE) | ((long) slot << BarBlock.BAR_BITS) | bar);
+    long position = ((long) slot << barBits) | (bar + earlierBarCount);
+    if (position >>> Integer.SIZE != 0) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A block of %d revisable bars may have at most %d keys"
+              .formatted(1L << barBits, 1L << (Integer.SIZE - barBits)));
+    }
+    words.addWord(((long) step << Integer.SIZE) | position);
     words.addWord(Double.doubleToRawLongBits(value));
     if (step >= countByStep.length) {
       countByStep = IntArrays.grow(countByStep, step + 1);

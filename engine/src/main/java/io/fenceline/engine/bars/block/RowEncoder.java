@@ -59,8 +59,12 @@ final class RowEncoder {
   }
 
   /** A dense row is faster to read, and at most a seventh longer than the sparse one. */
+  static boolean prefersDenseRow(int sparseLength, int keyCount) {
+    return sparseLength >= keyCount - keyCount / 8;
+  }
+
   private boolean isDense(int bar) {
-    return allowsDenseRows && getSparseLength(bar) >= keyCount - keyCount / 8;
+    return allowsDenseRows && prefersDenseRow(getSparseLength(bar), keyCount);
   }
 
   private int getSparseLength(int bar) {

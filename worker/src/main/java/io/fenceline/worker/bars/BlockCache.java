@@ -4,8 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
 import io.fenceline.engine.bars.block.BarBlock;
-import io.fenceline.engine.bars.block.BarBlockGroup;
-import io.fenceline.flow.plan.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +13,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** A bounded cache of bar blocks, in which concurrent misses share their work. Thread-safe. */
-final class BarCache {
+/** A bounded cache of blocks, in which concurrent misses share their work. Thread-safe. */
+final class BlockCache {
   /**
    * How a missing block is obtained. A computation never joins a fetch, because two workers that
    * each take the other for a block's owner would then wait for each other. An urgent load never
@@ -31,12 +29,12 @@ final class BarCache {
 
   private record LoadKey(ContentHash blockId, Origin origin) {}
 
-  private record Claim(Node.Aggregate aggregate, LoadKey key, CompletableFuture<BarBlock> block) {}
+  private record Claim(int index, LoadKey key, CompletableFuture<BarBlock> block) {}
 
   private final Cache<ContentHash, BarBlock> blocks;
   private final Map<LoadKey, CompletableFuture<BarBlock>> pendingBlocks = new HashMap<>();
 
-  BarCache(long maxByteCount) {
+  BlockCache(long maxByteCount) {
     blocks =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -46,19 +44,18 @@ final class BarCache {
   }
 
   /**
-   * Returns a future for each block of {@code group}. {@code loader} runs on a virtual thread, for
-   * the aggregates whose blocks are neither cached nor pending.
+   * Returns a future for each block of {@code job}. {@code loader} runs on a virtual thread, for
+   * the blocks that are neither cached nor pending.
    */
   List<CompletableFuture<BarBlock>> getBlocks(
-      BarBlockGroup group, Origin origin, Function<BarBlockGroup, List<BarBlock>> loader) {
+      BlockJob job, Origin origin, Function<BlockJob, List<BarBlock>> loader) {
     List<CompletableFuture<BarBlock>> results = new ArrayList<>();
     List<Claim> claims = new ArrayList<>();
-    for (Node.Aggregate aggregate : group.aggregates()) {
-      results.add(
-          findOrClaimBlock(aggregate, new LoadKey(group.getBlockId(aggregate), origin), claims));
+    for (ContentHash blockId : job.listBlockIds()) {
+      results.add(findOrClaimBlock(results.size(), new LoadKey(blockId, origin), claims));
     }
     if (!claims.isEmpty()) {
-      BarBlockGroup missing = group.withAggregates(claims.stream().map(Claim::aggregate).toList());
+      BlockJob missing = job.selectBlocks(claims.stream().map(Claim::index).toList());
       CompletableFuture<List<BarBlock>> load =
           CompletableFuture.supplyAsync(() -> loader.apply(missing), Thread::startVirtualThread);
       load.whenComplete((_, _) -> settleClaims(claims, load));
@@ -82,7 +79,7 @@ final class BarCache {
   }
 
   private synchronized CompletableFuture<BarBlock> findOrClaimBlock(
-      Node.Aggregate aggregate, LoadKey key, List<Claim> claims) {
+      int index, LoadKey key, List<Claim> claims) {
     BarBlock cached = blocks.getIfPresent(key.blockId());
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
@@ -90,7 +87,7 @@ final class BarCache {
     return pendingBlocks.computeIfAbsent(
         key,
         _ -> {
-          claims.add(new Claim(aggregate, key, new CompletableFuture<>()));
+          claims.add(new Claim(index, key, new CompletableFuture<>()));
           return claims.getLast().block();
         });
   }

@@ -1,28 +1,29 @@
 package io.fenceline.worker.bars;
 
 import io.fenceline.core.ContentHash;
-import io.fenceline.engine.bars.block.BarBlockGroup;
-import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.transport.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Polls another worker for the blocks of one group.
+ * Polls another worker for the blocks of one job.
  *
  * @param definition null asks only for cached blocks, because a definition can hold a calendar and
  *     operator jars
  * @param failedOwnerCount the owners that the caller has already given up on
  * @param isFirstContact whether no earlier call from the caller to this owner has ended
  */
-record GetBarBlocks(
+record GetBlocks(
     List<ContentHash> blockIds,
-    @Nullable GroupDefinition definition,
+    @Nullable Definition definition,
     int failedOwnerCount,
     boolean isFirstContact)
-    implements Request<GetBarBlocks.Reply> {
+    implements Request<GetBlocks.Reply> {
   static final Duration POLL_WAIT = Duration.ofSeconds(1);
 
   /** Covers the TLS handshakes of a new worker with all its peers at once. */
@@ -34,18 +35,38 @@ record GetBarBlocks(
   /**
    * The blocks, or if their computation is unfinished, a count that grows while the owner works.
    */
-  record Reply(List<Payload> blocks, long progressCount) {}
+  record Reply(List<Payload> blocks, List<Long> checksums, long progressCount) {
+    Reply(List<Payload> blocks, long progressCount) {
+      this(blocks, computeChecksums(blocks), progressCount);
+    }
 
-  /** All that a worker needs to compute a group. */
-  record GroupDefinition(
-      FlowDescriptor flow,
-      List<Integer> aggregateIndexes,
-      BarBlockGroup.Extent extent,
-      boolean isUrgent) {
+    List<Payload> getVerifiedBlocks() {
+      if (!computeChecksums(blocks).equals(checksums)) {
+        throw new FencelineException(ErrorCode.CORRUPT_DATA, "A block differs from its checksum");
+      }
+      return blocks;
+    }
+
+    private static List<Long> computeChecksums(List<Payload> blocks) {
+      return blocks.stream()
+          .map(block -> {
+            var checksum = new CRC32C();
+            checksum.update(block.getBytes());
+            return checksum.getValue();
+          })
+          .toList();
+    }
+  }
+
+  /** What the owner should compute. */
+  record Definition(BlockRecipe recipe, boolean isUrgent) {
     /** Returns the time that another worker would need to download the segments. */
     Duration estimateDownloadTime() {
+      if (!(recipe instanceof BlockRecipe.Bars bars)) {
+        return Duration.ZERO;
+      }
       long byteCount =
-          extent.segments().values().stream()
+          bars.extent().segments().values().stream()
               .flatMap(List::stream)
               .mapToLong(segment -> segment.blob().byteCount())
               .sum();

@@ -1,0 +1,57 @@
+package io.fenceline.engine.bars.block;
+
+import io.fenceline.core.segment.StringTable;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The parts of a {@link BarBlock} before they are encoded.
+ *
+ * @param rowStarts each bar's first word, and then the word count
+ * @param valueKeys in a column's block, the keys that have a value in any row or revision
+ * @param trueKeys those of {@code valueKeys} that have one other than 0
+ */
+record BlockContent(
+    long firstBar,
+    boolean isCumulative,
+    BlockKeys keys,
+    StringTable strings,
+    int[] rowStarts,
+    RevisionEncoder revisions,
+    BitSet valueKeys,
+    BitSet trueKeys) {
+  /** {@code rowWriter} fills the section of the rows, which starts as zeros. */
+  BarBlock encodeBlock(Consumer<BlockSection> rowWriter) {
+    int[] steps = revisions.listSteps();
+    long[] header = {
+      firstBar, isCumulative ? 1 : 0, revisions.getEarlierBarCount(), revisions.getBarBits()
+    };
+    List<MemorySegment> smallSections =
+        List.of(
+            MemorySegment.ofArray(header),
+            keys.table().memory(),
+            MemorySegment.ofArray(keys.hash().toBytes()),
+            strings.memory(),
+            MemorySegment.ofArray(valueKeys.toLongArray()),
+            MemorySegment.ofArray(trueKeys.toLongArray()),
+            MemorySegment.ofArray(rowStarts),
+            MemorySegment.ofArray(steps),
+            MemorySegment.ofArray(revisions.computeStepStarts(steps)));
+    byte[] bytes =
+        BarBlock.FORMAT.joinSections(
+            smallSections,
+            (long) Long.BYTES * rowStarts[rowStarts.length - 1],
+            (long) Integer.BYTES * revisions.getRevisionCount(),
+            (long) Double.BYTES * revisions.getRevisionCount());
+    List<BlockSection> largeSections =
+        BarBlock.FORMAT.splitSections(MemorySegment.ofArray(bytes)).stream()
+            .skip(smallSections.size())
+            .map(section -> new BlockSection(bytes, section))
+            .toList();
+    rowWriter.accept(largeSections.get(0));
+    revisions.writeRevisions(largeSections.get(1), largeSections.get(2));
+    return BarBlock.fromBytes(bytes);
+  }
+}

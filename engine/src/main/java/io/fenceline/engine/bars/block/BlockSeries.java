@@ -1,0 +1,97 @@
+package io.fenceline.engine.bars.block;
+
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.segment.BinarySearch;
+import io.fenceline.engine.bars.BarSource.RevisionSink;
+import io.fenceline.engine.bars.fold.StringCodes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads consecutive blocks of one aggregate, or of one bucket of a column. Not thread-safe. */
+final class BlockSeries {
+  private record MappedBlock(BarBlock block, SlotMap map, StringCodes codes) {
+    void readCells(long bar, double[] row) {
+      block.readCells(bar, map, codes, row);
+    }
+  }
+
+  private final int slotCount;
+  private final List<MappedBlock> blocks = new ArrayList<>();
+
+  /** For cumulative blocks, the last bar that was read, from which the next one follows. */
+  private double[] currentRow = {};
+
+  private long currentBar = Long.MIN_VALUE;
+
+  BlockSeries(int slotCount) {
+    this.slotCount = slotCount;
+  }
+
+  /** Adds a block whose bars follow those of the others. */
+  void addBlock(BarBlock block, SlotMap map, StringDictionary strings) {
+    blocks.add(new MappedBlock(block, map, new StringCodes(block.getStrings(), strings::intern)));
+    if (block.isCumulative() && currentRow.length < slotCount) {
+      currentRow = new double[slotCount];
+    }
+  }
+
+  /** Overwrites {@code row} with the first release of {@code bar}. */
+  void readBar(long bar, double[] row) {
+    MappedBlock mapped = findBlock(bar);
+    if (mapped != null && mapped.block.isCumulative()) {
+      moveCurrentRow(mapped, bar);
+      System.arraycopy(currentRow, 0, row, 0, slotCount);
+      return;
+    }
+    if (mapped == null || !mapped.block.isDense(bar) || mapped.map.slots.length < slotCount) {
+      Arrays.fill(row, 0, slotCount, Double.NaN);
+    }
+    addCells(bar, row);
+  }
+
+  /** Writes only the cells that a block stores for {@code bar}. It must not be cumulative. */
+  void addCells(long bar, double[] row) {
+    MappedBlock mapped = findBlock(bar);
+    if (mapped != null) {
+      mapped.readCells(bar, row);
+    }
+  }
+
+  /**
+   * Reports the revisions at the steps [firstStep, lastStep] of the bars from {@code minBar} to at
+   * least {@code maxBar}. Those of one cell are in step order.
+   */
+  void readRevisions(long firstStep, long lastStep, long minBar, long maxBar, RevisionSink sink) {
+    for (int index = findFirstIndex(minBar);
+        index < blocks.size() && blocks.get(index).block.getFirstRevisedBar() <= maxBar;
+        index++) {
+      MappedBlock mapped = blocks.get(index);
+      mapped.block.readRevisions(firstStep, lastStep, minBar, mapped.map, mapped.codes, sink);
+    }
+  }
+
+  private void moveCurrentRow(MappedBlock mapped, long bar) {
+    if (currentBar < mapped.block.getFirstBar() || currentBar > bar) {
+      Arrays.fill(currentRow, Double.NaN);
+      currentBar = mapped.block.getFirstBar() - 1;
+    }
+    while (currentBar < bar) {
+      mapped.readCells(++currentBar, currentRow);
+    }
+  }
+
+  private @Nullable MappedBlock findBlock(long bar) {
+    int index = findFirstIndex(bar);
+    return index < blocks.size() && blocks.get(index).block.getFirstBar() <= bar
+        ? blocks.get(index)
+        : null;
+  }
+
+  /** Returns the index of the first block that ends at or after {@code bar}. */
+  private int findFirstIndex(long bar) {
+    return BinarySearch.findFirst(
+        0, blocks.size(), each -> blocks.get(each).block.getLastBar() >= bar);
+  }
+}

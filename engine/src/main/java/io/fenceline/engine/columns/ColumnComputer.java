@@ -1,0 +1,94 @@
+package io.fenceline.engine.columns;
+
+import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.engine.bars.block.ColumnBuilder;
+import io.fenceline.engine.graph.NodeGraph;
+import io.fenceline.flow.fragment.Column;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Revisions;
+import java.util.Arrays;
+
+/** Computes one block of a column. It is a pure function, and uses only the calling thread. */
+public final class ColumnComputer {
+  private final NodeGraph graph;
+  private final int nodeId;
+  private final int slotCount;
+  private final ColumnBuilder builder;
+
+  /** A ring of the retained rows as a reader of the block has them. */
+  private final double[][] reportedRows;
+
+  private ColumnComputer(Column column, ColumnRange range, BarSource source) {
+    Plan plan = column.fragment().plan();
+    graph = new NodeGraph(plan, source);
+    nodeId = plan.getOutputs().getFirst().node();
+    String[] keys = new String[plan.isSummary() ? 1 : source.getKeyCount()];
+    Arrays.setAll(keys, slot -> plan.isSummary() ? "" : source.getKey(slot));
+    slotCount = keys.length;
+    boolean isCumulative =
+        range.bucket().count() == 1 && Revisions.isCondition(plan.getNodes().get(nodeId));
+    builder =
+        new ColumnBuilder(
+            keys,
+            range.firstWindow(),
+            Math.toIntExact(range.lastWindow() - range.firstWindow() + 1),
+            plan.getOutputRetention(),
+            isCumulative);
+    reportedRows =
+        new double[plan.getOutputRetention() == 0 ? 0 : plan.getOutputRetention() + 1][slotCount];
+  }
+
+  /**
+   * Evaluates {@code range}, and calls {@code onWindow} after each window.
+   *
+   * @param source has the windows from {@link ColumnRange#findFirstEvaluatedWindow} on
+   */
+  public static BarBlock computeBlock(
+      Column column, ColumnRange range, BarSource source, Runnable onWindow) {
+    Plan plan = column.fragment().plan();
+    var computer = new ColumnComputer(column, range, source);
+    if (range.findFirstEvaluatedWindow(plan) < range.firstWindow()) {
+      computer.startAtStep(range.firstWindow() - 1);
+    }
+    for (long window = range.firstWindow(); window <= range.lastWindow(); window++) {
+      computer.addStep(plan.getSchedule().getLastBarOfWindow(window));
+      onWindow.run();
+    }
+    computer.graph.releaseRows();
+    return computer.builder.build();
+  }
+
+  private void startAtStep(long step) {
+    graph.advanceTo(step);
+    for (int age = 0; age < reportedRows.length; age++) {
+      copyRow(step - age);
+    }
+  }
+
+  private void addStep(long step) {
+    graph.advanceTo(step);
+    if (reportedRows.length > 0) {
+      graph.readChanges(nodeId, this::addRevision);
+      copyRow(step);
+    }
+    builder.addRow(graph.getRow(nodeId));
+  }
+
+  private void addRevision(long bar, int slot, double value) {
+    double[] reported = getReportedRow(bar);
+    if (slot < slotCount
+        && Double.doubleToLongBits(reported[slot]) != Double.doubleToLongBits(value)) {
+      reported[slot] = value;
+      builder.addRevision(bar, slot, value);
+    }
+  }
+
+  private void copyRow(long bar) {
+    System.arraycopy(graph.getRow(nodeId, bar), 0, getReportedRow(bar), 0, slotCount);
+  }
+
+  private double[] getReportedRow(long bar) {
+    return reportedRows[Math.floorMod(bar, reportedRows.length)];
+  }
+}

@@ -1,0 +1,164 @@
+package io.fenceline.engine.columns;
+
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.BarBlockPlanner;
+import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.engine.bars.block.FragmentBlocks;
+import io.fenceline.engine.bars.block.KeyBucket;
+import io.fenceline.flow.fragment.Column;
+import io.fenceline.flow.fragment.Fragment;
+import io.fenceline.flow.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/** Collects the blocks that a fragment reads. Confined to one thread. */
+public final class FragmentLoader {
+  /** The steps for which a column that is not shared is computed: those that a run can read. */
+  public record Bounds(long firstBar, long lastBar) {
+    public static final Bounds NONE = new Bounds(Long.MIN_VALUE / 2, Long.MAX_VALUE / 2);
+  }
+
+  /** The source of the windows up to {@code lastWindow}. */
+  public record LoadedSource(BarSource source, long lastWindow) {}
+
+  private final BlockProvider provider;
+  private final Map<String, List<SegmentRef>> segments;
+  private final long frontier;
+
+  /**
+   * {@code segments} hold, by dataset name, all that the inputs have up to their {@code frontier}.
+   */
+  public FragmentLoader(
+      BlockProvider provider, Map<String, List<SegmentRef>> segments, long frontier) {
+    this.provider = provider;
+    this.segments = segments;
+    this.frontier = frontier;
+  }
+
+  /** Loads from {@code firstWindow} to {@code maxLastWindow}, or as far as the provider goes. */
+  public LoadedSource loadPrefix(
+      Fragment fragment, long firstWindow, long maxLastWindow, Bounds bounds) {
+    return loadSource(
+        fragment, new ColumnRange(firstWindow, maxLastWindow, KeyBucket.ALL), firstWindow, bounds);
+  }
+
+  /** Loads what a block of {@code column} is computed from. */
+  public BarSource loadColumnSource(Column column, ColumnRange range, Bounds bounds) {
+    long firstWindow = range.findFirstEvaluatedWindow(column.fragment().plan());
+    return loadSource(
+            column.fragment(),
+            new ColumnRange(firstWindow, range.lastWindow(), range.bucket()),
+            range.lastWindow(),
+            bounds)
+        .source();
+  }
+
+  private LoadedSource loadSource(
+      Fragment fragment, ColumnRange range, long minLastWindow, Bounds bounds) {
+    Plan plan = fragment.plan();
+    Schedule schedule = plan.getSchedule();
+    List<Integer> columnIds = plan.listColumnIds();
+    List<LongFunction<List<List<BarBlock>>>> columns = new ArrayList<>();
+    for (int index = 0; index < columnIds.size(); index++) {
+      columns.add(
+          requestColumn(
+              fragment.columns().get(index),
+              schedule,
+              plan.getHistory(columnIds.get(index)),
+              range,
+              bounds));
+    }
+    List<BarBlockGroup> groups =
+        BarBlockPlanner.planGroups(
+            plan, segments, range.bucket(), range.firstWindow(), range.lastWindow());
+    List<List<BarBlock>> barBlocks =
+        provider.loadBarBlocks(groups, schedule.getLastBarOfWindow(minLastWindow));
+    long lastWindow =
+        barBlocks.size() == groups.size()
+            ? range.lastWindow()
+            : schedule.findWindowAtOrBefore(
+                schedule.getBarStart(groups.get(barBlocks.size()).extent().firstBar()));
+    var blocks =
+        new FragmentBlocks(
+            groups.subList(0, barBlocks.size()),
+            barBlocks,
+            columns.stream()
+                .map(column -> column.apply(schedule.getLastBarOfWindow(lastWindow)))
+                .toList());
+    return new LoadedSource(new BlockBarSource(plan, blocks, range.bucket()), lastWindow);
+  }
+
+  /** Returns what waits for the blocks of each bucket, up to a given bar. */
+  private LongFunction<List<List<BarBlock>>> requestColumn(
+      Column column,
+      Schedule readerSchedule,
+      int history,
+      ColumnRange readerRange,
+      Bounds readerBounds) {
+    Schedule schedule = column.fragment().plan().getSchedule();
+    long firstWindow =
+        findWindow(
+            schedule, readerSchedule.getLastBarOfWindow(readerRange.firstWindow()) - history);
+    // A column with revisions also evaluates the step before its block.
+    Bounds bounds =
+        column.purpose() == Column.Purpose.SHARING
+            ? Bounds.NONE
+            : new Bounds(readerBounds.firstBar() - history - 1, readerBounds.lastBar());
+    if (column.purpose() == Column.Purpose.MASKING) {
+      return lastBar -> {
+        var range = new ColumnRange(firstWindow, findWindow(schedule, lastBar), KeyBucket.ALL);
+        return List.of(
+            List.of(
+                ColumnComputer.computeBlock(
+                    column,
+                    range,
+                    loadColumnSource(column, range, bounds),
+                    provider::reportProgress)));
+      };
+    }
+    long lastWindow =
+        findWindow(schedule, readerSchedule.getLastBarOfWindow(readerRange.lastWindow()));
+    long minWindow = Math.min(firstWindow, findWindow(schedule, bounds.firstBar()));
+    long maxWindow =
+        Math.max(
+            lastWindow,
+            Math.min(
+                schedule.findLastSealedWindow(frontier), findWindow(schedule, bounds.lastBar())));
+    int size = column.blockWindowCount();
+    List<List<Supplier<BarBlock>>> buckets = new ArrayList<>();
+    for (int index = 0; index < column.bucketCount(); index++) {
+      var bucket = new KeyBucket(index, column.bucketCount());
+      if (bucket.overlaps(readerRange.bucket())) {
+        buckets.add(new ArrayList<>());
+        for (long start = Math.floorDiv(firstWindow, size) * size;
+            start <= lastWindow;
+            start += size) {
+          var range =
+              new ColumnRange(
+                  Math.max(start, minWindow), Math.min(start + size - 1, maxWindow), bucket);
+          buckets.getLast().add(provider.requestColumnBlock(column, range, bounds));
+        }
+      }
+    }
+    return lastBar -> {
+      long blockCount =
+          Math.floorDiv(findWindow(schedule, lastBar), size) - Math.floorDiv(firstWindow, size) + 1;
+      return buckets.stream()
+          .map(blocks -> blocks.stream().limit(blockCount).map(Supplier::get).toList())
+          .toList();
+    };
+  }
+
+  /** Returns the last window that ends by {@code bar}, or the nearest that the schedule has. */
+  private static long findWindow(Schedule schedule, long bar) {
+    long time = schedule.getBarEnd(Math.clamp(bar, schedule.getFirstBar(), schedule.getLastBar()));
+    return Math.max(schedule.getFirstWindow(), schedule.findWindowAtOrBefore(time));
+  }
+}

@@ -1,0 +1,110 @@
+package io.fenceline.flow.fragment;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.flow.plan.Plan;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A part of a flow that one evaluator computes.
+ *
+ * @param columns what computes each of {@link Plan#listColumnIds}
+ * @param keyCount an estimate of the number of keys
+ * @param isNarrow whether masks limit the keys that it evaluates
+ * @param height 0 without columns, and otherwise more than that of each column's fragment
+ */
+public record Fragment(
+    Plan plan, List<Column> columns, long keyCount, boolean isNarrow, int height) {
+  Fragment(Plan plan, List<Column> columns, long keyCount, boolean isNarrow) {
+    this(
+        plan,
+        columns,
+        keyCount,
+        isNarrow,
+        columns.stream().mapToInt(column -> column.fragment().height + 1).max().orElse(0));
+  }
+
+  /** Returns {@code plan} without cuts. */
+  public static Fragment of(Plan plan, long keyCount) {
+    return new Fragment(plan, List.of(), keyCount, false);
+  }
+
+  /** Returns the bars through which a task warms up. */
+  public int countLookbackBars() {
+    return plan.getLookbackBars()
+        + streamMasks().mapToInt(Fragment::countLookbackBars).max().orElse(0);
+  }
+
+  /** Returns the columns that it reads, however indirectly, each once. */
+  public Map<ContentHash, Column> indexColumns() {
+    Map<ContentHash, Column> index = new LinkedHashMap<>();
+    addColumns(index);
+    return index;
+  }
+
+  /**
+   * Estimates the CPU nanoseconds that a task spends on a window, if the other columns than masks
+   * are cached.
+   */
+  public long estimateWindowCost() {
+    return (long) (plan.estimateWindowCost(keyCount) * (isNarrow ? Masks.SELECTED_FRACTION : 1))
+        + streamMasks()
+            .mapToLong(mask -> mask.estimateWindowCost() * countWindowsPerWindow(mask))
+            .sum();
+  }
+
+  /** Estimates the heap of a task, which computes its masks before the rest. */
+  public long estimateMemoryBytes() {
+    return streamMasks()
+        .mapToLong(Fragment::estimateMemoryBytes)
+        .reduce(plan.estimateMemoryBytes(keyCount), Math::max);
+  }
+
+  /**
+   * Returns a number of windows whose columns take about {@code byteCount}, or one block of each if
+   * that is more.
+   */
+  public long countWindowsWithin(long byteCount) {
+    long blockWindowCount =
+        columns.stream()
+            .mapToLong(
+                column -> column.blockWindowCount() / countWindowsPerWindow(column.fragment()))
+            .min()
+            .orElse(0);
+    return Math.max(1, Math.max(blockWindowCount, byteCount / (1 + countColumnBytesPerWindow())));
+  }
+
+  private long countColumnBytesPerWindow() {
+    long byteCount = 0;
+    for (Column column : columns) {
+      Fragment fragment = column.fragment();
+      byteCount +=
+          countWindowsPerWindow(fragment)
+              * (column.purpose() == Column.Purpose.MASKING
+                  ? fragment.countColumnBytesPerWindow()
+                  : Double.BYTES * (fragment.plan.isSummary() ? 1 : keyCount));
+    }
+    return byteCount;
+  }
+
+  private long countWindowsPerWindow(Fragment input) {
+    return plan.getSchedule().getMaxBarsPerWindow()
+        / input.plan.getSchedule().getMaxBarsPerWindow();
+  }
+
+  private Stream<Fragment> streamMasks() {
+    return columns.stream()
+        .filter(column -> column.purpose() == Column.Purpose.MASKING)
+        .map(Column::fragment);
+  }
+
+  private void addColumns(Map<ContentHash, Column> index) {
+    for (Column column : columns) {
+      if (index.putIfAbsent(column.id(), column) == null) {
+        column.fragment().addColumns(index);
+      }
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.fenceline.flow.fragment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Retentions;
+import io.fenceline.flow.plan.Revisions;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts a plan into fragments. No cut changes a result. Not thread-safe. */
+public final class FragmentPlanner {
+  private static final int MIN_BLOCK_WINDOW_COUNT = 128;
+
+  /** Bounds the rows of all buckets of one block. */
+  private static final long MAX_BLOCK_BYTE_COUNT = 64 << 20;
+
+  /** Retentions of shared columns are 16, 64, 256 and so on, so that similar readers share them. */
+  private static final int MIN_SHARED_RETENTION = 16;
+
+  private static final int RETENTION_GROWTH_FACTOR = 4;
+
+  /** Bounds the recursion of the planner and of the loading of blocks. */
+  private static final int MAX_DEPTH = 8;
+
+  private final long keyCount;
+  private final Masks masks;
+  private final Set<ContentHash> sharedHashes;
+  private final @Nullable String isolationKey;
+  private final Map<ContentHash, Column> columnsById = new HashMap<>();
+
+  private FragmentPlanner(
+      Plan plan, long keyCount, Set<ContentHash> sharedHashes, @Nullable String isolationKey) {
+    this.keyCount = Math.max(1, keyCount);
+    this.sharedHashes = sharedHashes;
+    masks = new Masks(plan);
+    this.isolationKey = isolationKey;
+  }
+
+  /** Plans a flow that shares the nodes {@code sharedIds} with other flows, wherever it can. */
+  public static Fragment planFlow(Plan plan, long keyCount, List<Integer> sharedIds) {
+    Set<ContentHash> hashes =
+        sharedIds.stream()
+            .filter(id -> id < plan.getNodes().size())
+            .map(plan::getNodeHash)
+            .collect(Collectors.toSet());
+    return new FragmentPlanner(plan, keyCount, hashes, null).planFragment(plan, 0).fragment();
+  }
+
+  /**
+   * Plans a verification, which evaluates all keys, and reads only the columns of runs with the
+   * same {@code isolationKey}.
+   */
+  public static Fragment planIsolatedFlow(Plan plan, long keyCount, String isolationKey) {
+    return new FragmentPlanner(plan, keyCount, Set.of(), isolationKey)
+        .planFragment(plan, 0)
+        .fragment();
+  }
+
+  private record PlannedFragment(Fragment fragment, int bucketCount) {}
+
+  /** {@code depth} is 0 for the flow itself. A column's own node is never cut. */
+  private PlannedFragment planFragment(Plan whole, int depth) {
+    if (depth == MAX_DEPTH) {
+      return new PlannedFragment(Fragment.of(whole, keyCount), 1);
+    }
+    Map<ContentHash, Column.Purpose> purposes = new HashMap<>();
+    int ownId = depth == 0 ? -1 : whole.getOutputs().getFirst().node();
+    List<Integer> sharedIds =
+        new Cones(whole)
+            .findTopCuts((id, _) -> id != ownId && sharedHashes.contains(whole.getNodeHash(id)));
+    Plan plan = cutNodes(whole, sharedIds, Column.Purpose.SHARING, purposes);
+    var splitting = new KeySplitting(plan, keyCount);
+    boolean isSplit = depth > 0 && splitting.splitsOutput();
+    plan =
+        cutNodes(
+            plan,
+            isSplit ? splitting.findGlobalCuts() : splitting.findLargeCuts(),
+            Column.Purpose.SPLITTING,
+            purposes);
+    if (isolationKey == null && !isSplit) {
+      plan = cutNodes(plan, masks.findCuts(plan, keyCount), Column.Purpose.MASKING, purposes);
+    }
+    List<Column> columns = new ArrayList<>();
+    int[] retentions = Retentions.computeRetentions(plan);
+    for (int id : plan.listColumnIds()) {
+      int retention = plan.getRevisions(id) == Revisions.NONE ? 0 : retentions[id];
+      columns.add(
+          planColumn(
+              plan, id, retention, requireNonNull(purposes.get(plan.getNodeHash(id))), depth + 1));
+    }
+    return new PlannedFragment(
+        new Fragment(plan, columns, keyCount, masks.isNarrow(plan)),
+        isSplit ? KeySplitting.chooseBucketCount(plan, keyCount) : 1);
+  }
+
+  private static Plan cutNodes(
+      Plan plan,
+      List<Integer> ids,
+      Column.Purpose purpose,
+      Map<ContentHash, Column.Purpose> purposes) {
+    ids.forEach(id -> purposes.put(plan.getNodeHash(id), purpose));
+    return plan.replaceWithColumns(ids);
+  }
+
+  private Column planColumn(
+      Plan reader, int nodeId, int retention, Column.Purpose purpose, int depth) {
+    Plan whole =
+        reader.extractColumn(
+            nodeId, purpose == Column.Purpose.SHARING ? roundRetention(retention) : retention);
+    ContentHash id = ContentHash.of(whole.getFlowId() + " " + purpose + " " + isolationKey);
+    Column column = columnsById.get(id);
+    if (column == null) {
+      PlannedFragment planned = planFragment(whole, depth);
+      // A mask that must be split is too costly for each task to compute.
+      Column.Purpose finalPurpose =
+          purpose == Column.Purpose.MASKING && planned.bucketCount() > 1
+              ? Column.Purpose.SPLITTING
+              : purpose;
+      column =
+          new Column(
+              id,
+              finalPurpose,
+              planned.fragment(),
+              chooseBlockWindowCount(planned.fragment().plan()),
+              planned.bucketCount());
+      columnsById.put(id, column);
+    }
+    return column;
+  }
+
+  private static int roundRetention(int retention) {
+    int rounded = retention == 0 ? 0 : MIN_SHARED_RETENTION;
+    while (rounded < retention) {
+      rounded = Math.multiplyExact(rounded, RETENTION_GROWTH_FACTOR);
+    }
+    return rounded;
+  }
+
+  /** A block is at least as long as its warm-up, unless it would be too large. */
+  private int chooseBlockWindowCount(Plan plan) {
+    long width = plan.isSummary() ? 1 : keyCount;
+    int maxCount =
+        Integer.highestOneBit(
+            Math.clamp(MAX_BLOCK_BYTE_COUNT / (Double.BYTES * width), 1, 1 << 16));
+    int lookbackWindowCount = plan.getLookbackBars() / plan.getSchedule().getMaxBarsPerWindow();
+    return Math.min(
+        maxCount, HashCommon.nextPowerOfTwo(Math.max(MIN_BLOCK_WINDOW_COUNT, lookbackWindowCount)));
+  }
+}

@@ -1,0 +1,126 @@
+package io.fenceline.flow.fragment;
+
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Revisions;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses the nodes of a plan that become shared columns: those on which flows have spent as much
+ * time as it takes to store them.
+ */
+public final class SharingPolicy {
+  /** Each column is a pass over its inputs, and takes a dataset's column's share of the caches. */
+  private static final int MAX_COLUMN_COUNT = 12;
+
+  // For each cell. The rows of a condition are stored as their few changes.
+  private static final double READ_NANOS = 1.5;
+  private static final double CONDITION_READ_NANOS = 0.4;
+  private static final double WRITE_NANOS = 4;
+
+  /** Computing a block repeats its warm-up. */
+  private static final double WARM_UP_FACTOR = 1.5;
+
+  /** A node that costs less than this many reads is not worth its memory. */
+  private static final int MIN_READ_RATIO = 3;
+
+  /** Below this time in a whole run, the round trips for a block cost more than it saves. */
+  private static final double MIN_RUN_NANOS = 3e6;
+
+  private final Plan plan;
+  private final long keyCount;
+  private final double[] nanos;
+  private final BitSet wideIds;
+  private final BitSet maskedIds;
+
+  private SharingPolicy(Plan plan, long keyCount) {
+    this.plan = plan;
+    this.keyCount = keyCount;
+    nanos = plan.estimateNodeNanos(keyCount);
+    KeyDemand.Widths widths = Masks.analyzeWidths(plan);
+    wideIds = widths.wideIds();
+    maskedIds = widths.maskedIds();
+    Masks.findConditions(plan).forEach(wideIds::set);
+  }
+
+  /**
+   * {@code useCounts} has, by node id, the number of recent flows with the node, this one included.
+   */
+  public static List<Integer> chooseSharedNodes(
+      Plan plan, long keyCount, long windowCount, int[] useCounts) {
+    var policy = new SharingPolicy(plan, keyCount);
+    BitSet candidates = findCandidates(plan, useCounts);
+    BitSet[] cones = new BitSet[useCounts.length];
+    Map<Integer, Double> savedNanos = new HashMap<>();
+    for (int id = 0; id < cones.length; id++) {
+      cones[id] = new BitSet();
+      cones[id].set(id);
+      for (int argument : plan.getNodes().get(id).arguments()) {
+        cones[id].or(cones[argument]);
+      }
+      double saving = candidates.get(id) ? policy.estimateSaving(id, cones[id], useCounts[id]) : 0;
+      if (saving * windowCount > MIN_RUN_NANOS) {
+        savedNanos.put(id, saving);
+        cones[id].clear(0, id);
+        policy.nanos[id] = policy.estimateReadNanos(id);
+      }
+    }
+    return savedNanos.entrySet().stream()
+        .sorted(Map.Entry.<Integer, Double>comparingByValue().reversed())
+        .limit(MAX_COLUMN_COUNT)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Returns the greatest expressions that some other flows have: an output, or a node that is more
+   * common than one of its readers.
+   */
+  private static BitSet findCandidates(Plan plan, int[] useCounts) {
+    var cones = new Cones(plan);
+    var exposed = new BitSet();
+    plan.getOutputs().forEach(output -> exposed.set(output.node()));
+    plan.getFilter().ifPresent(exposed::set);
+    for (int id = useCounts.length - 1; id >= 0; id--) {
+      boolean exposesArguments = exposed.get(id) && !cones.canCut(id, cones.getRetention(id));
+      for (int argument : plan.getNodes().get(id).arguments()) {
+        if (exposesArguments || useCounts[argument] > useCounts[id]) {
+          exposed.set(argument);
+        }
+      }
+      exposed.set(id, exposed.get(id) && useCounts[id] > 1 && cones.canCut(id, 0));
+    }
+    return exposed;
+  }
+
+  /** Returns the time that a run saves in each window, or 0 if the column is not worth storing. */
+  private double estimateSaving(int id, BitSet cone, int useCount) {
+    double privateNanos = cone.stream().mapToDouble(each -> nanos[each] * getWidth(each)).sum();
+    double readNanos = estimateReadNanos(id) * getWidth(id);
+    double fullNanos =
+        WARM_UP_FACTOR * cone.stream().mapToDouble(each -> nanos[each]).sum()
+            + WRITE_NANOS * countCells(id);
+    double storeNanos = maskedIds.get(id) ? Masks.SELECTED_FRACTION * fullNanos : fullNanos;
+    double saving = privateNanos - readNanos;
+    return privateNanos >= MIN_READ_RATIO * readNanos && useCount * saving >= storeNanos
+        ? saving
+        : 0;
+  }
+
+  private double estimateReadNanos(int id) {
+    return countCells(id)
+        * (Revisions.isCondition(plan.getNodes().get(id)) ? CONDITION_READ_NANOS : READ_NANOS);
+  }
+
+  private double getWidth(int id) {
+    return wideIds.get(id) ? 1 : Masks.SELECTED_FRACTION;
+  }
+
+  private double countCells(int id) {
+    return (double) (plan.getTyping(id).global() ? 1 : keyCount)
+        * (plan.getHistory(id) == 0 ? 1 : plan.getSchedule().getMaxBarsPerWindow());
+  }
+}

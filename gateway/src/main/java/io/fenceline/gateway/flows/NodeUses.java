@@ -1,0 +1,56 @@
+package io.fenceline.gateway.flows;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.flow.fragment.SharingPolicy;
+import io.fenceline.flow.plan.Plan;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Counts the recent flows that have each expression, from which the shared columns of a run are
+ * chosen. Each gateway counts its own submissions, and forgets an expression when workers have
+ * probably evicted its blocks. Thread-safe.
+ */
+public final class NodeUses {
+  private static final int MAX_ENTRY_COUNT = 200_000;
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
+
+  private final Cache<Long, AtomicInteger> counts =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_ENTRY_COUNT)
+          .expireAfterAccess(IDLE_TIMEOUT)
+          .build();
+
+  /** Counts the nodes of {@code plan}, unless it has been counted. */
+  public void addFlow(Plan plan) {
+    if (counts.asMap().putIfAbsent(plan.getFlowId().toLong(), new AtomicInteger()) == null) {
+      for (int id = 0; id < plan.getNodes().size(); id++) {
+        counts.get(getKey(plan, id), _ -> new AtomicInteger()).incrementAndGet();
+      }
+    }
+  }
+
+  /** Returns the nodes that a batch run of {@code windowCount} windows should share. */
+  public List<Integer> chooseSharedNodes(BoundFlow flow, long windowCount) {
+    Plan plan = flow.plan();
+    int ownCount = counts.getIfPresent(plan.getFlowId().toLong()) == null ? 1 : 0;
+    int[] useCounts = new int[plan.getNodes().size()];
+    for (int id = 0; id < useCounts.length; id++) {
+      AtomicInteger count = counts.getIfPresent(getKey(plan, id));
+      useCounts[id] = ownCount + (count == null ? 0 : count.get());
+    }
+    return SharingPolicy.chooseSharedNodes(plan, flow.keyCount(), windowCount, useCounts);
+  }
+
+  public void clearCounts() {
+    counts.invalidateAll();
+  }
+
+  /** A collision costs only time. */
+  private static long getKey(Plan plan, int nodeId) {
+    return plan.getNodeHash(nodeId).toLong() + plan.getSchedule().getDelay();
+  }
+}

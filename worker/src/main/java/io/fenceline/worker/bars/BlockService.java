@@ -1,0 +1,217 @@
+package io.fenceline.worker.bars;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.flow.fragment.Column;
+import io.fenceline.flow.fragment.Fragment;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.rpc.transport.Ack;
+import io.fenceline.rpc.transport.Payload;
+import io.fenceline.rpc.worker.WorkerProtocol.DropBarCache;
+import io.fenceline.worker.bars.BlockCache.Origin;
+import io.fenceline.worker.bars.GetBlocks.Reply;
+import io.fenceline.worker.input.InputServices;
+import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.input.SegmentCache;
+import io.fenceline.worker.task.BatchThreads;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Bar blocks and columns as a cache that is distributed over the workers.
+ *
+ * <p>Rendezvous hashing gives each block an owner, which computes it for everyone. Ownership is
+ * only a preference: if the owners fail, the requester computes the block itself. Thread-safe.
+ */
+public final class BlockService implements AutoCloseable {
+  /** A scan holds its blocks twice while it builds them. */
+  private static final long HEAP_BYTES_PER_SCAN_THREAD = 112 << 20;
+
+  /** How soon a requester needs a block. */
+  public enum Priority {
+    BATCH,
+
+    /** Its computation waits behind no batch work. */
+    URGENT,
+
+    /** Urgent, and computed by the requester, which then depends on no other worker. */
+    LOCAL
+  }
+
+  private final PlanCache plans;
+  private final FragmentCache fragments;
+  private final SegmentCache segments;
+  private final BlockCache cache;
+  private final BlockOwners owners;
+  private final ScanPool batchScans;
+  private final ScanPool urgentScans;
+  private final ColumnPool columns;
+  private final LongAdder fetchedBlockCount;
+
+  public BlockService(
+      NodeContext context, PlanCache plans, InputServices inputs, long maxByteCount) {
+    this.plans = plans;
+    segments = inputs.segments();
+    fragments = new FragmentCache(plans);
+    cache = new BlockCache(maxByteCount);
+    owners =
+        new BlockOwners(
+            context.getNodeId(),
+            context.getTransport(),
+            () -> context.getNodeDirectory().getNodes(NodeRole.WORKER));
+    Runtime runtime = Runtime.getRuntime();
+    int threadCount =
+        Math.clamp(
+            runtime.maxMemory() / HEAP_BYTES_PER_SCAN_THREAD, 1, runtime.availableProcessors());
+    LongAdder computedBlockCount = context.getMetrics().getCounter("computed_bar_block_count");
+    batchScans =
+        new ScanPool(
+            segments, threadCount, BatchThreads.createFactory("scan-"), computedBlockCount);
+    urgentScans =
+        new ScanPool(
+            segments,
+            Math.ceilDiv(threadCount, 2),
+            Thread.ofPlatform().daemon().name("urgent-scan-", 0).factory(),
+            computedBlockCount);
+    fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
+    columns =
+        new ColumnPool(
+            this,
+            inputs.manifests(),
+            context.getMetrics().getCounter("computed_column_block_count"));
+    context.getMetrics().registerGauge("bar_cache_bytes", cache::getByteCount);
+    context.getRouter().register(GetBlocks.class, this::serveBlocks);
+    context.getRouter().register(DropBarCache.class, _ -> dropCache());
+  }
+
+  /**
+   * Returns a future for each of the group's blocks, whose aggregates {@code flow} has. Never
+   * blocks.
+   */
+  public List<CompletableFuture<BarBlock>> getBarBlocks(
+      FlowDescriptor flow, BarBlockGroup group, Priority priority) {
+    return getBlocks(new BarJob(flow, group, batchScans, urgentScans), priority);
+  }
+
+  CompletableFuture<BarBlock> getColumnBlock(
+      Column column, BlockRecipe.ColumnBlock recipe, Priority priority) {
+    return getBlocks(new ColumnJob(column, recipe, columns), priority).getFirst();
+  }
+
+  Fragment getFragment(FragmentCache.Key key) {
+    return fragments.getFragments(key).root();
+  }
+
+  /**
+   * Returns a count that grows while this worker, or an owner that it waits for, computes any
+   * block.
+   */
+  public long getProgressCount() {
+    return getScanProgressCount()
+        + columns.getProgressCount()
+        + fetchedBlockCount.sum()
+        + owners.getProgressCount();
+  }
+
+  @Override
+  public void close() {
+    batchScans.close();
+    urgentScans.close();
+    columns.close();
+  }
+
+  private List<CompletableFuture<BarBlock>> getBlocks(BlockJob job, Priority priority) {
+    boolean isUrgent = priority != Priority.BATCH;
+    return priority == Priority.LOCAL || job.findPlacementKey().isEmpty()
+        ? getLocalBlocks(job, isUrgent)
+        : cache.getBlocks(
+            job,
+            isUrgent ? Origin.URGENT_FETCH : Origin.FETCH,
+            missing -> fetchOrComputeBlocks(missing, isUrgent));
+  }
+
+  private List<CompletableFuture<BarBlock>> getLocalBlocks(BlockJob job, boolean isUrgent) {
+    return cache.getBlocks(
+        job,
+        isUrgent ? Origin.URGENT_COMPUTATION : Origin.COMPUTATION,
+        missing -> missing.computeBlocks(isUrgent));
+  }
+
+  private long getScanProgressCount() {
+    return batchScans.getCpuMillis() + urgentScans.getCpuMillis() + segments.getDownloadCount();
+  }
+
+  private List<BarBlock> fetchOrComputeBlocks(BlockJob job, boolean isUrgent) {
+    Optional<List<Payload>> payloads =
+        owners.fetchBlocks(
+            job.findPlacementKey().orElseThrow(),
+            job.listBlockIds(),
+            new GetBlocks.Definition(job.getRecipe(), isUrgent));
+    if (payloads.isEmpty()) {
+      return getLocalBlocks(job, isUrgent).stream().map(Futures::await).toList();
+    }
+    fetchedBlockCount.add(payloads.get().size());
+    return payloads.get().stream().map(payload -> BarBlock.fromBytes(payload.getBytes())).toList();
+  }
+
+  private Reply serveBlocks(GetBlocks request) {
+    List<BarBlock> blocks =
+        cache.findBlocks(request.blockIds()).orElseGet(() -> pollLocalBlocks(request));
+    GetBlocks.Definition definition = request.definition();
+    if (!blocks.isEmpty() || definition == null) {
+      return new Reply(blocks.stream().map(block -> Payload.of(block.toBytes())).toList(), 0);
+    }
+    return new Reply(
+        List.of(),
+        definition.recipe() instanceof BlockRecipe.Bars
+            ? getScanProgressCount()
+            : getProgressCount());
+  }
+
+  /** Returns no blocks if they are not ready in time. Their computation continues. */
+  private List<BarBlock> pollLocalBlocks(GetBlocks request) {
+    GetBlocks.Definition definition = request.definition();
+    if (definition == null) {
+      return List.of();
+    }
+    BlockJob job =
+        rebuildJob(definition.recipe())
+            .filter(rebuilt -> rebuilt.listBlockIds().equals(request.blockIds()))
+            .orElseThrow(() ->
+                new FencelineException(
+                    ErrorCode.UNSUPPORTED_FORMAT, "This release defines other ids for the blocks"));
+    List<CompletableFuture<BarBlock>> blocks = getLocalBlocks(job, definition.isUrgent());
+    return Futures.await(
+        CompletableFuture.allOf(blocks.toArray(CompletableFuture<?>[]::new))
+            .thenApply(_ -> blocks.stream().map(CompletableFuture::resultNow).toList())
+            .completeOnTimeout(List.of(), GetBlocks.POLL_WAIT.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  private Optional<BlockJob> rebuildJob(BlockRecipe recipe) {
+    return switch (recipe) {
+      case BlockRecipe.Bars bars ->
+          Optional.of(
+              new BarJob(
+                  bars.flow(),
+                  BarJob.rebuildGroup(bars, plans.getPlan(bars.flow())),
+                  batchScans,
+                  urgentScans));
+      case BlockRecipe.ColumnBlock block ->
+          Optional.ofNullable(fragments.getFragments(block.key()).columns().get(block.columnId()))
+              .map(column -> new ColumnJob(column, block, columns));
+    };
+  }
+
+  private Ack dropCache() {
+    cache.clear();
+    return Ack.INSTANCE;
+  }
+}

@@ -1,0 +1,55 @@
+package io.fenceline.worker.bars;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.core.ContentHash;
+import io.fenceline.flow.fragment.Column;
+import io.fenceline.flow.fragment.Fragment;
+import io.fenceline.flow.fragment.FragmentPlanner;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.gate.ColumnChoice;
+import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.worker.input.PlanCache;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts each flow into fragments once. Thread-safe. */
+final class FragmentCache {
+  private static final int MAX_FLOW_COUNT = 256;
+
+  /**
+   * A flow, and the {@code isolationKey} of {@link FragmentPlanner#planIsolatedFlow} if it shares
+   * no columns.
+   */
+  record Key(FlowDescriptor flow, @Nullable String isolationKey) {}
+
+  /** A flow's own fragment, and every column below it by id. */
+  record Fragments(Fragment root, Map<ContentHash, Column> columns) {}
+
+  private record CacheKey(ContentHash flowId, ColumnChoice choice, @Nullable String isolationKey) {}
+
+  private final PlanCache plans;
+  private final Cache<CacheKey, Fragments> fragments =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FLOW_COUNT).build();
+
+  FragmentCache(PlanCache plans) {
+    this.plans = plans;
+  }
+
+  Fragments getFragments(Key key) {
+    ColumnChoice choice = requireNonNullElse(key.flow().columns(), new ColumnChoice(1, List.of()));
+    Plan plan = plans.getPlan(key.flow());
+    return fragments.get(
+        new CacheKey(plan.getFlowId(), choice, key.isolationKey()),
+        _ -> {
+          Fragment root =
+              key.isolationKey() == null
+                  ? FragmentPlanner.planFlow(plan, choice.keyCount(), choice.sharedNodeIds())
+                  : FragmentPlanner.planIsolatedFlow(plan, choice.keyCount(), key.isolationKey());
+          return new Fragments(root, root.indexColumns());
+        });
+  }
+}
