@@ -31,6 +31,6 @@ The first 12,560 mutated files gave four findings of two kinds, and the first 7,
 | Lengths in Parquet metadata allocated 0.5 and 1 GiB for files of a few kilobytes | Check each length against the remaining bytes |
 | A long time cell took over 20 seconds in a pattern with quadratic cost | Refuse keys and times of more than 512 characters before parsing |
 
-A further 140,000 files found an Arrow field without a name, which threw a `NullPointerException`, and a parallel sweep crashed the JVM: the library copies a dictionary delta by its stated offsets without a bounds check. Deltas are now checked before they are appended.
+A further 140,000 files found an Arrow field without a name, which threw a `NullPointerException`, and a parallel sweep crashed the JVM: the library copies a dictionary delta by its stated offsets without a bounds check. Deltas are now checked before they are appended. The next 510,000 files found a Parquet string length near 2^31 that overflowed the library's own check, an Arrow union whose list of types allocated 1 GiB, and a message that quoted a very long column name. About 140,000 flows found nothing.
 
 Reading the same code showed unchecked sizes in delta-encoded pages, unbounded recursion in both schema formats, and Arrow buffers that nothing released after a failed load. Each reader now has its own allocator, which releases what remains.

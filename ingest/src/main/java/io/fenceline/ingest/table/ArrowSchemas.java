@@ -5,11 +5,12 @@ import java.io.IOException;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
+import org.apache.arrow.flatbuf.Union;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /**
  * Prepares a serialized schema for the library, which refuses a whole file for one decimal column
- * of 32 or 64 bits, and follows nested fields without limit. Thread-safe.
+ * of 32 or 64 bits, and trusts the stated depth and lengths. Thread-safe.
  *
  * <p>Such a decimal has the same buffers as one of 128 bits. It is rewritten as one with precision
  * 0, so that it can be skipped but is never decoded.
@@ -17,6 +18,7 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 final class ArrowSchemas {
   private static final int MAX_DEPTH = 64;
   private static final int MAX_FIELD_COUNT = 1 << 16;
+  private static final int MAX_UNION_TYPE_COUNT = 128;
 
   private ArrowSchemas() {}
 
@@ -41,6 +43,13 @@ final class ArrowSchemas {
       var decimal = new DecimalTable();
       field.type(decimal);
       decimal.widenIfNarrow();
+    }
+    if (field.typeType() == Type.Union) {
+      var union = new Union();
+      field.type(union);
+      if (union.typeIdsLength() > MAX_UNION_TYPE_COUNT) {
+        throw new IOException("a union has %d types".formatted(union.typeIdsLength()));
+      }
     }
     int totalCount = fieldCount + 1;
     for (int index = 0; index < field.childrenLength(); index++) {

@@ -78,7 +78,7 @@ final class DelimitedChunk {
     private String describeWidth(int fieldCount) {
       String detail =
           fieldCount < columns.length
-              ? "column '%s' is missing".formatted(header.names().get(fieldCount))
+              ? "column '%.256s' is missing".formatted(header.names().get(fieldCount))
               : "quote values that contain '%s'".formatted(header.delimiter());
       return "the row has %d fields, but the header has %d; %s"
           .formatted(fieldCount, columns.length, detail);
