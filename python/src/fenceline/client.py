@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Literal, TypedDict, Unpack
 
 from fenceline.config import read_config
-from fenceline.encoding import Json, Time, build_path
+from fenceline.encoding import Json, Time, build_path, list_names
 from fenceline.errors import InvalidRequestError
 from fenceline.flow_source import Flow, load_flow
 from fenceline.frames import Frame, Rows, convert_to_table, encode_table
@@ -85,7 +85,7 @@ class Client:
         )
 
     def seal_snapshot(self, *datasets: str, frontier: Time | None = None) -> str:
-        """Seal `datasets` (default: all), and return the snapshot's id."""
+        """Seal `datasets` (default: the caller's own), and return the snapshot's id."""
         body = {"datasets": datasets, "frontier": frontier}
         return str(self._transport.post_json(build_path("snapshots"), body)["snapshot_id"])
 
@@ -96,19 +96,60 @@ class Client:
         """Make `dataset` live: its frontier follows the cluster's clock."""
         self._transport.post_json(build_path("datasets", dataset, "open"), {})
 
+    def revert_dataset(self, dataset: str, to: str, *, stop_streams: bool = False) -> str:
+        """Return `dataset` to a snapshot or to "empty", and return the id of its new snapshot."""
+        body = {"to": to, "stop_streams": stop_streams}
+        path = build_path("datasets", dataset, "revert")
+        return str(self._transport.post_json(path, body, _SORT_TIMEOUT_SECONDS)["snapshot_id"])
+
+    def change_access(
+        self,
+        dataset: str,
+        *,
+        owner: str | None = None,
+        private: bool | None = None,
+        writers: str | Sequence[str] = (),
+        readers: str | Sequence[str] = (),
+        revoked: str | Sequence[str] = (),
+    ) -> Json:
+        """Hand over `dataset`, set its privacy, or add and revoke grants. Return its access."""
+        body = {
+            "owner": owner,
+            "is_private": private,
+            "writers": list_names(writers),
+            "readers": list_names(readers),
+            "revoked": list_names(revoked),
+        }
+        return self._transport.post_json(build_path("datasets", dataset, "access"), body)
+
+    def list_changes(
+        self,
+        target: str | None = None,
+        *,
+        user: str | None = None,
+        action: str | None = None,
+        before: Time | None = None,
+        limit: int | None = None,
+    ) -> list[Json]:
+        """List who changed what, newest first."""
+        query = {"target": target, "user": user, "action": action, "before": before, "limit": limit}
+        return list(self._transport.fetch_json(Request(build_path("audit"), query))["changes"])
+
     def open_producer(
         self,
         dataset: str,
         producer_id: str,
         *,
         repeats: Repeats | None = None,
+        private: bool = False,
         **options: Unpack[ReadOptions],
     ) -> Producer:
         """Start a live producer, fencing any other process that uses `producer_id`.
 
         Rows without record ids need `repeats`, unless the dataset was given it before.
         """
-        return Producer(self._transport, dataset, producer_id, repeats, options)
+        settings = {"repeats": repeats, "is_private": private}
+        return Producer(self._transport, dataset, producer_id, settings, options)
 
     def read_dataset(
         self,

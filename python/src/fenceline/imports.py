@@ -21,6 +21,8 @@ _REQUEST_OPTIONS = {
     "missing_columns",
     "backfill",
     "sparse",
+    "private",
+    "stop_streams",
 }
 
 
@@ -69,6 +71,8 @@ class ImportOptions(ReadOptions, total=False):
     missing_columns: Literal["keep", "null"]
     backfill: bool
     sparse: bool
+    private: bool
+    stop_streams: bool
 
 
 def encode_read_options(options: Mapping[str, Any]) -> Json:
@@ -90,6 +94,7 @@ def upload_history(
 ) -> Json:
     read_options = encode_read_options(options)
     rules = {name: read_options.pop(name) for name in _REQUEST_OPTIONS & read_options.keys()}
+    rules["is_private"] = rules.pop("private", None)
     path = build_path("datasets", dataset, "import")
     full_query = query | rules | {"options": read_options}
     result = transport.fetch_json(Request(path, full_query, create_body, _IMPORT_TIMEOUT_SECONDS))

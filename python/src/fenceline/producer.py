@@ -13,7 +13,7 @@ import pyarrow as pa
 from fenceline.encoding import Json, build_path
 from fenceline.errors import ConflictError, FencelineError, InvalidRequestError, UnavailableError
 from fenceline.frames import Frame, convert_to_table, encode_table
-from fenceline.imports import ReadOptions, Repeats, encode_read_options
+from fenceline.imports import ReadOptions, encode_read_options
 from fenceline.transport import Request, Transport
 
 _MAX_BATCH_BYTE_COUNT = 32 << 20
@@ -36,19 +36,22 @@ class Producer:
         transport: Transport,
         dataset: str,
         producer_id: str,
-        repeats: Repeats | None,
+        settings: Json,
         options: ReadOptions,
     ) -> None:
         self._transport = transport
         self._path = build_path("datasets", dataset, "producers", producer_id)
         self._options = encode_read_options(options) | {"format": "arrow"}
-        self._repeats = repeats
+
+        self._settings = settings
         self._session_id = str(uuid.uuid4())
         self._pending_batches: deque[tuple[int, bytes]] = deque()
         self._lease_lock = threading.Lock()
         self._close_event = threading.Event()
         self._fence_token = 0
         self._next_sequence: int = self._acquire_lease(is_resume=False)["next_sequence"]
+        # A renewal must not undo a later change of privacy.
+        self._settings = settings | {"is_private": False}
         self.last_known_time: datetime | None = None
         """The known time that the cluster gave the newest batch, truncated to microseconds."""
         threading.Thread(target=self._renew_until_closed, daemon=True).start()
@@ -114,7 +117,7 @@ class Producer:
         return self._transport.fetch_json(request)
 
     def _acquire_lease(self, *, is_resume: bool) -> Json:
-        body = {"session_id": self._session_id, "resume": is_resume, "repeats": self._repeats}
+        body = {"session_id": self._session_id, "resume": is_resume, **self._settings}
         state = self._transport.post_json(f"{self._path}/open", body, _TIMEOUT_SECONDS)
         self._fence_token = max(self._fence_token, state["fence_token"])
         return state

@@ -5,6 +5,7 @@ import static java.util.Map.entry;
 import io.fenceline.cli.cluster.ClusterStatusCommand;
 import io.fenceline.cli.cluster.NodeCommands;
 import io.fenceline.cli.datasets.DatasetCommands;
+import io.fenceline.cli.datasets.OwnerCommands;
 import io.fenceline.cli.datasets.SnapshotCommands;
 import io.fenceline.cli.demo.DemoCommand;
 import io.fenceline.cli.extensions.AddModelCommand;
@@ -24,6 +25,7 @@ import io.fenceline.cli.results.VerifyCommand;
 import io.fenceline.cli.runs.LiveCommands;
 import io.fenceline.cli.runs.RunCommand;
 import io.fenceline.cli.runs.RunCommands;
+import io.fenceline.cli.users.AuditCommand;
 import io.fenceline.cli.users.UserCommands;
 import io.fenceline.node.command.ClusterBackupCommand;
 import io.fenceline.node.command.ClusterCertificatesCommand;
@@ -52,7 +54,7 @@ final class CommandTable {
       Map.ofEntries(
           entry("calendar", "Manage trading calendars."),
           entry("cluster", "Start, stop, inspect and administer a cluster."),
-          entry("dataset", "Inspect, read, open and export datasets."),
+          entry("dataset", "Inspect, read, share and revert datasets."),
           entry("feed", "Append records to a live dataset."),
           entry("flow", "Check flows and list their versions."),
           entry("kafka", "Feed datasets from Kafka topics."),
@@ -101,6 +103,11 @@ final class CommandTable {
 
     // Datasets
     COMMANDS.put("dataset export", DatasetCommands.Export.class);
+    COMMANDS.put("dataset grant", OwnerCommands.Grant.class);
+    COMMANDS.put("dataset revoke", OwnerCommands.Revoke.class);
+    COMMANDS.put("dataset update", OwnerCommands.Update.class);
+    COMMANDS.put("dataset revert", OwnerCommands.Revert.class);
+    COMMANDS.put("audit", AuditCommand.class);
     COMMANDS.put("dataset history", DatasetCommands.History.class);
     COMMANDS.put("dataset list", DatasetCommands.ListDatasets.class);
     COMMANDS.put("dataset open", DatasetCommands.Open.class);

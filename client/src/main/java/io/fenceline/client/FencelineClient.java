@@ -15,8 +15,8 @@ import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi;
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ImportClient;
+import io.fenceline.client.ingest.ProducerOptions;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.ResultApi.SubscribeRequest;
 import io.fenceline.client.results.Subscription;
@@ -24,6 +24,7 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.client.runs.TaskAttempt;
+import io.fenceline.client.users.AuditApi;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -80,9 +81,8 @@ public final class FencelineClient {
     return new FeedProducer(connection, dataset, producerId);
   }
 
-  /** Opens a producer whose rows without record ids have {@code repeats}, not the dataset's. */
-  public FeedProducer openProducer(String dataset, String producerId, @Nullable Repeats repeats) {
-    return new FeedProducer(connection, dataset, producerId, repeats);
+  public FeedProducer openProducer(String dataset, String producerId, ProducerOptions options) {
+    return new FeedProducer(connection, dataset, producerId, options);
   }
 
   public ClusterStatus getClusterStatus() {
@@ -102,7 +102,25 @@ public final class FencelineClient {
     return connection.call(DatasetApi.OPEN_DATASET, new DatasetApi.DatasetName(name));
   }
 
-  /** Seals {@code datasets}, or all if it is empty, by default up to their greatest known times. */
+  /** Changes a dataset's owner, grants or privacy. */
+  public DatasetApi.Access changeAccess(DatasetApi.AccessChange change) {
+    return connection.call(DatasetApi.CHANGE_ACCESS, change);
+  }
+
+  /** Starts a generation with an earlier content, and returns the snapshot that seals it. */
+  public SnapshotSummary revertDataset(DatasetApi.RevertRequest request) {
+    return connection.call(DatasetApi.REVERT_DATASET, request);
+  }
+
+  /** Lists who changed what, newest first. */
+  public List<AuditApi.Change> listChanges(AuditApi.ListChangesRequest request) {
+    return connection.call(AuditApi.LIST_CHANGES, request).changes();
+  }
+
+  /**
+   * Seals {@code datasets}, or the caller's own if it is empty, by default up to their greatest
+   * known times.
+   */
   public SnapshotSummary sealSnapshot(List<String> datasets, @Nullable Instant frontier) {
     return connection.call(
         SnapshotApi.SEAL_SNAPSHOT, new SnapshotApi.SealRequest(datasets, frontier));

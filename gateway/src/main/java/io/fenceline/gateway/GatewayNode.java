@@ -1,11 +1,15 @@
 package io.fenceline.gateway;
 
+import io.fenceline.gateway.access.AuditLog;
+import io.fenceline.gateway.access.AuditRoutes;
+import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.Tokens;
 import io.fenceline.gateway.access.UserRoutes;
 import io.fenceline.gateway.admin.NodeRoutes;
 import io.fenceline.gateway.cluster.CacheRoutes;
 import io.fenceline.gateway.console.ConsoleRoutes;
 import io.fenceline.gateway.datasets.DatasetRoutes;
+import io.fenceline.gateway.datasets.LiveStreams;
 import io.fenceline.gateway.datasets.RecordRoutes;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.extensions.ModelFeatures;
@@ -42,11 +46,15 @@ public final class GatewayNode implements AutoCloseable {
 
     routeGroups.add(new ConsoleRoutes());
     routeGroups.add(new NodeRoutes(context));
-    addAnalystRoutes(context, cluster);
+    var guard = new DatasetGuard(cluster.catalog());
+    var audit = new AuditLog(cluster.catalog());
+    routeGroups.add(new AuditRoutes(cluster.catalog()));
+    routeGroups.add(new DatasetRoutes(cluster.catalog(), guard, audit, users::checkUserExists));
+    addAnalystRoutes(context, cluster, guard);
 
-    routeGroups.add(new IngestRoutes(context));
+    routeGroups.add(new IngestRoutes(context, guard, new LiveStreams(cluster.gate(), audit)));
 
-    var router = new Router();
+    var router = new Router(guard, audit);
     routeGroups.forEach(group -> group.registerRoutes(router));
     server =
         new HttpServer(
@@ -57,7 +65,7 @@ public final class GatewayNode implements AutoCloseable {
                 users.getAuthenticator(), context.getMetrics(), context.getTimeSource()));
   }
 
-  private void addAnalystRoutes(NodeContext context, ClusterClients cluster) {
+  private void addAnalystRoutes(NodeContext context, ClusterClients cluster, DatasetGuard guard) {
     var calendars = new CalendarRegistry(cluster.catalog());
     var plugins = new PluginRegistry(cluster.catalog());
     var binder =
@@ -68,11 +76,11 @@ public final class GatewayNode implements AutoCloseable {
     var scanner = new RecordScanner(cluster);
     routeGroups.add(calendars);
     routeGroups.add(plugins);
-    routeGroups.add(new DatasetRoutes(cluster.catalog()));
+
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
-    routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry));
-    routeGroups.add(new RunRoutes(cluster, binder, calendars, flowRegistry));
-    routeGroups.add(new ResultRoutes(cluster, calendars, flowRegistry, scanner));
+    routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry, guard));
+    routeGroups.add(new RunRoutes(cluster, binder, calendars, flowRegistry, guard));
+    routeGroups.add(new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard));
   }
 
   public static GatewayNode start(NodeContext context, GatewayOptions options) {

@@ -7,7 +7,6 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.EncodedSegment;
-import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.StagedBlob;
@@ -68,13 +67,6 @@ public final class StagingSession implements AutoCloseable {
   public void stageSegment(EncodedSegment segment) {
     StagedBlob blob = writer.stageBlob(segment.bytes());
     segmentsByPart.put(blob.blobId().part(), new StagedSegment(blob, segment.statistics()));
-  }
-
-  /** Tells whether a staged segment's range of event times meets that of {@code other}. */
-  public boolean overlapsEventTimes(SegmentStatistics other) {
-    return segmentsByPart.values().stream()
-        .map(StagedSegment::statistics)
-        .anyMatch(own -> own.overlapsEventTimes(other.minEventTime() - 1, other.maxEventTime()));
   }
 
   /** Sends the commit of all staged segments. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,10 +35,11 @@ public final class DatasetCommands {
     @Override
     protected void execute() throws IOException {
       List<Dataset> datasets = createClient().listDatasets();
-      var table = new TextTable("NAME", "VERSIONS", "LIVE", "FRONTIER", "COLUMNS");
+      var table = new TextTable("NAME", "OWNER", "VERSIONS", "LIVE", "FRONTIER", "COLUMNS");
       for (Dataset dataset : datasets) {
         table.addRow(
             dataset.name(),
+            Objects.requireNonNull(dataset.access()).owner(),
             dataset.rowCount(),
             dataset.isLive(),
             dataset.frontier(),
@@ -62,6 +64,7 @@ public final class DatasetCommands {
               .addRow("first event time", dataset.minEventTime())
               .addRow("last event time", dataset.maxEventTime())
               .addRow("assumed known delay", dataset.assumedKnownDelay());
+      OwnerCommands.addAccessRows(properties, Objects.requireNonNull(dataset.access()));
       var columns = new TextTable("COLUMN", "TYPE");
       dataset.columns().forEach(column -> columns.addRow(column.name(), column.type()));
       printLine(json.formatOutput(dataset, properties + "\n\n" + columns));

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +25,7 @@ public final class SnapshotCommands {
 
   @Command(description = "Seal datasets and print the snapshot's id.")
   public static final class Seal extends ClientCommand {
-    @Parameters(paramLabel = "DATASET", description = "Default: all datasets.")
+    @Parameters(paramLabel = "DATASET", description = "Default: the datasets that you own.")
     private List<String> datasets = new ArrayList<>();
 
     @Option(
@@ -39,6 +40,11 @@ public final class SnapshotCommands {
     protected void execute() throws IOException {
       SnapshotSummary snapshot = createClient().sealSnapshot(datasets, frontier);
       for (Dataset dataset : snapshot.datasets()) {
+        printStatus(
+            "Sealed %s up to %s"
+                .formatted(
+                    dataset.name(),
+                    Objects.toString(dataset.frontier(), "no time: it has no rows")));
         if (frontier != null
             && dataset.frontier() != null
             && dataset.frontier().isAfter(frontier)) {

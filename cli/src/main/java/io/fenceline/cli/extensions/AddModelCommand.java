@@ -1,12 +1,14 @@
 package io.fenceline.cli.extensions;
 
 import io.fenceline.cli.ClientCommand;
+import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.client.ingest.ImportClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -34,10 +36,13 @@ public final class AddModelCommand extends ClientCommand {
   @Option(names = "--live", description = "Make the model live. The version is known from now.")
   private boolean isLive;
 
+  @Mixin private PrivateOption privacy;
+
   @Override
   protected void execute() {
     ImportClient.requireReadableFile(file);
-    var request = new ExtensionApi.AddModelRequest(name, knownTime, timezone, isLive);
+    var request =
+        new ExtensionApi.AddModelRequest(name, knownTime, timezone, isLive, privacy.isSet());
     ExtensionApi.ModelVersion version =
         createClient()
             .getConnection()

@@ -3,11 +3,13 @@ package io.fenceline.cli.ingest;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.cli.ClientCommand;
+import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportClient;
 import io.fenceline.client.ingest.InputFormat;
+import io.fenceline.client.ingest.ProducerOptions;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -61,6 +63,7 @@ public final class FeedSendCommand extends ClientCommand {
   private String producerId = "send-" + UUID.randomUUID();
 
   @Mixin private RepeatsOption repeats;
+  @Mixin private PrivateOption privacy;
 
   @Mixin private ReadFlags readFlags;
 
@@ -137,7 +140,9 @@ public final class FeedSendCommand extends ClientCommand {
         if (batch.recordIds()[0] == RecordBatch.NO_RECORD_ID && repeats.getValue() == null) {
           RecordNumbering.requireRepeats(schema.repeats(), dataset);
         }
-        producer = client.openProducer(dataset, producerId, repeats.getValue());
+        producer =
+            client.openProducer(
+                dataset, producerId, new ProducerOptions(repeats.getValue(), privacy.isSet()));
       }
       producer.appendBatch(batch);
     }

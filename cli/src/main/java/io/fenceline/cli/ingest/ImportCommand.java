@@ -1,6 +1,7 @@
 package io.fenceline.cli.ingest;
 
 import io.fenceline.cli.ClientCommand;
+import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.client.ingest.ImportApi.MissingColumns;
@@ -65,6 +66,13 @@ public final class ImportCommand extends ClientCommand {
   private boolean isBackfill;
 
   @Option(
+      names = "--stop-streams",
+      description = "Let a backfill stop the live streams that read the dataset.")
+  private boolean stopsStreams;
+
+  @Mixin private PrivateOption privacy;
+
+  @Option(
       names = "--sparse",
       description =
           "The dataset has few records, such as splits or sectors: each seal gives it the greatest frontier of the datasets sealed with it.")
@@ -87,7 +95,9 @@ public final class ImportCommand extends ClientCommand {
             .withTies(ties)
             .withOverlap(overlap)
             .withMissingColumns(missingColumns)
-            .withSparse(isSparse);
+            .withSparse(isSparse)
+            .withPrivate(privacy.isSet())
+            .withStopStreams(stopsStreams);
     ImportResult result = createClient().importFiles(request, files);
     result.notes().forEach(note -> printStatus("Note: " + note));
     result.skippedFiles().forEach(file -> printStatus("Skipped " + file + ": already imported"));

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount the number of record versions
  * @param frontier the known time up to which it is sealed; null if it has never been sealed
  * @param assumedKnownDelay set if an import derived known times from event times with this delay
+ * @param access null in a snapshot
  */
 public record Dataset(
     String name,
@@ -23,4 +24,5 @@ public record Dataset(
     @Nullable Instant frontier,
     @Nullable Instant minEventTime,
     @Nullable Instant maxEventTime,
-    @Nullable Duration assumedKnownDelay) {}
+    @Nullable Duration assumedKnownDelay,
+    DatasetApi.@Nullable Access access) {}

@@ -45,6 +45,58 @@ public final class DatasetApi {
       @Nullable Instant to,
       @Nullable TableFormat format) {}
 
+  /**
+   * Who may use a dataset or model, besides admins.
+   *
+   * @param writers may read and change it
+   * @param readers may read it although it is private
+   */
+  public record Access(
+      String owner, boolean isPrivate, List<String> writers, List<String> readers) {}
+
+  /** A null keeps its value. A user in one of the lists loses any earlier grant. */
+  public record AccessChange(
+      String dataset,
+      @Nullable String owner,
+      @Nullable Boolean isPrivate,
+      List<String> writers,
+      List<String> readers,
+      List<String> revoked) {
+    public static AccessChange grantWriting(String dataset, List<String> users) {
+      return new AccessChange(dataset, null, null, users, List.of(), List.of());
+    }
+
+    public static AccessChange grantReading(String dataset, List<String> users) {
+      return new AccessChange(dataset, null, null, List.of(), users, List.of());
+    }
+
+    public static AccessChange revokeGrants(String dataset, List<String> users) {
+      return new AccessChange(dataset, null, null, List.of(), List.of(), users);
+    }
+  }
+
+  /** {@code to} is a snapshot's id, or {@link #EMPTY}. */
+  public record RevertRequest(String dataset, String to, boolean stopStreams) {
+    public static final String EMPTY = "empty";
+  }
+
+  public static final Endpoint<AccessChange, Access> CHANGE_ACCESS =
+      Endpoint.post(
+          "/v1/datasets/{dataset}/access",
+          Permission.IMPORT,
+          "Change a dataset's owner, grants or privacy",
+          AccessChange.class,
+          Access.class);
+
+  public static final Endpoint<RevertRequest, SnapshotSummary> REVERT_DATASET =
+      Endpoint.post(
+              "/v1/datasets/{dataset}/revert",
+              Permission.IMPORT,
+              "Start and seal a generation with a snapshot's content, or with none",
+              RevertRequest.class,
+              SnapshotSummary.class)
+          .withReadTimeout(SORT_TIMEOUT);
+
   public static final Endpoint<Empty, DatasetList> LIST_DATASETS =
       Endpoint.get(
           "/v1/datasets", Permission.READ, "List the datasets", Empty.class, DatasetList.class);

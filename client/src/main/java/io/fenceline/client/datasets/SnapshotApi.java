@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** The endpoints that seal and list snapshots. */
 public final class SnapshotApi {
   /**
-   * Seals {@code datasets} (default: all) up to {@code frontier} (default: each one's greatest
-   * known time).
+   * Seals {@code datasets} (default: the caller's own) up to {@code frontier} (default: each one's
+   * greatest known time).
    */
   public record SealRequest(List<String> datasets, @Nullable Instant frontier) {}
 

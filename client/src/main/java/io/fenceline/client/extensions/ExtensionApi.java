@@ -45,9 +45,13 @@ public final class ExtensionApi {
    * @param timezone the zone of a date; UTC if null
    */
   public record AddModelRequest(
-      String name, @Nullable String knownTime, @Nullable String timezone, boolean live) {
+      String name,
+      @Nullable String knownTime,
+      @Nullable String timezone,
+      boolean live,
+      boolean isPrivate) {
     public AddModelRequest(String name, @Nullable Instant knownTime, boolean live) {
-      this(name, knownTime == null ? null : knownTime.toString(), null, live);
+      this(name, knownTime == null ? null : knownTime.toString(), null, live, false);
     }
   }
 

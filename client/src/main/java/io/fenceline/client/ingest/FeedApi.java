@@ -62,10 +62,11 @@ public final class FeedApi {
       String producerId,
       String sessionId,
       boolean resume,
-      @Nullable Repeats repeats) {
+      @Nullable Repeats repeats,
+      boolean isPrivate) {
     public OpenProducerRequest(
         String dataset, String producerId, String sessionId, boolean resume) {
-      this(dataset, producerId, sessionId, resume, null);
+      this(dataset, producerId, sessionId, resume, null, false);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.fenceline.client.ingest;
 
 import io.fenceline.client.http.GatewayConnection;
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.RowQueue.Slice;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -42,13 +41,12 @@ public final class FeedProducer implements AutoCloseable {
    * uses {@code producerId} on this dataset is fenced.
    */
   public FeedProducer(GatewayConnection connection, String dataset, String producerId) {
-    this(connection, dataset, producerId, null);
+    this(connection, dataset, producerId, ProducerOptions.DEFAULT);
   }
 
-  /** {@code repeats} applies to the rows with {@link RecordBatch#NO_RECORD_ID}. */
   public FeedProducer(
-      GatewayConnection connection, String dataset, String producerId, @Nullable Repeats repeats) {
-    session = new ProducerSession(connection, dataset, producerId, repeats);
+      GatewayConnection connection, String dataset, String producerId, ProducerOptions options) {
+    session = new ProducerSession(connection, dataset, producerId, options);
 
     sender =
         CompletableFuture.runAsync(

@@ -88,7 +88,9 @@ public final class ImportApi {
       @Nullable Ties ties,
       @Nullable Overlap overlap,
       @Nullable MissingColumns missingColumns,
-      boolean sparse) {
+      boolean sparse,
+      boolean isPrivate,
+      boolean stopStreams) {
 
     /** Creates the request for files that are sent in order. */
     public ImportRequest(
@@ -111,6 +113,8 @@ public final class ImportApi {
           null,
           null,
           null,
+          false,
+          false,
           false);
     }
 
@@ -128,6 +132,15 @@ public final class ImportApi {
 
     public ImportRequest withSparse(boolean value) {
       return withComponent("sparse", value);
+    }
+
+    public ImportRequest withPrivate(boolean value) {
+      return withComponent("is_private", value);
+    }
+
+    /** Lets a backfill stop the live streams that read the dataset. */
+    public ImportRequest withStopStreams(boolean value) {
+      return withComponent("stop_streams", value);
     }
 
     /** Returns the request for a single file that is sent tail first. */

@@ -5,11 +5,9 @@ import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
 import io.fenceline.client.ingest.FeedApi.ProducerLease;
 import io.fenceline.client.ingest.FeedApi.ProducerState;
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The exactly-once protocol of one producer, with one batch in flight. Not thread-safe.
@@ -22,14 +20,14 @@ final class ProducerSession {
   private final GatewayConnection connection;
   private final String dataset;
   private final String producerId;
-  private final @Nullable Repeats repeats;
+  private final ProducerOptions options;
   private final String sessionId = UUID.randomUUID().toString();
   private ProducerState state;
   private long nextSequence;
 
   ProducerSession(
-      GatewayConnection connection, String dataset, String producerId, @Nullable Repeats repeats) {
-    this.repeats = repeats;
+      GatewayConnection connection, String dataset, String producerId, ProducerOptions options) {
+    this.options = options;
     this.connection = connection;
     this.dataset = dataset;
     this.producerId = producerId;
@@ -83,6 +81,13 @@ final class ProducerSession {
 
   private ProducerState openProducer(boolean isResume) {
     return connection.call(
-        FeedApi.OPEN, new OpenProducerRequest(dataset, producerId, sessionId, isResume, repeats));
+        FeedApi.OPEN,
+        new OpenProducerRequest(
+            dataset,
+            producerId,
+            sessionId,
+            isResume,
+            options.repeats(),
+            options.isPrivate() && !isResume));
   }
 }

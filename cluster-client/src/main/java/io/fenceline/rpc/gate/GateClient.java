@@ -23,6 +23,7 @@ import io.fenceline.rpc.gate.GateQuery.RunPage;
 import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.GetClusterLoad;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,18 @@ public final class GateClient {
   /** Cancels a running run; for any other, only returns its status. */
   public RunStatus cancelRun(RunId runId) {
     return callShard(new CancelRun(runId));
+  }
+
+  /** Lists all running runs, or those of {@code owner}, newest first. */
+  public List<RunStatus> listRunningRuns(@Nullable String owner) {
+    List<RunStatus> runs = new ArrayList<>();
+    List<RunStatus> page;
+    do {
+      long beforeTime = runs.isEmpty() ? Long.MAX_VALUE : runs.getLast().submitTime();
+      page = listRuns(owner, RunState.RUNNING, beforeTime, GateQuery.MAX_PAGE_SIZE);
+      runs.addAll(page);
+    } while (page.size() == GateQuery.MAX_PAGE_SIZE);
+    return runs;
   }
 
   /** Ends a running stream at its cursor; for an ended one, only returns its status. */

@@ -20,8 +20,12 @@ final class CatalogKeys {
   static final Key NODES = Key.of(27);
   static final Key SPARSE_DATASETS = Key.of(50);
 
-  static final Key IMPORT_DETAILS = Key.of(40);
+  static final Key GENERATION_FILES = Key.of(40);
   static final Key REPEAT_RULES = Key.of(41);
+  static final Key DATASET_ACCESS = Key.of(42);
+  static final Key AUDIT_ENTRIES = Key.of(43);
+  static final Key OPEN_AUDIT_ENTRIES = Key.of(44);
+  static final Key LAST_REVERTS = Key.of(45);
 
   private CatalogKeys() {}
 

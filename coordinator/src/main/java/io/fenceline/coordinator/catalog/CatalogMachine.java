@@ -13,23 +13,31 @@ import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogCommand.AcquireCatalogLease;
 import io.fenceline.rpc.catalog.CatalogCommand.AppendBatch;
+import io.fenceline.rpc.catalog.CatalogCommand.ChangeAccess;
 import io.fenceline.rpc.catalog.CatalogCommand.CloseProducer;
 import io.fenceline.rpc.catalog.CatalogCommand.CommitCompaction;
 import io.fenceline.rpc.catalog.CatalogCommand.CommitImport;
 import io.fenceline.rpc.catalog.CatalogCommand.DeleteEntry;
+import io.fenceline.rpc.catalog.CatalogCommand.FinishAuditEntry;
 import io.fenceline.rpc.catalog.CatalogCommand.OpenDataset;
 import io.fenceline.rpc.catalog.CatalogCommand.OpenProducer;
 import io.fenceline.rpc.catalog.CatalogCommand.PutEntry;
 import io.fenceline.rpc.catalog.CatalogCommand.ReleaseCatalogLease;
+import io.fenceline.rpc.catalog.CatalogCommand.RevertDataset;
 import io.fenceline.rpc.catalog.CatalogCommand.SealSnapshot;
+import io.fenceline.rpc.catalog.CatalogCommand.StartAuditEntry;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.CatalogQuery.FindImportedFiles;
+import io.fenceline.rpc.catalog.CatalogQuery.GetAccess;
 import io.fenceline.rpc.catalog.CatalogQuery.GetAppendResult;
 import io.fenceline.rpc.catalog.CatalogQuery.GetDataset;
 import io.fenceline.rpc.catalog.CatalogQuery.GetEntry;
 import io.fenceline.rpc.catalog.CatalogQuery.GetProducer;
 import io.fenceline.rpc.catalog.CatalogQuery.GetRepeatRule;
+import io.fenceline.rpc.catalog.CatalogQuery.GetRevertTarget;
 import io.fenceline.rpc.catalog.CatalogQuery.GetSnapshot;
+import io.fenceline.rpc.catalog.CatalogQuery.ListAccess;
+import io.fenceline.rpc.catalog.CatalogQuery.ListAuditEntries;
 import io.fenceline.rpc.catalog.CatalogQuery.ListDatasets;
 import io.fenceline.rpc.catalog.CatalogQuery.ListEntries;
 import io.fenceline.rpc.catalog.CatalogQuery.ListSnapshots;
@@ -37,6 +45,7 @@ import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.catalog.ReadManifest;
 import io.fenceline.rpc.catalog.RepeatRule;
+import io.fenceline.rpc.catalog.Snapshot;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.lease.RenewLeases;
@@ -55,6 +64,10 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final BlobLedger blobs;
   private final DatasetTable datasets;
   private final SegmentCommits commits;
+  private final FileTable files;
+  private final AccessTable access;
+  private final AuditTable audit;
+  private final Reverts reverts;
   private final RepeatRuleTable repeatRules;
   private final ProducerTable producers;
   private final SnapshotTable snapshots;
@@ -66,11 +79,15 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     var records = new RecordStore(store);
     leases = new LeaseTable(GroupId.CATALOG, store);
     blobs = new BlobLedger(store, leases, receiptPolicy);
-    datasets = new DatasetTable(records);
+    files = new FileTable(records);
+    datasets = new DatasetTable(records, files);
+    access = new AccessTable(records, datasets);
+    audit = new AuditTable(records);
     repeatRules = new RepeatRuleTable(records);
-    commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules);
+    commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules, files);
     producers = new ProducerTable(records, datasets, leases, blobs, repeatRules);
     snapshots = new SnapshotTable(records, datasets);
+    reverts = new Reverts(datasets, snapshots, producers, repeatRules, blobs);
     registry = new Registry(records);
     nodes = new NodeTable(records);
   }
@@ -129,7 +146,15 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case ListSnapshots request -> snapshots.listSnapshots(request.maxCount());
       case CatalogQuery.ListSeals _ -> snapshots.listSeals();
       case FindImportedFiles request ->
-          commits.findImportedFiles(request.datasetName(), request.fileHashes());
+          datasets
+              .findDataset(request.datasetName())
+              .map(dataset -> files.findFiles(dataset, request.fileHashes()))
+              .orElse(List.of());
+      case GetAccess request -> access.getAccess(request.datasetName());
+      case ListAccess request -> access.listAccess(request.onlyPrivate());
+      case GetRevertTarget request ->
+          reverts.checkTarget(request.datasetName(), request.snapshotId());
+      case ListAuditEntries request -> audit.listEntries(request.beforeTime());
       case GetRepeatRule request ->
           datasets
               .findDataset(request.datasetName())
@@ -175,13 +200,23 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     return switch (command) {
       case AcquireCatalogLease request -> acquireLease(request, time);
       case ReleaseCatalogLease request -> releaseLease(request.lease(), time);
-      case CommitImport request -> commits.commitImport(request, time);
+      case CommitImport request ->
+          access.applyChange(
+              request.datasetName(), request.author(), () -> commits.commitImport(request, time));
+      case RevertDataset request ->
+          commits.commitOnce(
+              request.lease(), time, Snapshot.class, () -> reverts.applyRevert(request, time));
+      case ChangeAccess request -> access.changeAccess(request);
+      case StartAuditEntry request -> audit.startEntry(request, time);
+      case FinishAuditEntry request -> audit.finishEntry(request);
       case CommitCompaction request -> commits.commitCompaction(request, time);
       case SealSnapshot request -> snapshots.sealSnapshot(request, time);
       case CatalogCommand.CombineSeals request -> snapshots.combineSeals(request.snapshotIds());
       case CatalogCommand.MarkSparse request -> snapshots.markSparse(request.datasetName());
       case OpenDataset request -> openDataset(datasets.getDataset(request.datasetName()), time);
-      case OpenProducer request -> producers.openProducer(request, time);
+      case OpenProducer request ->
+          access.applyChange(
+              request.datasetName(), request.author(), () -> producers.openProducer(request, time));
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
       case PutEntry request -> registry.putEntry(request, time.policy().catalog());

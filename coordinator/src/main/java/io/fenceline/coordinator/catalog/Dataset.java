@@ -22,6 +22,10 @@ record Dataset(
         name, createId(name, now), 1, DatasetInfo.NO_FRONTIER, false, 0, DatasetContent.EMPTY);
   }
 
+  long getRowCount() {
+    return content.statistics().rowCount();
+  }
+
   long getFrontier(long now) {
     return isLive ? now : sealedFrontier;
   }

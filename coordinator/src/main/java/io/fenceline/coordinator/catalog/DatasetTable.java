@@ -28,12 +28,14 @@ final class DatasetTable {
   record SegmentEntry(SegmentRef segment, boolean isInherited) {}
 
   private final RecordStore records;
+  private final FileTable files;
   private final Map<ContentHash, Dataset> generationsById = new HashMap<>();
   private final NavigableMap<String, Dataset> datasetsByName = new TreeMap<>();
   private long now;
 
-  DatasetTable(RecordStore records) {
+  DatasetTable(RecordStore records, FileTable files) {
     this.records = records;
+    this.files = files;
     now = records.find(CatalogKeys.CLOCK, Long.class).orElse(0L);
     records.listPrefix(CatalogKeys.DATASETS, Dataset.class).forEach(this::indexDataset);
   }
@@ -115,11 +117,38 @@ final class DatasetTable {
   Dataset startGeneration(String name, long creationTime) {
     Dataset previous = getDataset(name);
     Dataset next = previous.createNextGeneration(creationTime);
+    return replaceGeneration(next, previous, listSegments(previous, 0, Integer.MAX_VALUE));
+  }
+
+  /** As {@link #startGeneration}, with the content and some segments of an earlier time. */
+  Dataset startRevertedGeneration(Dataset source, DatasetInfo target, List<SegmentRef> segments) {
+    Dataset previous = getDataset(source.name());
+    var content =
+        new DatasetContent(
+            target.schema(),
+            target.chainHead(),
+            target.statistics(),
+            target.assumedKnownDelayNanos());
+    Dataset next =
+        previous
+            .createNextGeneration(now)
+            .withContent(content)
+            .withFrontier(target.frontier(), target.isLive());
+    files.revertOldFiles(previous, next.getRowCount());
+    records.put(CatalogKeys.LAST_REVERTS.add(next.name()), (long) next.generation());
+    return replaceGeneration(next, source, segments);
+  }
+
+  boolean isRevertedAfter(String name, int generation) {
+    return records.find(CatalogKeys.LAST_REVERTS.add(name), Long.class).orElse(0L) > generation;
+  }
+
+  private Dataset replaceGeneration(Dataset next, Dataset source, List<SegmentRef> segments) {
+    Dataset previous = getDataset(next.name());
     saveDataset(previous.withFrontier(previous.getFrontier(now), false));
     saveDataset(next);
-    for (SegmentRef segment : listSegments(previous, 0, Integer.MAX_VALUE)) {
-      putSegment(next, new SegmentEntry(segment, true));
-    }
+    segments.forEach(segment -> putSegment(next, new SegmentEntry(segment, true)));
+    files.copyFiles(source, next);
     return next;
   }
 

@@ -78,6 +78,17 @@ final class ProducerTable {
                         sequence, LogPolicy.CURRENT.catalog().retainedBatchCount(), producerId)));
   }
 
+  /** Returns the known time of the dataset's last feed batch, or the least long if it has none. */
+  long getLastAppendTime(String datasetName) {
+    return records.listPrefix(CatalogKeys.PRODUCERS.add(datasetName), ProducerInfo.class).stream()
+        .filter(producer -> producer.nextSequence() > 0)
+        .mapToLong(producer ->
+            getAppendResult(datasetName, producer.producerId(), producer.nextSequence() - 1)
+                .knownTime())
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
   List<String> listSilentProducerIds(String datasetName) {
     return listOpenProducers(datasetName).stream()
         .filter(activity ->

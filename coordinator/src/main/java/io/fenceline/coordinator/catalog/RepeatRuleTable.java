@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * producer that states its own. Confined to its state machine.
  */
 final class RepeatRuleTable {
-  private record StoredRule(RepeatRule rule) {}
+  /** {@code rowCount} is that of the dataset when the rule was stated. */
+  private record StoredRule(RepeatRule rule, long rowCount) {}
 
   private final RecordStore records;
 
@@ -35,14 +36,25 @@ final class RepeatRuleTable {
         && getRule(dataset, null) == RepeatRule.UNSTATED) {
       records.put(
           createKey(dataset),
-          new StoredRule(statedRule == null ? RepeatRule.UNSTATED : statedRule));
+          new StoredRule(
+              statedRule == null ? RepeatRule.UNSTATED : statedRule, dataset.getRowCount()));
+    }
+  }
+
+  /** Forgets a rule that none of the first {@code rowCount} rows was added under. */
+  void revertRule(Dataset dataset, long rowCount) {
+    if (records
+        .find(createKey(dataset), StoredRule.class)
+        .filter(stored -> stored.rowCount() >= rowCount)
+        .isPresent()) {
+      records.put(createKey(dataset), new StoredRule(RepeatRule.UNSTATED, rowCount));
     }
   }
 
   void setProducerRule(Dataset dataset, String producerId, @Nullable RepeatRule statedRule) {
     Key key = createKey(dataset).add(producerId);
     if (statedRule != null) {
-      records.put(key, new StoredRule(statedRule));
+      records.put(key, new StoredRule(statedRule, dataset.getRowCount()));
     } else if (findRule(key).isPresent()) {
       records.delete(key);
     }

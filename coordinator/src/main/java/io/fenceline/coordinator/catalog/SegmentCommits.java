@@ -5,7 +5,6 @@ import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.coordinator.state.RecordStore;
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -14,8 +13,6 @@ import io.fenceline.rpc.catalog.CatalogCommand.CommitCompaction;
 import io.fenceline.rpc.catalog.CatalogCommand.CommitImport;
 import io.fenceline.rpc.catalog.CatalogCommand.ImportResult;
 import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.ImportDetails;
-import io.fenceline.rpc.catalog.ImportedFile;
 import io.fenceline.rpc.catalog.StagedSegment;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
@@ -34,32 +31,21 @@ final class SegmentCommits {
   private final LeaseTable leases;
   private final BlobLedger blobs;
   private final RepeatRuleTable repeatRules;
+  private final FileTable files;
 
   SegmentCommits(
       RecordStore records,
       DatasetTable datasets,
       LeaseTable leases,
       BlobLedger blobs,
-      RepeatRuleTable repeatRules) {
+      RepeatRuleTable repeatRules,
+      FileTable files) {
+    this.files = files;
     this.records = records;
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
     this.repeatRules = repeatRules;
-  }
-
-  List<ImportedFile> findImportedFiles(String datasetName, List<ContentHash> fileHashes) {
-    Key prefix = CatalogKeys.IMPORTED_FILES.add(datasetName);
-    return fileHashes.stream()
-        .filter(hash -> records.find(prefix.add(hash), Ack.class).isPresent())
-        .map(hash ->
-            new ImportedFile(
-                hash,
-                records
-                    .find(
-                        CatalogKeys.IMPORT_DETAILS.add(datasetName).add(hash), ImportDetails.class)
-                    .orElse(null)))
-        .toList();
   }
 
   ImportResult commitImport(CommitImport commit, LogTime time) {
@@ -70,7 +56,7 @@ final class SegmentCommits {
     return commitOnce(commit.lease(), time, Ack.class, () -> applyCompaction(commit, time));
   }
 
-  private <R> R commitOnce(Lease lease, LogTime time, Class<R> resultType, Supplier<R> commit) {
+  <R> R commitOnce(Lease lease, LogTime time, Class<R> resultType, Supplier<R> commit) {
     Key resultKey = CatalogKeys.COMMIT_RESULTS.add(lease.fenceToken());
     Optional<R> firstResult = records.find(resultKey, resultType);
     if (firstResult.isPresent()) {
@@ -85,12 +71,14 @@ final class SegmentCommits {
 
   private ImportResult applyImport(CommitImport commit, LogTime time) {
     Dataset dataset = datasets.getOrCreateDataset(commit.datasetName(), time);
-    int repeatedFileCount = findImportedFiles(dataset.name(), commit.fileHashes()).size();
+    int repeatedFileCount = files.findFiles(dataset, commit.fileHashes()).size();
     if (repeatedFileCount > 0 && repeatedFileCount == commit.fileHashes().size()) {
       return new ImportResult(dataset.toInfo(datasets.getTime()), true);
     }
     long rowCount = dataset.content().statistics().rowCount();
     if (repeatedFileCount > 0
+        || (commit.readGeneration() != null
+            && datasets.isRevertedAfter(dataset.name(), commit.readGeneration()))
         || Objects.requireNonNullElse(commit.expectedRowCount(), rowCount) != rowCount) {
       throw new FencelineException(
           ErrorCode.SEQUENCE_CONFLICT,
@@ -104,12 +92,6 @@ final class SegmentCommits {
     boolean needsGeneration = checkFrontier(commit, dataset);
     blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
 
-    for (ContentHash fileHash : commit.fileHashes()) {
-      records.put(CatalogKeys.IMPORTED_FILES.add(dataset.name()).add(fileHash), Ack.INSTANCE);
-      if (commit.details() != null) {
-        records.put(CatalogKeys.IMPORT_DETAILS.add(dataset.name()).add(fileHash), commit.details());
-      }
-    }
     repeatRules.rememberRule(dataset, commit.repeatRule(), time);
     List<SegmentRef> segments =
         commit.segments().stream()
@@ -119,6 +101,7 @@ final class SegmentCommits {
             .toList();
     Dataset target =
         needsGeneration ? datasets.startGeneration(dataset.name(), time.wallNanos()) : dataset;
+    files.addFiles(target, commit, time);
     return new ImportResult(datasets.appendSegments(target.withContent(content), segments), false);
   }
 

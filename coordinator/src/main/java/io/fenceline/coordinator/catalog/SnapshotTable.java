@@ -75,6 +75,10 @@ final class SnapshotTable {
     return Ack.INSTANCE;
   }
 
+  void clearSparse(String datasetName) {
+    records.delete(CatalogKeys.SPARSE_DATASETS.add(datasetName));
+  }
+
   List<DatasetSeal> listSeals() {
     return datasets.listDatasets().stream()
         .map(dataset -> newestSeals.getSeal(dataset.toInfo(datasets.getTime()), isSparse(dataset)))

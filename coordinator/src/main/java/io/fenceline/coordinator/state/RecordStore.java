@@ -28,6 +28,12 @@ public final class RecordStore {
     store.delete(key.getBytes());
   }
 
+  public void deletePrefix(Key prefix) {
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(prefix.getBytes(), prefix.getPrefixEnd().getBytes(), entry -> keys.add(entry.key()));
+    keys.forEach(store::delete);
+  }
+
   /** Returns all values whose keys start with {@code prefix}, in key order. */
   public <V> List<V> listPrefix(Key prefix, Class<V> type) {
     return listRange(prefix, prefix.getPrefixEnd(), Integer.MAX_VALUE, type);

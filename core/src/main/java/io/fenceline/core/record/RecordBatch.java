@@ -49,6 +49,20 @@ public record RecordBatch(
         columns);
   }
 
+  public RecordBatch withColumns(Schema newSchema, List<ValueColumn> newColumns) {
+    return new RecordBatch(
+        newSchema,
+        rowCount,
+        keys,
+        keyCodes,
+        eventTimes,
+        recordIds,
+        knownTimes,
+        ordinals,
+        deleted,
+        newColumns);
+  }
+
   public String getKey(int row) {
     return keys[keyCodes[row]];
   }

@@ -77,6 +77,11 @@ public final class UserRoutes implements RouteGroup {
     router.add(UserApi.REMOVE_USER, this::removeUser);
   }
 
+  /** Fails with {@code NOT_FOUND} unless the user exists. */
+  public void checkUserExists(String name) {
+    var _ = getUser(name);
+  }
+
   private List<UserAccount> listAccounts() {
     return catalog.listEntries(NAMESPACE, "").stream().map(UserRoutes::decodeAccount).toList();
   }

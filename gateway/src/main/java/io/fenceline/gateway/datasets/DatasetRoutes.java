@@ -4,76 +4,176 @@ import io.fenceline.client.datasets.Dataset;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotApi;
 import io.fenceline.client.datasets.SnapshotSummary;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.gateway.access.AuditLog;
+import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetAccess;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.DatasetStatistics;
 import io.fenceline.rpc.catalog.Snapshot;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Lists, opens and seals datasets. */
+/** Lists, opens, seals and shares datasets. */
 public final class DatasetRoutes implements RouteGroup {
   private final CatalogClient catalog;
+  private final DatasetGuard guard;
+  private final AuditLog audit;
+  private final Consumer<String> userCheck;
 
-  public DatasetRoutes(CatalogClient catalog) {
+  /** {@code userCheck} throws for the name of a user who does not exist. */
+  public DatasetRoutes(
+      CatalogClient catalog, DatasetGuard guard, AuditLog audit, Consumer<String> userCheck) {
     this.catalog = catalog;
+    this.guard = guard;
+    this.audit = audit;
+    this.userCheck = userCheck;
   }
 
   @Override
   public void registerRoutes(Router router) {
-    router.add(
-        DatasetApi.LIST_DATASETS,
-        (_, _) ->
-            new DatasetApi.DatasetList(
-                describeDatasets(catalog.call(new CatalogQuery.ListDatasets()))));
+    router.add(DatasetApi.LIST_DATASETS, (call, _) -> listDatasets(call.getPrincipal()));
     router.add(
         DatasetApi.GET_DATASET,
         (_, request) ->
-            describeDataset(catalog.call(new CatalogQuery.GetDataset(request.dataset()))));
+            describeWithAccess(catalog.call(new CatalogQuery.GetDataset(request.dataset()))));
     router.add(
         DatasetApi.OPEN_DATASET,
         (_, request) ->
-            describeDataset(catalog.call(new CatalogCommand.OpenDataset(request.dataset()))));
-    router.add(SnapshotApi.SEAL_SNAPSHOT, (_, request) -> describeSnapshot(sealSnapshot(request)));
+            describeWithAccess(catalog.call(new CatalogCommand.OpenDataset(request.dataset()))));
+    router.add(DatasetApi.CHANGE_ACCESS, this::changeAccess);
+    router.add(
+        SnapshotApi.SEAL_SNAPSHOT,
+        (call, request) -> describeSnapshot(sealSnapshot(call, request), Set.of()));
     router.add(
         SnapshotApi.GET_SNAPSHOT,
-        (_, request) ->
-            describeSnapshot(catalog.call(new CatalogQuery.GetSnapshot(request.snapshotId()))));
+        (call, request) ->
+            describeSnapshot(
+                catalog.call(new CatalogQuery.GetSnapshot(request.snapshotId())),
+                guard.findUnreadable(call.getPrincipal()).keySet()));
     router.add(
         SnapshotApi.LIST_SNAPSHOTS,
-        (_, request) -> listSnapshots(Arguments.resolveLimit(request.limit())));
+        (call, request) ->
+            listSnapshots(call.getPrincipal(), Arguments.resolveLimit(request.limit())));
   }
 
-  private Snapshot sealSnapshot(SnapshotApi.SealRequest request) {
-    Long frontier = request.frontier() == null ? null : Times.toNanos(request.frontier());
-    return catalog.call(new CatalogCommand.SealSnapshot(request.datasets(), frontier));
-  }
-
-  private SnapshotApi.SnapshotList listSnapshots(int limit) {
-    return new SnapshotApi.SnapshotList(
-        catalog.call(new CatalogQuery.ListSnapshots(limit)).stream()
-            .map(DatasetRoutes::describeSnapshot)
+  private DatasetApi.DatasetList listDatasets(Principal user) {
+    List<DatasetInfo> datasets = catalog.call(new CatalogQuery.ListDatasets());
+    Map<String, DatasetAccess> readable =
+        catalog.call(new CatalogQuery.ListAccess(false)).stream()
+            .filter(access -> user.isAdmin() || access.canRead(user.name()))
+            .collect(Collectors.toMap(DatasetAccess::name, Function.identity()));
+    return new DatasetApi.DatasetList(
+        datasets.stream()
+            .filter(dataset -> readable.containsKey(dataset.name()))
+            .map(dataset -> describeDataset(dataset, readable.get(dataset.name())))
             .toList());
   }
 
-  private static SnapshotSummary describeSnapshot(Snapshot snapshot) {
+  private DatasetApi.Access changeAccess(HttpCall call, DatasetApi.AccessChange change) {
+    Arguments.checkArgument(
+        Stream.of(change.writers(), change.readers(), change.revoked())
+            .flatMap(List::stream)
+            .allMatch(Objects::nonNull),
+        "A user name must not be null");
+    Stream.concat(
+            Stream.ofNullable(change.owner()),
+            Stream.concat(change.writers().stream(), change.readers().stream()))
+        .distinct()
+        .forEach(userCheck);
+    DatasetAccess access =
+        catalog.call(
+            new CatalogCommand.ChangeAccess(
+                change.dataset(),
+                DatasetGuard.createAuthor(call, false),
+                change.owner(),
+                change.isPrivate(),
+                change.writers(),
+                change.readers(),
+                change.revoked()));
+    call.setChangeOutcome(
+        "owner " + access.owner() + (access.isPrivate() ? ", private" : ", public"));
+    return describeAccess(access);
+  }
+
+  private Snapshot sealSnapshot(HttpCall call, SnapshotApi.SealRequest request) {
+    Principal user = call.getPrincipal();
+    List<String> names = request.datasets().isEmpty() ? listOwnDatasets(user) : request.datasets();
+    request.datasets().stream().distinct().forEach(name -> guard.checkWriter(call, name));
+    Long frontier = request.frontier() == null ? null : Times.toNanos(request.frontier());
+    return audit.recordChange(
+        user,
+        "seal",
+        names,
+        frontier == null ? "" : "--frontier " + request.frontier(),
+        () -> catalog.call(new CatalogCommand.SealSnapshot(names, frontier)),
+        snapshot -> "snapshot " + snapshot.snapshotId());
+  }
+
+  private List<String> listOwnDatasets(Principal user) {
+    List<String> names =
+        catalog.call(new CatalogQuery.ListAccess(false)).stream()
+            .filter(access -> access.owner().equals(user.name()))
+            .map(DatasetAccess::name)
+            .toList();
+    if (names.isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.NOT_FOUND,
+          "User %s owns no dataset to seal; run `import` first, or name the datasets"
+              .formatted(user.name()));
+    }
+    return names;
+  }
+
+  private SnapshotApi.SnapshotList listSnapshots(Principal user, int limit) {
+    List<Snapshot> snapshots = catalog.call(new CatalogQuery.ListSnapshots(limit));
+    Set<String> hiddenNames = guard.findUnreadable(user).keySet();
+    return new SnapshotApi.SnapshotList(
+        snapshots.stream().map(snapshot -> describeSnapshot(snapshot, hiddenNames)).toList());
+  }
+
+  public static SnapshotSummary describeSnapshot(Snapshot snapshot, Set<String> hiddenNames) {
     return new SnapshotSummary(
         snapshot.snapshotId(),
         Times.toInstant(snapshot.sealTime()),
-        describeDatasets(snapshot.datasets()));
+        snapshot.datasets().stream()
+            .filter(dataset -> !hiddenNames.contains(dataset.name()))
+            .map(DatasetRoutes::describeDataset)
+            .toList());
   }
 
-  private static List<Dataset> describeDatasets(List<DatasetInfo> datasets) {
-    return datasets.stream().map(DatasetRoutes::describeDataset).toList();
+  private Dataset describeWithAccess(DatasetInfo dataset) {
+    return describeDataset(dataset, catalog.call(new CatalogQuery.GetAccess(dataset.name())));
+  }
+
+  private static DatasetApi.Access describeAccess(DatasetAccess access) {
+    return new DatasetApi.Access(
+        access.owner(), access.isPrivate(), access.writers(), access.readers());
   }
 
   public static Dataset describeDataset(DatasetInfo dataset) {
+    return describeDataset(dataset, null);
+  }
+
+  private static Dataset describeDataset(DatasetInfo dataset, @Nullable DatasetAccess access) {
     DatasetStatistics statistics = dataset.statistics();
     boolean isEmpty = statistics.rowCount() == 0;
     Long knownDelayNanos = dataset.assumedKnownDelayNanos();
@@ -86,6 +186,7 @@ public final class DatasetRoutes implements RouteGroup {
         dataset.frontier() == DatasetInfo.NO_FRONTIER ? null : Times.toInstant(dataset.frontier()),
         isEmpty ? null : Times.toInstant(statistics.minEventTime()),
         isEmpty ? null : Times.toInstant(statistics.maxEventTime()),
-        knownDelayNanos == null ? null : Duration.ofNanos(knownDelayNanos));
+        knownDelayNanos == null ? null : Duration.ofNanos(knownDelayNanos),
+        access == null ? null : describeAccess(access));
   }
 }

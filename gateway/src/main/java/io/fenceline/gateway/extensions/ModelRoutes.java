@@ -13,15 +13,19 @@ import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.model.TreeModel;
+import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.mapping.TimeZoneRules;
+import io.fenceline.rpc.catalog.Author;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.DatasetInfo;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -31,22 +35,25 @@ public final class ModelRoutes implements RouteGroup {
   private static final int MAX_FILE_BYTES = 16 << 20;
 
   private final IngestContext context;
+  private final DatasetGuard guard;
   private final ModelFeatures modelFeatures;
 
-  public ModelRoutes(IngestContext context) {
+  public ModelRoutes(IngestContext context, DatasetGuard guard) {
+    this.guard = guard;
     this.context = context;
     modelFeatures = new ModelFeatures(context.catalog(), context.blobs());
   }
 
   @Override
   public void registerRoutes(Router router) {
-    router.add(
-        ExtensionApi.ADD_MODEL,
-        (call, request) -> addVersion(request, call.readRequestBody(MAX_FILE_BYTES)));
+    router.add(ExtensionApi.ADD_MODEL, this::addVersion);
   }
 
-  private ModelVersion addVersion(AddModelRequest request, byte[] file) {
+  private ModelVersion addVersion(HttpCall call, AddModelRequest request) throws IOException {
     String name = request.name();
+    guard.checkWriter(call, name);
+    Author author = DatasetGuard.createAuthor(call, request.isPrivate());
+    byte[] file = call.readRequestBody(MAX_FILE_BYTES);
     var zone = TimeZoneRules.parseName(requireNonNullElse(request.timezone(), "UTC"));
     Instant knownTime =
         request.knownTime() == null ? null : zone.parseKnownTime(request.knownTime());
@@ -60,9 +67,9 @@ public final class ModelRoutes implements RouteGroup {
     TreeModel model = TreeModel.parseFile(new String(file, UTF_8));
     context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset));
     if (knownTime == null) {
-      knownTime = Times.toInstant(appendVersion(name, model.encode()));
+      knownTime = Times.toInstant(appendVersion(author, name, model.encode()));
     } else {
-      importVersion(name, model.encode(), Times.toNanos(knownTime));
+      importVersion(author, name, model.encode(), Times.toNanos(knownTime));
     }
     return new ModelVersion(name, knownTime, model.trees().size(), model.featureCount());
   }
@@ -77,7 +84,7 @@ public final class ModelRoutes implements RouteGroup {
     }
   }
 
-  private void importVersion(String name, String model, long knownTime) {
+  private void importVersion(Author author, String name, String model, long knownTime) {
     List<ContentHash> fileHashes = List.of(ContentHash.of(knownTime + model));
     try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
       session.stageSegment(SegmentWriter.write(ModelDataset.createVersion(model, knownTime)));
@@ -90,16 +97,26 @@ public final class ModelRoutes implements RouteGroup {
               fileHashes,
               false,
               null,
+              null,
+              null,
+              null,
+              author,
               null));
     }
   }
 
   /** Returns the known time. A retried request appends the same model again, which is harmless. */
-  private long appendVersion(String name, String model) {
+  private long appendVersion(Author author, String name, String model) {
     String producerId = "model";
     var open =
         new CatalogCommand.OpenProducer(
-            name, ModelDataset.SCHEMA, producerId, UUID.randomUUID().toString(), false);
+            name,
+            ModelDataset.SCHEMA,
+            producerId,
+            UUID.randomUUID().toString(),
+            false,
+            null,
+            author);
     var producer = context.catalog().call(open);
     try {
       var lease = new FeedApi.ProducerLease(name, producerId, producer.lease().fenceToken());

@@ -46,12 +46,14 @@ public final class FlowBinder {
   /**
    * Compiles a flow whose inputs are among {@code datasets}.
    *
+   * @param readCheck throws for a dataset that the flow's user may not read
    * @param onMissingDataset can throw a better error than the compiler's for a name not among them
    */
   public BoundFlow compileFlow(
       FlowFiles files,
       Map<String, Double> params,
       List<DatasetInfo> datasets,
+      Consumer<String> readCheck,
       Consumer<String> onMissingDataset) {
     params.forEach((name, value) ->
         Arguments.checkArgument(
@@ -62,6 +64,7 @@ public final class FlowBinder {
         new FlowEnvironment() {
           @Override
           public Optional<DatasetBinding> findDataset(String name) {
+            readCheck.accept(name);
             DatasetInfo dataset = datasetsByName.get(name);
             if (dataset == null) {
               onMissingDataset.accept(name);

@@ -5,7 +5,9 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.rpc.catalog.CatalogClient;
@@ -19,8 +21,11 @@ public final class FlowRoutes implements RouteGroup {
   private final CatalogClient catalog;
   private final FlowBinder binder;
   private final FlowRegistry registry;
+  private final DatasetGuard guard;
 
-  public FlowRoutes(CatalogClient catalog, FlowBinder binder, FlowRegistry registry) {
+  public FlowRoutes(
+      CatalogClient catalog, FlowBinder binder, FlowRegistry registry, DatasetGuard guard) {
+    this.guard = guard;
     this.catalog = catalog;
     this.binder = binder;
     this.registry = registry;
@@ -28,19 +33,20 @@ public final class FlowRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    router.add(FlowApi.CHECK_FLOW, (_, request) -> checkFlow(request));
+    router.add(FlowApi.CHECK_FLOW, (call, request) -> checkFlow(call.getPrincipal(), request));
     router.add(
         FlowApi.LIST_FLOWS,
         (_, request) -> new FlowApi.FlowList(registry.listFlows(request.owner())));
     router.add(FlowApi.LIST_VERSIONS, (_, request) -> listVersions(request));
   }
 
-  private FlowApi.FlowSummary checkFlow(FlowApi.CheckRequest request) {
+  private FlowApi.FlowSummary checkFlow(Principal user, FlowApi.CheckRequest request) {
     BoundFlow flow =
         binder.compileFlow(
             request.flow(),
             request.params(),
             catalog.call(new CatalogQuery.ListDatasets()),
+            guard.createReadCheck(user),
             _ -> {});
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();

@@ -8,8 +8,12 @@ import io.fenceline.core.FencelineException;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.jspecify.annotations.Nullable;
 
 /** One HTTP request in progress. Confined to its handler's thread. */
 public final class HttpCall {
@@ -17,6 +21,9 @@ public final class HttpCall {
   private final Principal principal;
 
   private final Supplier<Principal> accessCheck;
+  private final List<Runnable> furtherChecks = new ArrayList<>();
+  private @Nullable Record jsonResponse;
+  private @Nullable String changeOutcome = "";
 
   /** Runs {@code accessCheck}, which returns the caller or throws. */
   HttpCall(Context context, Supplier<Principal> accessCheck) {
@@ -28,6 +35,25 @@ public final class HttpCall {
   /** Repeats the access check, so that an endless response ends when its token is revoked. */
   public void recheckAccess() {
     var _ = accessCheck.get();
+    furtherChecks.forEach(Runnable::run);
+  }
+
+  /** Adds to what {@link #recheckAccess} repeats. */
+  public void addAccessCheck(Runnable check) {
+    furtherChecks.add(check);
+  }
+
+  /** Describes the request's change for the audit log. Null means that it changed nothing. */
+  public void setChangeOutcome(@Nullable String outcome) {
+    changeOutcome = outcome;
+  }
+
+  public @Nullable String getChangeOutcome() {
+    return changeOutcome;
+  }
+
+  public Map<String, String> getPathParameters() {
+    return context.pathParamMap();
   }
 
   public Principal getPrincipal() {
@@ -70,7 +96,18 @@ public final class HttpCall {
         ServletContextRequest.getServletContextRequest(context.req()).getHttpOutput());
   }
 
-  void sendJson(Record response) throws IOException {
+  void setJsonResponse(Record response) {
+    jsonResponse = response;
+  }
+
+  /** Sends the JSON response, if the handler has returned one. */
+  void finishResponse() throws IOException {
+    if (jsonResponse != null) {
+      sendJson(jsonResponse);
+    }
+  }
+
+  private void sendJson(Record response) throws IOException {
     byte[] body = Codec.getJsonMapper().writeValueAsBytes(response);
     context.contentType(Endpoint.JSON_MEDIA_TYPE);
     context.res().setContentLength(body.length);

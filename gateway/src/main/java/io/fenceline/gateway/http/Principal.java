@@ -15,9 +15,13 @@ public record Principal(String name, Set<Permission> permissions, Quota quota) {
     return permissions.contains(permission);
   }
 
+  public boolean isAdmin() {
+    return hasPermission(Permission.ADMIN);
+  }
+
   /** Refuses anyone but {@code owner} and administrators. {@code resource} is for the message. */
   public void checkOwnerOrAdmin(String owner, String resource) {
-    if (!name.equals(owner) && !hasPermission(Permission.ADMIN)) {
+    if (!name.equals(owner) && !isAdmin()) {
       throw new FencelineException(
           ErrorCode.PERMISSION_DENIED,
           "%s belongs to user %s; user %s is neither its owner nor an admin"

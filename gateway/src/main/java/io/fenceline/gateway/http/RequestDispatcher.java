@@ -63,6 +63,7 @@ public final class RequestDispatcher {
                 parseQuery(context.queryString()),
                 jsonBody);
         route.handler().handle(call, request);
+        call.finishResponse();
       }
     } catch (Throwable failure) {
       // An Error too: left to the server, it would end a streamed response as if it were complete.

@@ -26,16 +26,21 @@ public final class Router {
   record Route<Q extends Record>(Endpoint<Q, ?> endpoint, StreamHandler<Q> handler) {}
 
   private final List<Route<?>> routes = new ArrayList<>();
+  private final List<RouteFilter> filters;
+
+  /** The first of {@code filters} is the outermost. */
+  public Router(RouteFilter... filters) {
+    this.filters = List.of(filters);
+  }
 
   public <Q extends Record, R extends Record> void add(
       Endpoint<Q, R> endpoint, JsonHandler<Q, R> handler) {
-    routes.add(
-        new Route<>(endpoint, (call, request) -> call.sendJson(handler.handle(call, request))));
+    addRoute(endpoint, (call, request) -> call.setJsonResponse(handler.handle(call, request)));
   }
 
   public <Q extends Record> void addStream(
       Endpoint<Q, ByteStream> endpoint, StreamHandler<Q> handler) {
-    routes.add(new Route<>(endpoint, handler));
+    addRoute(endpoint, handler);
   }
 
   /** Lists the endpoints of the API, without the console's pages. */
@@ -48,5 +53,16 @@ public final class Router {
 
   List<Route<?>> getRoutes() {
     return routes;
+  }
+
+  private <Q extends Record> void addRoute(Endpoint<Q, ?> endpoint, StreamHandler<Q> handler) {
+    StreamHandler<Q> filtered = handler;
+    for (RouteFilter filter : filters.reversed()) {
+      StreamHandler<Q> inner = filtered;
+      filtered =
+          (call, request) ->
+              filter.filterRequest(endpoint, call, request, () -> inner.handle(call, request));
+    }
+    routes.add(new Route<>(endpoint, filtered));
   }
 }

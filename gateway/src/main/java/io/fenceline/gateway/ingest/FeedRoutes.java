@@ -16,6 +16,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
+import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
@@ -55,12 +56,12 @@ final class FeedRoutes implements RouteGroup {
             new FeedApi.FeedSchema(
                 context.getSchema(request.dataset()).columns(),
                 context.findRepeats(request.dataset(), null)));
-    router.add(FeedApi.OPEN, (_, request) -> openProducer(request));
+    router.add(FeedApi.OPEN, this::openProducer);
     router.add(FeedApi.APPEND, this::receiveBatch);
     router.add(FeedApi.CLOSE, (_, request) -> closeProducer(request));
   }
 
-  private ProducerState openProducer(OpenProducerRequest request) {
+  private ProducerState openProducer(HttpCall call, OpenProducerRequest request) {
     var command =
         new CatalogCommand.OpenProducer(
             request.dataset(),
@@ -68,7 +69,8 @@ final class FeedRoutes implements RouteGroup {
             request.producerId(),
             request.sessionId(),
             request.resume(),
-            IngestContext.toRepeatRule(request.repeats()));
+            IngestContext.toRepeatRule(request.repeats()),
+            DatasetGuard.createAuthor(call, request.isPrivate()));
     ProducerInfo producer = context.catalog().call(command);
     return new ProducerState(producer.lease().fenceToken(), producer.nextSequence());
   }

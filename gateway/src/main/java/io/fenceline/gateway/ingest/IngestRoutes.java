@@ -3,25 +3,28 @@ package io.fenceline.gateway.ingest;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.KafkaApi;
+import io.fenceline.gateway.access.DatasetGuard;
+import io.fenceline.gateway.datasets.LiveStreams;
 import io.fenceline.gateway.extensions.ModelRoutes;
-import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.compaction.Compactor;
-import io.fenceline.ingest.history.Importer;
 import io.fenceline.ingest.kafka.KafkaRegistry;
 import io.fenceline.ingest.kafka.KafkaSupervisor;
-import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.cluster.NodeContext;
 
 /** The routes that bring data in, and their background work: Kafka sources and compaction. */
 public final class IngestRoutes implements RouteGroup {
   private final IngestContext context;
+  private final DatasetGuard guard;
+  private final LiveStreams streams;
   private final Compactor compactor;
   private final KafkaSupervisor kafkaSupervisor;
 
-  public IngestRoutes(NodeContext node) {
+  public IngestRoutes(NodeContext node, DatasetGuard guard, LiveStreams streams) {
+    this.guard = guard;
+    this.streams = streams;
     context = IngestContext.open(node);
     compactor = new Compactor(context);
     kafkaSupervisor = new KafkaSupervisor(context);
@@ -29,21 +32,12 @@ public final class IngestRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    var importer = new Importer(context, new CalendarRegistry(context.catalog())::findCalendar);
-    router.add(
-        ImportApi.IMPORT,
-        (call, request) -> {
-          ImportApi.ImportResult result = importer.importFiles(request, call.openRequestBody());
-          if (request.sparse()) {
-            context.catalog().call(new CatalogCommand.MarkSparse(request.dataset()));
-          }
-          return result;
-        });
+    new HistoryRoutes(context, streams).registerRoutes(router);
     router.add(
         ImportApi.COMPACT,
         (_, request) -> new ImportApi.CompactResult(compactor.compactDataset(request.dataset())));
     new FeedRoutes(context).registerRoutes(router);
-    new ModelRoutes(context).registerRoutes(router);
+    new ModelRoutes(context, guard).registerRoutes(router);
     registerKafkaRoutes(router);
   }
 

@@ -6,6 +6,7 @@ import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowRegistry;
@@ -34,9 +35,10 @@ public final class ResultRoutes implements RouteGroup {
       ClusterClients cluster,
       CalendarRegistry calendars,
       FlowRegistry flowRegistry,
-      RecordScanner scanner) {
+      RecordScanner scanner,
+      DatasetGuard guard) {
     gate = cluster.gate();
-    sources = new SourceResolver(gate, calendars, flowRegistry);
+    sources = new SourceResolver(gate, calendars, flowRegistry, guard);
     reader = new WindowReader(cluster);
     explainer = new ValueExplainer(cluster, reader, scanner);
     driftMeter = new DriftMeter(cluster, reader);

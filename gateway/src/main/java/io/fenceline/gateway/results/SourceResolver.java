@@ -3,6 +3,7 @@ package io.fenceline.gateway.results;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.http.Arguments;
@@ -23,14 +24,23 @@ final class SourceResolver {
   private final GateClient gate;
   private final CalendarRegistry calendars;
   private final FlowRegistry flowRegistry;
+  private final DatasetGuard guard;
 
-  SourceResolver(GateClient gate, CalendarRegistry calendars, FlowRegistry flowRegistry) {
+  SourceResolver(
+      GateClient gate, CalendarRegistry calendars, FlowRegistry flowRegistry, DatasetGuard guard) {
+    this.guard = guard;
     this.gate = gate;
     this.calendars = calendars;
     this.flowRegistry = flowRegistry;
   }
 
   ResultSource resolveSource(HttpCall call, String reference) {
+    ResultSource source = findSource(call, reference);
+    guard.checkResultReader(call, () -> gate.getRunSpec(source.run().runId()));
+    return source;
+  }
+
+  private ResultSource findSource(HttpCall call, String reference) {
     if (!reference.contains("@")) {
       return loadRun(reference);
     }

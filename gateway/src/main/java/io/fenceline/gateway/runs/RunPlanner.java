@@ -39,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and compiles requests into what the gate runs. It starts nothing. Thread-safe. */
@@ -60,7 +61,11 @@ final class RunPlanner {
    * Plans one run for each combination of {@code grid}; an empty grid has one combination. By
    * default a run reads each input's newest seal.
    */
-  List<RunSpec> planRuns(String owner, RunRequest request, Map<String, List<Double>> grid) {
+  List<RunSpec> planRuns(
+      String owner,
+      Consumer<String> readCheck,
+      RunRequest request,
+      Map<String, List<Double>> grid) {
     checkOptions(request);
     SealedInputs sealed =
         request.mode() == Run.Mode.LIVE
@@ -79,6 +84,7 @@ final class RunPlanner {
               request.flow(),
               params,
               datasets,
+              readCheck,
               sealed == null ? _ -> {} : sealed::checkMissingDataset);
       checkArgument(
           !flows.isEmpty()

@@ -12,6 +12,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.FlowRegistry;
@@ -46,6 +47,7 @@ public final class RunRoutes implements RouteGroup {
   private final GateClient gate;
   private final CalendarRegistry calendars;
   private final FlowRegistry flowRegistry;
+  private final DatasetGuard guard;
   private final RunPlanner planner;
   private final RunSubmitter submitter;
 
@@ -53,7 +55,9 @@ public final class RunRoutes implements RouteGroup {
       ClusterClients cluster,
       FlowBinder binder,
       CalendarRegistry calendars,
-      FlowRegistry flowRegistry) {
+      FlowRegistry flowRegistry,
+      DatasetGuard guard) {
+    this.guard = guard;
     this.cluster = cluster;
     this.calendars = calendars;
     this.flowRegistry = flowRegistry;
@@ -92,8 +96,7 @@ public final class RunRoutes implements RouteGroup {
         RunApi.RETRY_RUN,
         (call, request) ->
             describeRun(retryRun(call.getPrincipal(), getOwnRun(call, request).runId())));
-    router.add(
-        RunApi.VERIFY_RUN, (call, request) -> describeRun(verifyRun(call.getPrincipal(), request)));
+    router.add(RunApi.VERIFY_RUN, (call, request) -> describeRun(verifyRun(call, request)));
   }
 
   public static RunApi.RunFlow describeFlow(RunSpec spec) {
@@ -130,7 +133,7 @@ public final class RunRoutes implements RouteGroup {
   private List<RunStatus> submitRuns(
       Principal user, RunRequest request, Map<String, List<Double>> grid) {
     var load = CompletableFuture.supplyAsync(gate::getClusterLoad, Thread::startVirtualThread);
-    List<RunSpec> specs = planner.planRuns(user.name(), request, grid);
+    List<RunSpec> specs = planner.planRuns(user.name(), guard.createReadCheck(user), request, grid);
     submitter.checkAdmission(user, specs, Futures.await(load));
     return specs.stream()
         .gather(Gatherers.mapConcurrent(SUBMISSION_CONCURRENCY, submitter::submitRun))
@@ -147,8 +150,10 @@ public final class RunRoutes implements RouteGroup {
     return gate.retryRun(runId);
   }
 
-  private RunStatus verifyRun(Principal user, RunApi.VerifyRequest request) {
+  private RunStatus verifyRun(HttpCall call, RunApi.VerifyRequest request) {
+    Principal user = call.getPrincipal();
     RunStatus run = gate.getRun(RunId.parse(request.runId()));
+    guard.checkResultReader(call, () -> gate.getRunSpec(run.runId()));
     WindowRange windows =
         WindowResolver.selectWindows(getSchedule(run), request.from(), request.to());
     RunSpec spec =

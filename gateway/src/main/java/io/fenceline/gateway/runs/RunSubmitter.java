@@ -4,11 +4,9 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.GateQuery;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.RunStatus;
 import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
 import java.util.HashSet;
@@ -80,16 +78,9 @@ final class RunSubmitter {
       Predicate<RunStatus> isCounted) {
     Set<RunId> runIds =
         specs.stream().map(RunSpec::runId).collect(Collectors.toCollection(HashSet::new));
-    List<RunStatus> page = List.of();
-    do {
-      page =
-          gate.listRuns(
-              user.name(),
-              RunState.RUNNING,
-              page.isEmpty() ? Long.MAX_VALUE : page.getLast().submitTime(),
-              GateQuery.MAX_PAGE_SIZE);
-      page.stream().filter(isCounted).forEach(run -> runIds.add(run.runId()));
-    } while (page.size() == GateQuery.MAX_PAGE_SIZE);
+    gate.listRunningRuns(user.name()).stream()
+        .filter(isCounted)
+        .forEach(run -> runIds.add(run.runId()));
     if (runIds.size() > limit) {
       throw new FencelineException(
           ErrorCode.QUOTA_EXCEEDED,

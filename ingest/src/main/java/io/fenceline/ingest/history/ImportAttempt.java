@@ -47,6 +47,7 @@ final class ImportAttempt {
 
   private final IngestContext context;
   private final ImportRequest request;
+  private final ImportAuthority authority;
   private final ImportRules rules;
   private final Optional<DatasetInfo> dataset;
   private final List<Upload> newUploads = new ArrayList<>();
@@ -54,7 +55,12 @@ final class ImportAttempt {
   private final Set<String> notes = new LinkedHashSet<>();
   private boolean hasUnconfirmedFiles;
 
-  ImportAttempt(IngestContext context, ImportRequest request, TimeContext timeContext) {
+  ImportAttempt(
+      IngestContext context,
+      ImportRequest request,
+      ImportAuthority authority,
+      TimeContext timeContext) {
+    this.authority = authority;
     this.context = context;
     this.request = request;
     rules = ImportRules.of(request, timeContext);
@@ -229,6 +235,19 @@ final class ImportAttempt {
 
   private void commitImport(
       StagingSession session, Schema schema, @Nullable Long expectedRowCount) {
+    try {
+      commitImport(session, schema, expectedRowCount, false);
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.BEHIND_FRONTIER || !request.backfill()) {
+        throw e;
+      }
+      authority.beforeBackfill().run();
+      commitImport(session, schema, expectedRowCount, true);
+    }
+  }
+
+  private void commitImport(
+      StagingSession session, Schema schema, @Nullable Long expectedRowCount, boolean isBackfill) {
     session.commitSegments(segments ->
         new CatalogCommand.CommitImport(
             session.getLease(),
@@ -236,12 +255,14 @@ final class ImportAttempt {
             schema,
             segments,
             listFileIds(newUploads),
-            request.backfill(),
+            isBackfill,
             rules.knownDelayNanos(),
             expectedRowCount,
             new ImportDetails(
                 ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
-            IngestContext.toRepeatRule(request.repeats())));
+            IngestContext.toRepeatRule(request.repeats()),
+            authority.author(),
+            dataset.map(DatasetInfo::generation).orElse(null)));
   }
 
   private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {

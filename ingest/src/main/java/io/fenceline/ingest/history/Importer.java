@@ -43,7 +43,8 @@ public final class Importer {
     this.context = context;
   }
 
-  public ImportResult importFiles(ImportRequest request, InputStream body) throws IOException {
+  public ImportResult importFiles(
+      ImportRequest request, ImportAuthority authority, InputStream body) throws IOException {
     try (ScratchSpace uploadSpace = context.workspace().createScratchSpace();
         var receiver = new UploadReceiver(body, uploadSpace)) {
       List<Upload> uploads = receiver.receiveFiles(request);
@@ -53,7 +54,7 @@ public final class Importer {
       }
       acquirePermit();
       try {
-        return runAttempts(request, uploads, uploadSpace);
+        return runAttempts(request, authority, uploads, uploadSpace);
       } finally {
         importPermits.release();
       }
@@ -61,12 +62,16 @@ public final class Importer {
   }
 
   private ImportResult runAttempts(
-      ImportRequest request, List<Upload> uploads, ScratchSpace uploadSpace) {
+      ImportRequest request,
+      ImportAuthority authority,
+      List<Upload> uploads,
+      ScratchSpace uploadSpace) {
     var timeContext = new TimeContext(context.node().getTimeSource().getWallNanos(), calendars);
     int faultCount = 0;
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return new ImportAttempt(context, request, timeContext).importFiles(uploads, uploadSpace);
+        return new ImportAttempt(context, request, authority, timeContext)
+            .importFiles(uploads, uploadSpace);
       } catch (FencelineException e) {
         // A damaged upload is not the user's error, and only sending it again can help.
         uploadSpace.verifyBlocks();

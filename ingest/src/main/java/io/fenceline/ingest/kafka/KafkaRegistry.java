@@ -97,7 +97,8 @@ public final class KafkaRegistry {
             getProducerId(source),
             sessionId,
             isResume,
-            IngestContext.toRepeatRule(source.repeats())));
+            IngestContext.toRepeatRule(source.repeats()),
+            null));
   }
 
   void recordError(KafkaSource source, String message) {

@@ -11,6 +11,7 @@ import io.fenceline.core.Codec;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.sort.Workspace;
+import io.fenceline.rpc.catalog.Author;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -41,7 +42,9 @@ class ImporterTest {
     try (TaskGroup decodingTasks = workspace.createTaskGroup()) {
       decodingTasks.submitTask(uploadEnd::join);
       try {
-        assertThatThrownBy(() -> importer.importFiles(request, body))
+        assertThatThrownBy(() ->
+                importer.importFiles(
+                    request, new ImportAuthority(new Author("admin", true, false), () -> {}), body))
             .hasMessageContaining("the body ends within t.parquet");
       } finally {
         uploadEnd.complete(null);

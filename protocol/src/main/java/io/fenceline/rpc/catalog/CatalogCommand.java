@@ -40,6 +40,9 @@ public sealed interface CatalogCommand {
    * @param segments with ordinals from 0 across the whole import
    * @param fileHashes if the dataset has all of them already, nothing changes
    * @param isBackfill starts a new generation if a version is at or before the frontier
+   * @param author owns a new dataset, and must be a writer of an existing one
+   * @param readGeneration the generation that the rows were compared with; a later revert is a
+   *     conflict
    */
   @TypeTag(3)
   record CommitImport(
@@ -52,7 +55,9 @@ public sealed interface CatalogCommand {
       @Nullable Long knownDelayNanos,
       @Nullable Long expectedRowCount,
       @Nullable ImportDetails details,
-      @Nullable RepeatRule repeatRule)
+      @Nullable RepeatRule repeatRule,
+      @Nullable Author author,
+      @Nullable Integer readGeneration)
       implements CatalogCommand, CatalogRequest<ImportResult>, BlobCommit {
     /** Creates a commit that records nothing about how its files were read. */
     public CommitImport(
@@ -73,6 +78,8 @@ public sealed interface CatalogCommand {
           isBackfill,
           knownDelayNanos,
           expectedRowCount,
+          null,
+          null,
           null,
           null);
     }
@@ -130,12 +137,13 @@ public sealed interface CatalogCommand {
       String producerId,
       String sessionId,
       boolean isResume,
-      @Nullable RepeatRule repeatRule)
+      @Nullable RepeatRule repeatRule,
+      @Nullable Author author)
       implements CatalogCommand, CatalogRequest<ProducerInfo> {
     /** Opens a producer with its dataset's rule on repeats. */
     public OpenProducer(
         String datasetName, Schema schema, String producerId, String sessionId, boolean isResume) {
-      this(datasetName, schema, producerId, sessionId, isResume, null);
+      this(datasetName, schema, producerId, sessionId, isResume, null, null);
     }
   }
 
@@ -219,4 +227,49 @@ public sealed interface CatalogCommand {
   /** Makes each later seal with a default frontier give the dataset that seal's greatest one. */
   @TypeTag(31)
   record MarkSparse(String datasetName) implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /**
+   * Starts and seals a generation with the content of a snapshot, or with none, and ends the lease.
+   *
+   * @param compactionCount that of the manifest from which {@code segments} were made
+   * @param segments the snapshot's rows of the segments that also hold later ones
+   */
+  @TypeTag(20)
+  record RevertDataset(
+      Lease lease,
+      String datasetName,
+      @Nullable ContentHash snapshotId,
+      long compactionCount,
+      List<StagedSegment> segments)
+      implements CatalogCommand, CatalogRequest<Snapshot>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return segments.stream().map(StagedSegment::blob).toList();
+    }
+  }
+
+  /**
+   * Changes who may use a dataset. A null keeps its value, and a grant replaces the user's last.
+   */
+  @TypeTag(21)
+  record ChangeAccess(
+      String datasetName,
+      Author author,
+      @Nullable String owner,
+      @Nullable Boolean isPrivate,
+      List<String> writers,
+      List<String> readers,
+      List<String> revoked)
+      implements CatalogCommand, CatalogRequest<DatasetAccess> {}
+
+  /** Records a change before it starts. {@code requestId} is a random number. */
+  @TypeTag(22)
+  record StartAuditEntry(
+      long requestId, String user, String action, List<String> targets, String request)
+      implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /** Records the outcome of a change, or with null, removes its entry. */
+  @TypeTag(23)
+  record FinishAuditEntry(long requestId, @Nullable String outcome)
+      implements CatalogCommand, CatalogRequest<Ack> {}
 }

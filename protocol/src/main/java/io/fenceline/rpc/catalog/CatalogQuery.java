@@ -31,6 +31,23 @@ public sealed interface CatalogQuery {
   record GetRepeatRule(String datasetName, @Nullable String producerId)
       implements CatalogQuery, CatalogRequest<RepeatRule> {}
 
+  /** Reads who may use a dataset. */
+  record GetAccess(String datasetName) implements CatalogQuery, CatalogRequest<DatasetAccess> {}
+
+  /** Lists who may use each dataset, by name. */
+  record ListAccess(boolean onlyPrivate)
+      implements CatalogQuery, CatalogRequest<List<DatasetAccess>> {}
+
+  /** Reads the content that a revert would restore, or fails as the revert would. */
+  record GetRevertTarget(String datasetName, @Nullable ContentHash snapshotId)
+      implements CatalogQuery, CatalogRequest<DatasetInfo> {}
+
+  /** Lists one page of the changes before a time, newest first. */
+  record ListAuditEntries(long beforeTime)
+      implements CatalogQuery, CatalogRequest<List<AuditEntry>> {
+    public static final int PAGE_SIZE = 200;
+  }
+
   /** Reads a producer's position. */
   record GetProducer(String datasetName, String producerId)
       implements CatalogQuery, CatalogRequest<ProducerInfo> {}

@@ -1,6 +1,7 @@
 package io.fenceline.testing.api;
 
 import static io.fenceline.testing.api.ApiCluster.assertFailure;
+import static io.fenceline.testing.api.ApiCluster.runCliAs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,10 +16,8 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Futures;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -35,7 +34,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,25 +56,6 @@ class AccessControlIT {
     flowFile = cluster.writeFile("totals.flow", ApiCluster.FLOW);
   }
 
-  /** Returns the new user's configuration file. */
-  private static Path addUser(String name, String role, String... options) {
-    Path file = cluster.writeFile(name + ".json", "");
-    cluster
-        .runCli(
-            Stream.concat(
-                    Stream.of("user", "add", name, "--role", role, "--output", file),
-                    Stream.of(options))
-                .toArray())
-        .requireOutput();
-    return file;
-  }
-
-  private static CliResult runCliAs(Path user, Object... arguments) {
-    return CliResult.runCommand(
-        InputStream.nullInputStream(),
-        Stream.concat(Stream.of("--config", user), Stream.of(arguments)).toList());
-  }
-
   @ParameterizedTest
   @CsvSource({
     "reader, READ",
@@ -85,7 +64,7 @@ class AccessControlIT {
     "operator_author, UPLOAD_OPERATORS"
   })
   void refusesEveryOperationOutsideARole(String role, String permissions) {
-    String token = ClientConfig.read(addUser("only-" + role, role)).token();
+    String token = ClientConfig.read(ApiCluster.addUser(cluster, "only-" + role, role)).token();
     List<String> granted = List.of((permissions + " PUBLIC AUTHENTICATED").split(" ", -1));
 
     listOperations()
@@ -129,8 +108,8 @@ class AccessControlIT {
 
   @Test
   void letsOnlyTheOwnerOrAnAdminControlARun() {
-    Path alice = addUser("alice", "analyst");
-    Path bob = addUser("bob", "analyst");
+    Path alice = ApiCluster.addUser(cluster, "alice", "analyst");
+    Path bob = ApiCluster.addUser(cluster, "bob", "analyst");
     String runId = runCliAs(alice, "live", "start", flowFile).requireOutput();
 
     assertFailure(
@@ -147,8 +126,8 @@ class AccessControlIT {
 
   @Test
   void numbersEachOwnersVersionsOnceAcrossGateways() {
-    Path carol = addUser("carol", "analyst");
-    Path dave = addUser("dave", "analyst");
+    Path carol = ApiCluster.addUser(cluster, "carol", "analyst");
+    Path dave = ApiCluster.addUser(cluster, "dave", "analyst");
 
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       IntStream.range(0, 20)
@@ -168,7 +147,9 @@ class AccessControlIT {
 
   @Test
   void enforcesRunQuotas() {
-    Path erin = addUser("erin", "analyst", "--max-live-streams", "1", "--max-active-runs", "3");
+    Path erin =
+        ApiCluster.addUser(
+            cluster, "erin", "analyst", "--max-live-streams", "1", "--max-active-runs", "3");
     runCliAs(erin, "live", "start", flowFile, "--param", "n=4").requireOutput();
 
     assertFailure(
@@ -195,7 +176,7 @@ class AccessControlIT {
             .collect(Collectors.joining("", "symbol,event_time,known_time,record_id\n", ""));
     cluster.runCli("import", "large", cluster.writeFile("large.csv", rows)).requireOutput();
     cluster.runCli("snapshot", "seal", "large").requireOutput();
-    ClientConfig ivan = ClientConfig.read(addUser("ivan", "reader"));
+    ClientConfig ivan = ClientConfig.read(ApiCluster.addUser(cluster, "ivan", "reader"));
     HttpRequest export =
         HttpRequest.newBuilder(
                 URI.create(ivan.gateways().getFirst() + "/v1/datasets/large/export?format=jsonl"))
@@ -229,7 +210,8 @@ class AccessControlIT {
   @Test
   void endsTheSubscriptionOfARemovedUser() {
     String runId = cluster.runCli("live", "start", flowFile, "--param", "n=6").requireOutput();
-    var client = new FencelineClient(ClientConfig.read(addUser("frank", "reader")));
+    var client =
+        new FencelineClient(ClientConfig.read(ApiCluster.addUser(cluster, "frank", "reader")));
 
     try (Subscription subscription = client.subscribeResults(runId, null)) {
       cluster.runCli("user", "remove", "frank").requireOutput();
@@ -280,7 +262,7 @@ class AccessControlIT {
 
   @Test
   void keepsTokensOutOfLogsAndReadableFiles() throws IOException {
-    Path grace = addUser("grace", "reader");
+    Path grace = ApiCluster.addUser(cluster, "grace", "reader");
     assertFailure(
         cluster.runCli("user", "token", "grace", "--output", grace.resolveSibling("absent/a.json")),
         2,

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** The data and requests that are shared by the tests that use a cluster as its users do. */
 final class ApiCluster {
@@ -72,5 +75,24 @@ final class ApiCluster {
   static void assertFailure(CliResult result, int expectedExitCode, String... expectedTexts) {
     assertThat(result.stderr()).contains(expectedTexts).doesNotContain("\tat ");
     assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+  }
+
+  /** Returns the new user's configuration file. */
+  static Path addUser(TestCluster cluster, String name, String role, String... options) {
+    Path file = cluster.writeFile(name + ".json", "");
+    cluster
+        .runCli(
+            Stream.concat(
+                    Stream.of("user", "add", name, "--role", role, "--output", file),
+                    Stream.of(options))
+                .toArray())
+        .requireOutput();
+    return file;
+  }
+
+  static CliResult runCliAs(Path user, Object... arguments) {
+    return CliResult.runCommand(
+        InputStream.nullInputStream(),
+        Stream.concat(Stream.of("--config", user), Stream.of(arguments)).toList());
   }
 }

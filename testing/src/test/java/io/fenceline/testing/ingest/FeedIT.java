@@ -159,7 +159,8 @@ class FeedIT {
   }
 
   private static long openProducer(String sessionId) {
-    var request = new OpenProducerRequest("protocol", "p", sessionId, false, Repeats.REVISIONS);
+    var request =
+        new OpenProducerRequest("protocol", "p", sessionId, false, Repeats.REVISIONS, false);
     return cluster.getClient().getConnection().call(FeedApi.OPEN, request).fenceToken();
   }
 

@@ -79,7 +79,8 @@ class FeedRepeatIT {
   }
 
   private static AppendRequest openProducer(String dataset, String producerId, String sessionId) {
-    var request = new OpenProducerRequest(dataset, producerId, sessionId, false, Repeats.REVISIONS);
+    var request =
+        new OpenProducerRequest(dataset, producerId, sessionId, false, Repeats.REVISIONS, false);
     ProducerState state = cluster.getClient().getConnection().call(FeedApi.OPEN, request);
     return new AppendRequest(dataset, producerId, state.fenceToken(), state.nextSequence(), null);
   }

@@ -19,12 +19,14 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
+import io.fenceline.ingest.history.ImportAuthority;
 import io.fenceline.ingest.history.Importer;
 import io.fenceline.ingest.market.MarketDataset;
 import io.fenceline.ingest.market.MarketFiles;
 import io.fenceline.ingest.market.MarketOptions;
 import io.fenceline.ingest.sort.Workspace;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.catalog.Author;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
@@ -253,7 +255,9 @@ class ImportIT {
                   new Workspace(directory)),
               BuiltInCalendars::find);
 
-      assertThatThrownBy(() -> importer.importFiles(request, body))
+      assertThatThrownBy(() ->
+              importer.importFiles(
+                  request, new ImportAuthority(new Author("admin", true, false), () -> {}), body))
           .hasMessageContaining("disk has damaged");
       assertThat(context.findDataset("damaged")).isEmpty();
     }

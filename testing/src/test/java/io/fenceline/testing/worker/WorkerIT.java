@@ -10,6 +10,8 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
@@ -137,14 +139,16 @@ class WorkerIT {
   }
 
   @Test
-  void failsStreamWhoseDatasetIsBackfilled() {
-    cluster.runCli("import", "backfilled", writeTicks(START_TIME, 10, 1)).requireOutput();
-    client.openDataset("backfilled");
-    String runId = startStream(formatFlow("backfilled", "bar 200ms", 2), null);
+  void failsStreamWhoseGenerationIsReplaced() {
+    cluster.runCli("import", "replaced", writeTicks(START_TIME, 10, 1)).requireOutput();
+    client.openDataset("replaced");
+    String runId = startStream(formatFlow("replaced", "bar 200ms", 2), null);
 
-    cluster
-        .runCli("import", "backfilled", writeTicks(START_TIME.plusSeconds(9), 10, 1), "--backfill")
-        .requireOutput();
+    // A gateway would stop the stream first, unless it started during the revert.
+    var catalog = new CatalogClient(cluster.getContext());
+    catalog.call(
+        new CatalogCommand.RevertDataset(
+            catalog.acquireImportLease(), "replaced", null, 0, List.of()));
 
     await().atMost(TIMEOUT).until(() -> client.getRun(runId).state() == Run.State.FAILED);
     assertThat(client.getRun(runId).error().toException().getErrorCode())

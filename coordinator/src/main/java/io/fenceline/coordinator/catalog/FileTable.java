@@ -1,0 +1,87 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.state.FeatureLevel;
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.core.ContentHash;
+import io.fenceline.rpc.catalog.CatalogCommand.CommitImport;
+import io.fenceline.rpc.catalog.ImportedFile;
+import io.fenceline.rpc.transport.Ack;
+import java.util.List;
+import java.util.Optional;
+
+/** The files that each generation has imported. Confined to its state machine. */
+final class FileTable {
+  private record FileEntry(ImportedFile file, long firstOrdinal) {}
+
+  private final RecordStore records;
+
+  FileTable(RecordStore records) {
+    this.records = records;
+  }
+
+  List<ImportedFile> findFiles(Dataset dataset, List<ContentHash> fileIds) {
+    return fileIds.stream().flatMap(fileId -> findFile(dataset, fileId).stream()).toList();
+  }
+
+  /** Adds the files of an import whose rows follow those of {@code dataset}. */
+  void addFiles(Dataset dataset, CommitImport commit, LogTime time) {
+    for (ContentHash fileId : commit.fileHashes()) {
+      if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+        var file = new ImportedFile(fileId, commit.details());
+        putEntry(dataset, new FileEntry(file, dataset.getRowCount()));
+      } else {
+        records.put(createOldPrefix(dataset).add(fileId), Ack.INSTANCE);
+      }
+    }
+  }
+
+  /** Gives {@code target} the files whose rows it took from {@code source}. */
+  void copyFiles(Dataset source, Dataset target) {
+    listEntries(source).stream()
+        .filter(entry -> entry.firstOrdinal() < target.getRowCount())
+        .forEach(entry -> putEntry(target, entry));
+  }
+
+  /**
+   * Forgets the files of releases before 0.4.0, which have no ordinals, unless all their rows are
+   * surely below {@code rowCount}. An import of a forgotten file compares its rows.
+   */
+  void revertOldFiles(Dataset current, long rowCount) {
+    long oldRowCount =
+        listEntries(current).stream()
+            .mapToLong(FileEntry::firstOrdinal)
+            .min()
+            .orElse(current.getRowCount());
+    if (rowCount < oldRowCount) {
+      records.deletePrefix(createOldPrefix(current));
+    }
+  }
+
+  private Optional<ImportedFile> findFile(Dataset dataset, ContentHash fileId) {
+    return records
+        .find(createPrefix(dataset).add(fileId), FileEntry.class)
+        .map(FileEntry::file)
+        .or(() ->
+            records
+                .find(createOldPrefix(dataset).add(fileId), Ack.class)
+                .map(_ -> new ImportedFile(fileId, null)));
+  }
+
+  private List<FileEntry> listEntries(Dataset dataset) {
+    return records.listPrefix(createPrefix(dataset), FileEntry.class);
+  }
+
+  private void putEntry(Dataset dataset, FileEntry entry) {
+    records.put(createPrefix(dataset).add(entry.file().fileId()), entry);
+  }
+
+  private static Key createPrefix(Dataset dataset) {
+    return CatalogKeys.GENERATION_FILES.add(dataset.datasetId());
+  }
+
+  private static Key createOldPrefix(Dataset dataset) {
+    return CatalogKeys.IMPORTED_FILES.add(dataset.name());
+  }
+}

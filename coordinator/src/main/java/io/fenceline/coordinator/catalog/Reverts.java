@@ -1,0 +1,107 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.lease.BlobLedger;
+import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.rpc.catalog.CatalogCommand.RevertDataset;
+import io.fenceline.rpc.catalog.CatalogCommand.SealSnapshot;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.Snapshot;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a generation with an earlier content of its dataset.
+ *
+ * <p>Invariant: every generation has all rows that a feed acknowledged before it ended. Confined to
+ * its state machine.
+ */
+final class Reverts {
+  private final DatasetTable datasets;
+  private final SnapshotTable snapshots;
+  private final ProducerTable producers;
+  private final RepeatRuleTable repeatRules;
+  private final BlobLedger blobs;
+
+  Reverts(
+      DatasetTable datasets,
+      SnapshotTable snapshots,
+      ProducerTable producers,
+      RepeatRuleTable repeatRules,
+      BlobLedger blobs) {
+    this.datasets = datasets;
+    this.snapshots = snapshots;
+    this.producers = producers;
+    this.repeatRules = repeatRules;
+    this.blobs = blobs;
+  }
+
+  /** Returns the content to revert to, or refuses it. */
+  DatasetInfo checkTarget(String name, @Nullable ContentHash snapshotId) {
+    Dataset current = datasets.getDataset(name);
+    DatasetInfo target =
+        snapshotId == null
+            ? current
+                .withContent(DatasetContent.EMPTY)
+                .withFrontier(DatasetInfo.NO_FRONTIER, false)
+                .toInfo(datasets.getTime())
+            : snapshots
+                .getSnapshot(snapshotId)
+                .findDataset(name)
+                .orElseThrow(() ->
+                    new FencelineException(
+                        ErrorCode.NOT_FOUND,
+                        "Dataset '%s' is not in snapshot %s".formatted(name, snapshotId)));
+    long lastAppendTime = producers.getLastAppendTime(name);
+    if (lastAppendTime > (target.isLive() ? target.frontier() : Long.MIN_VALUE)) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "The revert would drop rows that a feed of dataset '%s' acknowledged, the last at %s. Revert to a later snapshot, or correct the rows with revisions or deletions"
+              .formatted(name, Times.format(lastAppendTime)));
+    }
+    return target;
+  }
+
+  /** Also seals the generation, so that no run reads the dropped rows by default. */
+  Snapshot applyRevert(RevertDataset revert, LogTime time) {
+    String name = revert.datasetName();
+    DatasetInfo target = checkTarget(name, revert.snapshotId());
+    Dataset source = datasets.getGeneration(target.datasetId());
+    long rowCount = target.statistics().rowCount();
+    List<SegmentRef> sharedSegments =
+        datasets.listSegments(source, 0, Integer.MAX_VALUE).stream()
+            .filter(segment -> segment.statistics().maxOrdinal() < rowCount)
+            .toList();
+    List<SegmentRef> trimmedSegments =
+        revert.segments().stream()
+            .map(staged -> new SegmentRef(staged.blob().toBlobRef(), staged.statistics()))
+            .toList();
+    SegmentTotals totals =
+        SegmentTotals.of(
+            Stream.concat(sharedSegments.stream(), trimmedSegments.stream())
+                .map(SegmentRef::statistics)
+                .toList());
+    if (totals.statistics().rowCount() != rowCount
+        || (rowCount > 0 && source.compactionCount() != revert.compactionCount())) {
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "Dataset '%s' was compacted during the revert".formatted(name));
+    }
+    totals.checkOrdinals();
+    blobs.commitBlobs(revert.lease(), revert.listBlobs(), time);
+
+    repeatRules.revertRule(datasets.getDataset(name), rowCount);
+    Dataset next = datasets.startRevertedGeneration(source, target, sharedSegments);
+    trimmedSegments.forEach(
+        segment -> datasets.putSegment(next, new DatasetTable.SegmentEntry(segment, false)));
+    if (rowCount == 0) {
+      snapshots.clearSparse(name);
+    }
+    return snapshots.sealSnapshot(new SealSnapshot(List.of(name), target.frontier()), time);
+  }
+}

@@ -1,0 +1,82 @@
+package io.fenceline.gateway.access;
+
+import io.fenceline.client.users.AuditApi;
+import io.fenceline.core.Times;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.Principal;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import io.fenceline.rpc.catalog.AuditEntry;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetAccess;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Lists the recorded changes. */
+public final class AuditRoutes implements RouteGroup {
+  private static final Set<String> DATASET_ACTIONS =
+      Set.of("import", "feed", "seal", "open", "revert", "grant", "model");
+
+  private final CatalogClient catalog;
+
+  public AuditRoutes(CatalogClient catalog) {
+    this.catalog = catalog;
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.add(AuditApi.LIST_CHANGES, (call, request) -> listChanges(call.getPrincipal(), request));
+  }
+
+  private AuditApi.ChangeList listChanges(Principal caller, AuditApi.ListChangesRequest request) {
+    int limit = Arguments.resolveLimit(request.limit());
+    long beforeTime = Arguments.toNanos(request.before(), Long.MAX_VALUE);
+    return new AuditApi.ChangeList(
+        Stream.iterate(
+                readPage(beforeTime),
+                page -> !page.isEmpty(),
+                page -> readPage(page.getLast().time()))
+            .flatMap(List::stream)
+            .filter(selectVisible(caller))
+            .filter(entry -> request.user() == null || request.user().equals(entry.user()))
+            .filter(entry -> request.action() == null || request.action().equals(entry.action()))
+            .filter(entry -> request.target() == null || entry.targets().contains(request.target()))
+            .limit(limit)
+            .map(AuditRoutes::describeEntry)
+            .toList());
+  }
+
+  /** Users see their own changes, and those of the datasets that they may change. */
+  private Predicate<AuditEntry> selectVisible(Principal caller) {
+    if (caller.isAdmin()) {
+      return _ -> true;
+    }
+    Set<String> writableNames =
+        catalog.call(new CatalogQuery.ListAccess(false)).stream()
+            .filter(access -> access.canWrite(caller.name()))
+            .map(DatasetAccess::name)
+            .collect(Collectors.toSet());
+    return entry ->
+        entry.user().equals(caller.name())
+            || (DATASET_ACTIONS.contains(entry.action())
+                && entry.targets().stream().anyMatch(writableNames::contains));
+  }
+
+  private List<AuditEntry> readPage(long beforeTime) {
+    return catalog.call(new CatalogQuery.ListAuditEntries(beforeTime));
+  }
+
+  private static AuditApi.Change describeEntry(AuditEntry entry) {
+    return new AuditApi.Change(
+        Times.toInstant(entry.time()),
+        entry.user(),
+        entry.action(),
+        entry.targets(),
+        entry.request(),
+        entry.outcome());
+  }
+}

@@ -1,0 +1,113 @@
+package io.fenceline.gateway.access;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.fenceline.client.datasets.DatasetApi;
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.Permission;
+import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.Principal;
+import io.fenceline.gateway.http.RouteFilter;
+import io.fenceline.rpc.catalog.Author;
+import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetAccess;
+import io.fenceline.rpc.gate.RunSpec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Decides who may use a dataset. As a filter, it guards every endpoint with a dataset in its path:
+ * one that needs READ reads it, and any other changes it. Thread-safe.
+ */
+public final class DatasetGuard implements RouteFilter {
+  /** How long a feed or a subscription continues after its grant is revoked. */
+  private static final Duration MAX_CACHE_AGE = Duration.ofSeconds(2);
+
+  private final CatalogClient catalog;
+  private final LoadingCache<String, Optional<DatasetAccess>> recentAccess;
+
+  public DatasetGuard(CatalogClient catalog) {
+    this.catalog = catalog;
+    recentAccess =
+        Caffeine.newBuilder()
+            .expireAfterWrite(MAX_CACHE_AGE)
+            .maximumSize(10_000)
+            .build(name -> catalog.find(new CatalogQuery.GetAccess(name)));
+  }
+
+  public static Author createAuthor(HttpCall call, boolean makesPrivate) {
+    Principal user = call.getPrincipal();
+    return new Author(user.name(), user.isAdmin(), makesPrivate);
+  }
+
+  @Override
+  public void filterRequest(Endpoint<?, ?> endpoint, HttpCall call, Record request, Chain chain)
+      throws IOException {
+    String name = call.getPathParameters().get("dataset");
+    if (name == null || call.getPrincipal().isAdmin()) {
+      chain.proceed();
+      return;
+    }
+    String user = call.getPrincipal().name();
+    if (endpoint.permission() == Permission.READ) {
+      loadAccess(name).ifPresent(access -> access.checkReader(user));
+    } else if (!endpoint.equals(DatasetApi.CHANGE_ACCESS)
+        && !(endpoint.equals(FeedApi.APPEND)
+            && recentAccess.get(name).filter(access -> access.canWrite(user)).isPresent())) {
+      checkWriter(call, name);
+    }
+    chain.proceed();
+  }
+
+  /** Accepts a dataset that does not exist: the catalog checks the command that creates it. */
+  public void checkWriter(HttpCall call, String name) {
+    loadAccess(name).ifPresent(access -> access.checkWriter(createAuthor(call, false)));
+  }
+
+  /** Returns a check that throws for the name of a dataset that {@code user} may not read. */
+  public Consumer<String> createReadCheck(Principal user) {
+    Map<String, DatasetAccess> unreadable = findUnreadable(user);
+    return name ->
+        Optional.ofNullable(unreadable.get(name))
+            .ifPresent(access -> access.checkReader(user.name()));
+  }
+
+  /** Returns the datasets that {@code user} may not read, by name. */
+  public Map<String, DatasetAccess> findUnreadable(Principal user) {
+    return user.isAdmin()
+        ? Map.of()
+        : catalog.call(new CatalogQuery.ListAccess(true)).stream()
+            .filter(access -> !access.canRead(user.name()))
+            .collect(Collectors.toMap(DatasetAccess::name, Function.identity()));
+  }
+
+  /** Refuses the results of a run that read a private dataset, now and while {@code call} lasts. */
+  public void checkResultReader(HttpCall call, Supplier<RunSpec> getSpec) {
+    Principal user = call.getPrincipal();
+    if (user.isAdmin()) {
+      return;
+    }
+    Set<String> names =
+        FlowDefinition.decode(getSpec.get().flow().definition()).datasets().keySet();
+    names.forEach(createReadCheck(user));
+    call.addAccessCheck(() ->
+        names.forEach(
+            name -> recentAccess.get(name).ifPresent(access -> access.checkReader(user.name()))));
+  }
+
+  private Optional<DatasetAccess> loadAccess(String name) {
+    Optional<DatasetAccess> access = catalog.find(new CatalogQuery.GetAccess(name));
+    recentAccess.put(name, access);
+    return access;
+  }
+}

@@ -1,0 +1,98 @@
+package io.fenceline.gateway.ingest;
+
+import io.fenceline.client.datasets.DatasetApi;
+import io.fenceline.client.datasets.SnapshotSummary;
+import io.fenceline.client.ingest.ImportApi;
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.ImportResult;
+import io.fenceline.core.ContentHash;
+import io.fenceline.gateway.access.DatasetGuard;
+import io.fenceline.gateway.datasets.DatasetRoutes;
+import io.fenceline.gateway.datasets.LiveStreams;
+import io.fenceline.gateway.flows.CalendarRegistry;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.history.ImportAuthority;
+import io.fenceline.ingest.history.Importer;
+import io.fenceline.ingest.history.Reverter;
+import io.fenceline.ingest.mapping.TimeZoneRules;
+import io.fenceline.rpc.catalog.Author;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.Snapshot;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+
+/** Imports and reverts a dataset's history. */
+final class HistoryRoutes implements RouteGroup {
+  private final IngestContext context;
+  private final LiveStreams streams;
+  private final Importer importer;
+
+  HistoryRoutes(IngestContext context, LiveStreams streams) {
+    this.context = context;
+    this.streams = streams;
+    importer = new Importer(context, new CalendarRegistry(context.catalog())::findCalendar);
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.add(ImportApi.IMPORT, this::importFiles);
+    router.add(DatasetApi.REVERT_DATASET, this::revertDataset);
+  }
+
+  private ImportResult importFiles(HttpCall call, ImportRequest request) throws IOException {
+    String name = request.dataset();
+    Author author = DatasetGuard.createAuthor(call, request.isPrivate());
+    var authority =
+        new ImportAuthority(
+            author, () -> streams.releaseDataset(call.getPrincipal(), name, request.stopStreams()));
+    ImportResult result = importer.importFiles(request, authority, call.openRequestBody());
+    if (request.sparse()) {
+      context.catalog().call(new CatalogCommand.MarkSparse(name));
+    }
+    // An import without new rows has no commit that would do this.
+    if (request.isPrivate()
+        && result.rowCount() == 0
+        && context
+            .catalog()
+            .find(new CatalogQuery.GetAccess(name))
+            .filter(access -> !access.isPrivate())
+            .isPresent()) {
+      context
+          .catalog()
+          .call(
+              new CatalogCommand.ChangeAccess(
+                  name, author, null, true, List.of(), List.of(), List.of()));
+    }
+    call.setChangeOutcome(
+        result.rowCount() == 0 && !request.sparse() && !request.isPrivate()
+            ? null
+            : "%d rows from %d files, time zone data %s"
+                .formatted(
+                    result.rowCount(), result.fileCount(), TimeZoneRules.getDatabaseVersion()));
+    return result;
+  }
+
+  private SnapshotSummary revertDataset(HttpCall call, DatasetApi.RevertRequest request) {
+    boolean isEmpty = request.to().equals(DatasetApi.RevertRequest.EMPTY);
+    Arguments.checkArgument(
+        isEmpty || request.to().matches("[0-9a-f]{64}"),
+        "Invalid --to '%.80s': expected an id from `snapshot list`, or empty"
+            .formatted(request.to()));
+    Snapshot snapshot =
+        new Reverter(context)
+            .revertDataset(
+                request.dataset(),
+                isEmpty ? null : ContentHash.parse(request.to()),
+                () ->
+                    streams.releaseDataset(
+                        call.getPrincipal(), request.dataset(), request.stopStreams()));
+    call.setChangeOutcome("snapshot " + snapshot.snapshotId());
+    return DatasetRoutes.describeSnapshot(snapshot, Set.of());
+  }
+}
