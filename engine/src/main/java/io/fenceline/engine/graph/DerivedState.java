@@ -1,5 +1,6 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.series.History;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.operator.Scope;
@@ -11,6 +12,7 @@ abstract class DerivedState extends NodeState {
   private static final int MAX_UNCOMPARED_REVISION_COUNT = 15;
 
   private final int reach;
+  private final boolean isByTimeOfDay;
   private int uncomparedRevisionCount;
   private SlotSet affectedSlots = new SlotSet(selection);
   private SlotSet recentSlots = new SlotSet(selection);
@@ -18,6 +20,7 @@ abstract class DerivedState extends NodeState {
   DerivedState(NodeSpec spec) {
     super(spec);
     reach = spec.reach();
+    isByTimeOfDay = spec.isByTimeOfDay();
   }
 
   /** Runs before the slots of {@code bar} are selected, and may use the selection itself. */
@@ -80,6 +83,10 @@ abstract class DerivedState extends NodeState {
       firstChangedBar = Math.min(firstChangedBar, argument.changes.getFirstBar());
     }
     int[] ages = getAges();
+    if (isByTimeOfDay) {
+      recomputeTimesOfDay(Math.max(firstChangedBar, firstBar - reach), firstBar, previousStep);
+      return;
+    }
     if (ages.length == 0) {
       recomputeReachedBars(Math.max(firstChangedBar, firstBar - reach), firstBar, previousStep);
       return;
@@ -114,6 +121,25 @@ abstract class DerivedState extends NodeState {
     }
   }
 
+  /** A change reaches only the bars with its number in their sessions. */
+  private void recomputeTimesOfDay(long firstChangedBar, long firstBar, long lastBar) {
+    Schedule schedule = context.schedule;
+    int sessionCount = reach / schedule.getMaxBarsPerSession();
+    for (long bar = Math.max(firstChangedBar, firstBar); bar <= lastBar; bar++) {
+      affectedSlots.clear();
+      int maxAge =
+          isNeeded(bar)
+              ? Math.min(
+                  sessionCount,
+                  schedule.getSession(bar) - schedule.getSession(Math.max(0, firstChangedBar)))
+              : -1;
+      for (int age = 0; age <= maxAge; age++) {
+        copyChangedSlots(findBarOfAge(bar, age, Scope.TIME_OF_DAY), affectedSlots);
+      }
+      recomputeAffectedSlots(bar);
+    }
+  }
+
   private void copyChangedSlots(long bar, SlotSet target) {
     for (NodeState argument : arguments) {
       argument.changes.copySlots(bar, target);
@@ -121,7 +147,7 @@ abstract class DerivedState extends NodeState {
   }
 
   private void recomputeAffectedSlots(long bar) {
-    if (!affectedSlots.isEmpty()) {
+    if (!affectedSlots.isEmpty() && isNeeded(bar)) {
       reviseBar(bar, affectedSlots);
     }
   }

@@ -12,11 +12,13 @@ import io.fenceline.flow.kernel.series.WindowKernel;
 import io.fenceline.flow.model.PredictionKernel;
 import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.plan.BarDemand;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Retentions;
 import io.fenceline.flow.plan.RowStorage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -38,6 +40,9 @@ public final class NodeGraph {
     nextColumnIndex = plan.getAggregates().size();
     int[] retentions = Retentions.computeRetentions(plan);
     RowStorage[] storage = RowStorage.chooseStorage(plan);
+    BitSet periodicIds = BarDemand.findPeriodicNodes(plan);
+    BitSet windowBarNumbers =
+        periodicIds.isEmpty() ? null : BarDemand.findWindowBarNumbers(plan.getSchedule());
     for (Node node : plan.getNodes()) {
       int id = states.size();
       var spec =
@@ -47,7 +52,9 @@ public final class NodeGraph {
               plan.getTyping(id).global(),
               plan.getHistory(id),
               retentions[id],
-              plan.getReach(id));
+              plan.getReach(id),
+              node.isByTimeOfDay(),
+              periodicIds.get(id) && retentions[id] > 0 ? windowBarNumbers : null);
       states.add(createState(node, spec, storage[id]));
       if (node instanceof Node.FirstRelease) {
         releaseHistory = Math.max(releaseHistory, spec.history());

@@ -1,6 +1,8 @@
 package io.fenceline.engine.graph;
 
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What every {@link NodeState} is built from.
@@ -8,6 +10,9 @@ import java.util.List;
  * @param history the greatest age, from a window's last bar, at which the node is needed
  * @param retention the greatest age, from any one step, at which it is needed
  * @param reach the greatest age at which it reads its arguments
+ * @param isByTimeOfDay whether it reads its arguments at the same time of earlier sessions
+ * @param barNumbers the numbers in their sessions of the bars at which it is needed, or null for
+ *     all bars
  */
 record NodeSpec(
     GraphContext context,
@@ -15,4 +20,6 @@ record NodeSpec(
     boolean isGlobal,
     int history,
     int retention,
-    int reach) {}
+    int reach,
+    boolean isByTimeOfDay,
+    @Nullable BitSet barNumbers) {}

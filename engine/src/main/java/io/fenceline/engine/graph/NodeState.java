@@ -3,7 +3,11 @@ package io.fenceline.engine.graph;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.operator.Scope;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One plan node's values: a row for each bar that is still needed, with an element for each slot,
@@ -22,7 +26,12 @@ abstract class NodeState {
 
   private final int history;
   private final long calendarFirstBar;
+  private final @Nullable BitSet barNumbers;
   private final double[][] rows;
+
+  /** The rows that bars which are not needed have left in the ring. */
+  private final Deque<double[]> spareRows = new ArrayDeque<>();
+
   private long firstNewBar;
   private long lastBar = Long.MIN_VALUE;
 
@@ -37,6 +46,7 @@ abstract class NodeState {
     selection = spec.isGlobal() ? context.globalSelection : context.keySelection;
     arguments = spec.arguments().toArray(NodeState[]::new);
     history = spec.history();
+    barNumbers = spec.barNumbers();
     retention = spec.retention();
     calendarFirstBar = context.schedule.getFirstBar();
     changes = new ChangedCells(selection, retention);
@@ -66,9 +76,20 @@ abstract class NodeState {
   }
 
   final void appendBarIfNew(long bar) {
-    if (bar >= firstNewBar) {
-      appendBar(bar);
+    if (bar < firstNewBar) {
+      return;
     }
+    if (isNeeded(bar)) {
+      appendBar(bar);
+    } else if (rows[getRowIndex(bar)] != null) {
+      spareRows.push(rows[getRowIndex(bar)]);
+      Arrays.fill(rows, getRowIndex(bar), getRowIndex(bar) + 1, null);
+    }
+  }
+
+  /** Tells whether any reader can read {@code bar}. The rows of other bars are undefined. */
+  final boolean isNeeded(long bar) {
+    return barNumbers == null || barNumbers.get(context.schedule.getBarOfSession(bar));
   }
 
   /** Discards or updates what the node derived from cells of its arguments that have changed. */
@@ -85,6 +106,7 @@ abstract class NodeState {
 
   /** Extends the rows to the selection's width, with copies of their last, spare slot. */
   void widenRows() {
+    spareRows.clear();
     widenRows(rows, selection.getWidth());
   }
 
@@ -103,12 +125,16 @@ abstract class NodeState {
     if (bar < calendarFirstBar) {
       return selection.getNullRow();
     }
-    int distance = (int) (bar - barOfFirstRow);
-    int index = distance + (rows.length & (distance >> 31));
+    int index = getRowIndex(bar);
     if (rows[index] == null) {
-      rows[index] = selection.acquireRow();
+      rows[index] = spareRows.isEmpty() ? selection.acquireRow() : spareRows.pop();
     }
     return rows[index];
+  }
+
+  private int getRowIndex(long bar) {
+    int distance = (int) (bar - barOfFirstRow);
+    return distance + (rows.length & (distance >> 31));
   }
 
   /**

@@ -16,7 +16,7 @@ final class WindowState extends DerivedState {
 
   @Override
   int[] getAges() {
-    return scope == Scope.TIME_OF_DAY ? new int[0] : kernel.getAges();
+    return kernel.getAges();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.fenceline.flow.plan;
 import io.fenceline.core.ContentHash;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.operator.ValueType;
 import java.util.List;
 import java.util.OptionalInt;
@@ -19,6 +20,11 @@ public sealed interface Node {
   /** Returns whether a key's value can depend on other keys. */
   default boolean readsOtherKeys() {
     return this instanceof CrossSection || this instanceof Panel || this instanceof AtKey;
+  }
+
+  /** Returns whether ages count sessions, and not bars. */
+  default boolean isByTimeOfDay() {
+    return this instanceof TimeSeries call && call.options().getScope() == Scope.TIME_OF_DAY;
   }
 
   /** A number; NaN is null. */

@@ -52,11 +52,13 @@ final class PlanEstimates {
   static long[] estimateNodeBytes(Plan plan, long keyCount) {
     int[] retentions = Retentions.computeRetentions(plan);
     RowStorage[] storage = RowStorage.chooseStorage(plan);
+    BitSet periodicIds = BarDemand.findPeriodicNodes(plan);
     long[] byteCounts = new long[retentions.length];
     for (int id = 0; id < retentions.length; id++) {
       NodeDemand demand = NodeDemand.estimateDemand(plan.getNodes().get(id), retentions[id]);
       long rowBytes = getRowBytes(plan.getTyping(id).global() ? 1 : keyCount);
-      long storedRowCount = storage[id] == RowStorage.STORED ? retentions[id] + 1L : 1;
+      int period = periodicIds.get(id) ? plan.getSchedule().getMaxBarsPerWindow() : 1;
+      long storedRowCount = storage[id] == RowStorage.STORED ? retentions[id] / period + 1L : 1;
       byteCounts[id] =
           (storedRowCount + demand.cachedRowCount()) * rowBytes
               + (retentions[id] + plan.getReach(id) + 1L)
@@ -77,6 +79,7 @@ final class PlanEstimates {
     long barsPerWindow = plan.getSchedule().getMaxBarsPerWindow();
     int[] retentions = Retentions.computeRetentions(plan);
     var mixesKeys = new BitSet();
+    BitSet periodicIds = BarDemand.findPeriodicNodes(plan);
     for (int id = 0; id < retentions.length; id++) {
       Node node = plan.getNodes().get(id);
       NodeDemand demand = NodeDemand.estimateDemand(node, 0);
@@ -84,7 +87,7 @@ final class PlanEstimates {
       boolean readsMixedKeys =
           !(node instanceof Node.FirstRelease)
               && node.arguments().stream().anyMatch(mixesKeys::get);
-      long valueCount = Math.min(barsPerWindow, plan.getHistory(id) + 1L);
+      long valueCount = periodicIds.get(id) ? 1 : Math.min(barsPerWindow, plan.getHistory(id) + 1L);
       nanos[id] +=
           (double) valueCount
               * plan.getReach(id)
