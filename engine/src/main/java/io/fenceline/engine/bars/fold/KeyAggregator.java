@@ -176,6 +176,7 @@ public final class KeyAggregator {
   public long findDependencyBound() {
     long endTime = requireNonNull(currentRange).getEndTime();
     boolean isResolved = !isOversized && readers[0].getTable().rowCount > 0;
+    long timelineBound = endTime;
     for (int index = 0; isResolved && index < timelines.size(); index++) {
       LatestTimeline timeline = timelines.get(index);
       if (hasStaleTimelines) {
@@ -183,6 +184,7 @@ public final class KeyAggregator {
       }
       timeline.sweepThroughTime(endTime);
       isResolved = !timeline.needsEarlierRows(0, endTime);
+      timelineBound = Math.min(timelineBound, timeline.findDependencyBound(endTime));
     }
     long bound = Long.MAX_VALUE;
     for (int index = 0; index < readers.length; index++) {
@@ -190,7 +192,7 @@ public final class KeyAggregator {
       long expiryTime = Schedule.subtractSaturating(endTime, reaches[index]);
       bound = Math.min(bound, Math.max(cutoffTime, expiryTime));
     }
-    return bound;
+    return isResolved ? Math.max(bound, timelineBound) : bound;
   }
 
   /** Returns false if the aggregates' own input has no row. */

@@ -97,6 +97,19 @@ final class LatestTimeline {
         && Schedule.subtractSaturating(time, maxAge) < table.completeAfterTime;
   }
 
+  /**
+   * After a sweep through {@code time} of rows without revisions, returns a time such that later
+   * lookups depend on no row at or before it. A joined value can depend on any earlier row.
+   */
+  long findDependencyBound(long time) {
+    if (source.hasJoins()) {
+      return Long.MIN_VALUE;
+    }
+    return intervalRows[0] == NO_ROW
+        ? Schedule.subtractSaturating(time, maxAge)
+        : getEventTime(0) - 1;
+  }
+
   private void sweepRow() {
     int row = nextRow++;
     boolean isCandidate =

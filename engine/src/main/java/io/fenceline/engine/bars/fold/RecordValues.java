@@ -79,6 +79,10 @@ final class RecordValues {
     return table;
   }
 
+  boolean hasJoins() {
+    return !joins.isEmpty();
+  }
+
   /** Returns the row of the reader's table from which {@code row} derives. */
   int getReaderRow(int row) {
     return joins.isEmpty() ? row : joins.getLast().getReaderRow(row);
