@@ -1,6 +1,8 @@
 package io.fenceline.flow.fragment;
 
+import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Retentions;
 import io.fenceline.flow.plan.Revisions;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,7 +26,16 @@ public final class SharingPolicy {
   private static final double WARM_UP_FACTOR = 1.5;
 
   /** A node that costs less than this many reads is not worth its memory. */
-  private static final int MIN_READ_RATIO = 3;
+  private static final int MIN_READ_RATIO = 4;
+
+  /**
+   * A restated column is computed for more bars than its reader needs, and stored for several
+   * retentions.
+   */
+  private static final int RESTATEMENT_FACTOR = 3;
+
+  /** Reading a few keys of a row still loads most of its cache lines. */
+  private static final double NARROW_READ_FRACTION = 0.7;
 
   /** Below this time in a whole run, the round trips for a block cost more than it saves. */
   private static final double MIN_RUN_NANOS = 3e6;
@@ -32,6 +43,8 @@ public final class SharingPolicy {
   private final Plan plan;
   private final long keyCount;
   private final double[] nanos;
+  private final int[] retentions;
+  private final BitSet leafIds = new BitSet();
   private final BitSet wideIds;
   private final BitSet maskedIds;
 
@@ -39,6 +52,7 @@ public final class SharingPolicy {
     this.plan = plan;
     this.keyCount = keyCount;
     nanos = plan.estimateNodeNanos(keyCount);
+    retentions = Retentions.computeRetentions(plan);
     KeyDemand.Widths widths = Masks.analyzeWidths(plan);
     wideIds = widths.wideIds();
     maskedIds = widths.maskedIds();
@@ -60,10 +74,12 @@ public final class SharingPolicy {
       for (int argument : plan.getNodes().get(id).arguments()) {
         cones[id].or(cones[argument]);
       }
+      policy.leafIds.set(id, plan.getNodes().get(id) instanceof Node.Aggregate);
       double saving = candidates.get(id) ? policy.estimateSaving(id, cones[id], useCounts[id]) : 0;
       if (saving * windowCount > MIN_RUN_NANOS) {
         savedNanos.put(id, saving);
         cones[id].clear(0, id);
+        policy.leafIds.set(id);
         policy.nanos[id] = policy.estimateReadNanos(id);
       }
     }
@@ -98,14 +114,17 @@ public final class SharingPolicy {
 
   /** Returns the time that a run saves in each window, or 0 if the column is not worth storing. */
   private double estimateSaving(int id, BitSet cone, int useCount) {
-    double privateNanos = cone.stream().mapToDouble(each -> nanos[each] * getWidth(each)).sum();
-    double readNanos = estimateReadNanos(id) * getWidth(id);
+    double privateNanos =
+        cone.stream().mapToDouble(each -> nanos[each] * getWidth(each, leafIds.get(each))).sum();
+    double readNanos = estimateReadNanos(id) * getWidth(id, true);
     double fullNanos =
         WARM_UP_FACTOR * cone.stream().mapToDouble(each -> nanos[each]).sum()
             + WRITE_NANOS * countCells(id);
     double storeNanos = maskedIds.get(id) ? Masks.SELECTED_FRACTION * fullNanos : fullNanos;
     double saving = privateNanos - readNanos;
-    return privateNanos >= MIN_READ_RATIO * readNanos && useCount * saving >= storeNanos
+    int factor =
+        retentions[id] > 0 && plan.getRevisions(id) != Revisions.NONE ? RESTATEMENT_FACTOR : 1;
+    return privateNanos >= MIN_READ_RATIO * readNanos && useCount * saving >= factor * storeNanos
         ? saving
         : 0;
   }
@@ -115,8 +134,10 @@ public final class SharingPolicy {
         * (Revisions.isCondition(plan.getNodes().get(id)) ? CONDITION_READ_NANOS : READ_NANOS);
   }
 
-  private double getWidth(int id) {
-    return wideIds.get(id) ? 1 : Masks.SELECTED_FRACTION;
+  private double getWidth(int id, boolean isRead) {
+    return wideIds.get(id)
+        ? 1
+        : isRead && !maskedIds.get(id) ? NARROW_READ_FRACTION : Masks.SELECTED_FRACTION;
   }
 
   private double countCells(int id) {
