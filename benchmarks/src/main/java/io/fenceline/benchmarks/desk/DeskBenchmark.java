@@ -1,273 +1,226 @@
 package io.fenceline.benchmarks.desk;
 
-import io.fenceline.benchmarks.desk.DeskRun.Kind;
-import io.fenceline.benchmarks.live.LatencyLog;
-import io.fenceline.benchmarks.live.MeasuredStream;
+import io.fenceline.benchmarks.desk.RunExecutor.Outcome;
+import io.fenceline.benchmarks.desk.cluster.DeskHost;
+import io.fenceline.benchmarks.desk.cluster.TrialClock;
+import io.fenceline.benchmarks.desk.cluster.TrialSchedule;
+import io.fenceline.benchmarks.desk.data.Table;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.runs.Run;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
-import io.fenceline.core.TimeSource;
-import io.fenceline.core.Times;
-import io.fenceline.ingest.market.MarketDataset;
-import io.fenceline.ingest.market.MarketFeed;
-import io.fenceline.ingest.market.MarketOptions;
-import io.fenceline.testing.cluster.TestCluster;
-import java.nio.file.Path;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.ObjDoubleConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * A research desk at its peak: open-loop runs and sweeps beside a live feed and its streams, while
- * nodes fail. A run is timed from when it was due until all its windows are read. Afterwards
- * sampled windows are compared with the reference evaluator, and sampled streams with batch runs.
+ * A research desk at its peak: open-loop runs and sweeps beside a feed and its streams, while nodes
+ * fail. docs/performance.md describes the load.
  */
 @Command(name = "DeskBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class DeskBenchmark implements Callable<Integer> {
-  private static final int REPORT_INTERVAL_SECONDS = 15;
-  private static final int NARROW_STREAM_KEY_COUNT = 300;
-  private static final int STREAMS_PER_FULL_STREAM = 25;
+  private static final int FIRST_SWEEP_SECOND = 15;
 
-  @Option(names = "--seconds", description = "The length of the measurement.")
-  private int durationSeconds = 600;
+  /** The burst and the 30 s after it lie between the storage faults and the second sweep. */
+  private static final double BURST_POSITION = 0.55;
 
-  @Option(
-      names = "--warm-up",
-      description = "Seconds of unmeasured load, without sweeps or faults.")
-  private int warmUpSeconds = 60;
+  @Mixin private DeskOptions options = new DeskOptions();
+  @Mixin private TrialSchedule schedule = new TrialSchedule();
 
-  @Option(names = "--rate", description = "Runs a second: 85%% interactive, 14%% month, 1%% year.")
-  private double runRate = 5;
+  @Option(names = "--rate-factor", description = "Multiplies the rate of every batch class.")
+  private double rateFactor = 1;
 
-  @Option(
-      names = "--sweep-interval",
-      description = "Seconds between sweeps of 200 runs; 0 for none.")
-  private double sweepIntervalSeconds = 120;
+  @Option(names = "--streams", description = "The live streams, of which one in 50 is wide.")
+  private int streamCount = 500;
 
-  @Option(
-      names = "--per-key-fraction",
-      description =
-          "The runs that publish a value per instrument, about 130 MB on disk each. The others publish a backtest's summary.")
-  private double perKeyFraction = 0.1;
+  @Option(names = "--no-burst", description = "Keep the feed's rate constant.")
+  private boolean hasNoBurst;
 
-  @Mixin private HistoryOptions historyOptions = new HistoryOptions();
+  @Option(names = "--drain", description = "Seconds after the end at which unfinished work fails.")
+  private int drainSeconds = 120;
 
-  @Option(names = "--feed-rate", description = "Live trades and quotes a second.")
-  private double eventRate = 150_000;
+  @Option(names = "--no-check", description = "Compare no results.")
+  private boolean skipsChecks;
 
-  @Option(
-      names = "--streams",
-      description = "Live streams: 1 in 25 over all instruments, the others over 300.")
-  private int streamCount = 50;
-
-  @Option(names = "--workers", description = "The workers of the temporary cluster.")
-  private int workerCount = 8;
-
-  @Option(names = "--slots", description = "The task slots of each of those workers.")
-  private int slotCount = 4;
-
-  @Option(names = "--worker-heap", description = "The heap of each of those workers, in MB.")
-  private int workerHeapMegabytes = 4_096;
-
-  @Option(names = "--no-faults", description = "Leave the temporary cluster's nodes running.")
-  private boolean hasNoFaults;
-
-  @Option(names = "--config", description = "Use this running cluster, and inject no faults.")
-  private @Nullable Path configFile;
+  @Option(names = "--import-only", description = "Exit once the cluster has the data.")
+  private boolean isImportOnly;
 
   @Option(names = "--cores", description = "The cluster's cores, for runs per core-hour.")
   private int coreCount = Runtime.getRuntime().availableProcessors();
 
-  @Option(names = "--seed", description = "The seed of the arrivals, the flows and the feed.")
-  private long seed = 1;
-
-  private final LatencyLog lags = new LatencyLog();
-  private final Map<Double, String> faultsBySecond = new ConcurrentSkipListMap<>();
-  private final List<CompletableFuture<?>> tasks = new ArrayList<>();
-
-  /** Differs between benchmark runs, so that they can share a cluster but no published window. */
-  private long serialNumber = TimeSource.SYSTEM.getWallNanos() / 1_000;
+  private final List<String> errors = new ArrayList<>();
+  private final List<String> summary = new ArrayList<>();
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new DeskBenchmark()).execute(arguments));
+    System.exit(
+        new CommandLine(new DeskBenchmark())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override
-  public Integer call() {
-    if (configFile != null) {
-      return runBenchmark(configFile, null);
+  public Integer call() throws IOException {
+    ClientConfig config = options.prepareCluster();
+    if (!isImportOnly) {
+      runTrial(config);
     }
-    try (TestCluster cluster =
-        TestCluster.builder()
-            .forBenchmark()
-            .gateShards(8)
-            .stores(4)
-            .gateways(2)
-            .workers(workerCount)
-            .slots(slotCount)
-            .workerHeapMegabytes(workerHeapMegabytes)
-            .start()) {
-      return runBenchmark(
-          cluster.getDirectory().getClientConfigFile(), hasNoFaults ? null : cluster);
-    }
+    return errors.isEmpty() ? 0 : 1;
   }
 
-  private int runBenchmark(Path clientConfigFile, @Nullable TestCluster faultTarget) {
-    System.out.println("Importing the history into " + clientConfigFile);
-    ClientConfig config = ClientConfig.read(clientConfigFile);
-    var client = new FencelineClient(config);
-    DeskHistory history = historyOptions.createHistory();
-    var analysts = new Analysts(config, history.importDatasets(client), serialNumber);
-    var market =
-        new MarketOptions(
-            seed,
-            history.instrumentCount(),
-            eventRate,
-            0.5,
-            TimeSource.SYSTEM.getWallNanos(),
-            Times.HOUR);
-    List<MeasuredStream> streams;
-    DeskReport report;
-    long originTime;
-    try (var feed =
-        new MarketFeed(
-            client, market, Set.of(MarketDataset.TRADES, MarketDataset.QUOTES), (_, _) -> {})) {
-      feed.awaitFirstRows(MarketDataset.TRADES);
-      feed.awaitFirstRows(MarketDataset.QUOTES);
-      streams =
-          MeasuredStream.startStreams(
-              config,
-              market,
-              lags,
-              streamCount,
-              index -> index % STREAMS_PER_FULL_STREAM == 0 ? 0 : NARROW_STREAM_KEY_COUNT);
-      originTime = TimeSource.SYSTEM.getWallNanos() + warmUpSeconds * Times.SECOND;
-      System.out.println("The measurement starts at " + Times.format(originTime));
-      applyLoad(analysts, history, faultTarget);
-      report = new DeskReport(analysts.listMeasuredOutcomes());
-      try {
-        streams.forEach(stream -> stream.stopAfter(originTime + durationSeconds * Times.SECOND));
-      } finally {
-        printReport(report, originTime);
-        DeskReport.printRow(
-            "results read, with the warm-up",
-            "%.1f GB".formatted(analysts.getReadByteCount() / 1e9));
+  private void runTrial(ClientConfig config) {
+    var admin = new FencelineClient(config);
+    ContentHash snapshotId = DeskOptions.sealTables(admin, options.listBatchClasses());
+    var analysts = new Analysts(config, options.serialNumber);
+    var generator = new FlowGenerator(options.data, options.seed, options.serialNumber);
+    var random = new SplittableRandom(~options.seed);
+    int duration = schedule.getDurationSeconds();
+    boolean isLive = options.classes.contains(LoadClass.LIVE);
+    double burstSecond =
+        isLive && !hasNoBurst ? Math.floor(BURST_POSITION * duration) : Double.POSITIVE_INFINITY;
+
+    TrialClock clock = schedule.startClock();
+    var executor = new RunExecutor(snapshotId, clock, duration + drainSeconds);
+    List<CompletableFuture<Outcome>> runs = scheduleRuns(executor, analysts, generator, random);
+    TickFeed feed = isLive ? new TickFeed(admin, options.data, clock, burstSecond) : null;
+    var live =
+        new LiveLoad(
+            admin,
+            () -> analysts.drawAnalyst(random),
+            generator,
+            clock,
+            isLive ? streamCount : 0,
+            schedule.getWarmUpSeconds());
+    CompletableFuture<String> usage =
+        CompletableFuture.supplyAsync(
+            () ->
+                options
+                    .cluster
+                    .findLocalNodes()
+                    .map(nodes -> DeskHost.runTrial(nodes, admin, schedule, clock))
+                    .orElse("no local nodes, so no faults were injected from here"),
+            Thread.ofPlatform().daemon()::start);
+    clock.waitUntil(-1);
+    long startByteCount = readStoredBytes(admin);
+    live.stopStreams(duration - 1, executor.deadlineSecond());
+    if (feed != null) {
+      addResult("feed", feed::stopFeed);
+    }
+    List<Outcome> outcomes = runs.stream().map(Futures::await).toList();
+    List<Outcome> measured = outcomes.stream().filter(outcome -> outcome.dueSecond() >= 0).toList();
+    addResult("resources", () -> Futures.await(usage));
+    addResult(
+        "published",
+        () ->
+            "%.1f GB as Arrow; the stores grew by %.1f GB"
+                .formatted(
+                    measured.stream().mapToLong(Outcome::byteCount).sum() / 1e9,
+                    (readStoredBytes(admin) - startByteCount) / 1e9));
+
+    var report = new TrialReport(measured, live.getStreams(), duration, burstSecond);
+    addResult(
+        "runs a core-hour",
+        () ->
+            "%.0f on %d cores"
+                .formatted(report.countFinishedRuns() * 3600.0 / duration / coreCount, coreCount));
+    addFailures(outcomes, live.getStreams());
+    report.formatDetails().forEach(System.out::println);
+    if (!skipsChecks) {
+      try (var checks = new TrialChecks(admin, options.data, random)) {
+        checks.checkRuns(
+            outcomes, generator, new RunExecutor(snapshotId, clock, Double.POSITIVE_INFINITY));
+        if (isLive) {
+          checks.checkStreams(live.getStreams());
+        }
+        addResult("checks", () -> checks.awaitChecks(errors));
       }
     }
-    verifyResults(client, history, report, streams);
-    return report.countFailures() == 0 ? 0 : 1;
-  }
-
-  private void applyLoad(
-      Analysts analysts, DeskHistory history, @Nullable TestCluster faultTarget) {
-    var clock = new LoadClock(System.nanoTime() + warmUpSeconds * Times.SECOND);
-    var random = new SplittableRandom(seed);
-    ObjDoubleConsumer<Runnable> scheduler =
-        (task, second) ->
-            tasks.add(
-                CompletableFuture.runAsync(
-                    () -> {
-                      clock.waitUntil(second);
-                      task.run();
-                    },
-                    Thread::startVirtualThread));
-    int index = 0;
-    for (double second = -warmUpSeconds;
-        second < durationSeconds;
-        second += random.nextExponential() / getRunRate(second)) {
-      DeskRun run =
-          DeskRun.generate(
-              Kind.selectKind(index++),
-              random.nextDouble() < perKeyFraction,
-              ++serialNumber,
-              history,
-              random);
-      FencelineClient analyst = analysts.drawAnalyst(random);
-      double dueSecond = second;
-      scheduler.accept(() -> analysts.executeRun(analyst, run, dueSecond, clock), second);
+    TrialReport.formatErrors(errors.stream()).forEach(System.out::println);
+    report.formatRuns().forEach(System.out::println);
+    if (!live.getStreams().isEmpty()) {
+      report.formatStreams().forEach(System.out::println);
     }
-    for (double second = 10;
-        sweepIntervalSeconds > 0 && second < durationSeconds;
-        second += sweepIntervalSeconds) {
-      DeskRun sweep = DeskRun.generate(Kind.SWEEP, false, ++serialNumber, history, random);
-      FencelineClient analyst = analysts.drawAnalyst(random);
-      double dueSecond = second;
-      scheduler.accept(() -> analysts.executeSweep(analyst, sweep, dueSecond, clock), second);
+    summary.forEach(System.out::println);
+  }
+
+  private List<CompletableFuture<Outcome>> scheduleRuns(
+      RunExecutor executor, Analysts analysts, FlowGenerator generator, SplittableRandom random) {
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (LoadClass loadClass : options.listBatchClasses()) {
+      double[] dueSeconds = drawDueSeconds(loadClass, random).sorted().toArray();
+      for (int index = 0; index < dueSeconds.length; index++) {
+        GeneratedRun generated = generator.generateRun(loadClass);
+        // ResultCheck needs a large run that starts with the data.
+        GeneratedRun run =
+            loadClass == LoadClass.LARGE && index == 0
+                ? generated.withRange(
+                    options.data.getFirstSession(Table.MINUTE_BARS), generated.sessionCount())
+                : generated;
+        FencelineClient analyst = analysts.drawAnalyst(random);
+        double dueSecond = dueSeconds[index];
+        outcomes.add(
+            executor
+                .clock()
+                .scheduleTask(dueSecond, () -> {})
+                .thenApplyAsync(
+                    _ -> executor.executeRun(analyst, run, dueSecond), Thread::startVirtualThread));
+      }
     }
-    if (faultTarget != null) {
-      new DeskFaults(faultTarget, clock, faultsBySecond).scheduleFaults(durationSeconds, scheduler);
+    return outcomes;
+  }
+
+  /** Runs arrive as a Poisson process whose count is fixed at its mean. Sweeps are periodic. */
+  private DoubleStream drawDueSeconds(LoadClass loadClass, SplittableRandom random) {
+    double rate = loadClass.rate * rateFactor;
+    int duration = schedule.getDurationSeconds();
+    int warmUp = schedule.getWarmUpSeconds();
+    return loadClass == LoadClass.SWEEP
+        ? DoubleStream.iterate(
+            Math.min(FIRST_SWEEP_SECOND, duration / 2.0),
+            second -> second < duration,
+            second -> second + 1 / rate)
+        : DoubleStream.concat(
+            random.doubles(Math.round(rate * warmUp)).map(fraction -> (fraction - 1) * warmUp),
+            random.doubles(Math.max(1, Math.round(rate * duration)), 0, duration));
+  }
+
+  private void addFailures(List<Outcome> outcomes, List<DeskStream> streams) {
+    List<String> runErrors =
+        outcomes.stream()
+            .filter(outcome -> outcome.error() != null)
+            .map(outcome -> outcome.submission().loadClass() + ": " + outcome.error())
+            .toList();
+    List<String> streamErrors =
+        streams.stream().flatMap(stream -> stream.findError().stream()).toList();
+    errors.addAll(runErrors);
+    errors.addAll(streamErrors);
+    addResult(
+        "failed",
+        () ->
+            "%d of %d submissions with the warm-up, %d of %d streams"
+                .formatted(runErrors.size(), outcomes.size(), streamErrors.size(), streams.size()));
+  }
+
+  /** A failure here must not cost the rest of the report. */
+  private void addResult(String name, Supplier<String> result) {
+    try {
+      summary.add("%-17s %s".formatted(name, result.get()));
+    } catch (RuntimeException e) {
+      errors.add(name + ": " + e);
     }
-    tasks.forEach(Futures::await);
   }
 
-  /**
-   * The rate rises through the first half of the warm-up, while caches and JIT compilers are cold.
-   */
-  private double getRunRate(double second) {
-    return second >= 0 ? runRate : runRate * Math.clamp(2 + 2 * second / warmUpSeconds, 0.2, 1);
-  }
-
-  private void printReport(DeskReport report, long originTime) {
-    for (int second = 0; second < durationSeconds; second += REPORT_INTERVAL_SECONDS) {
-      System.out.printf(
-          "From %d s: %s%n",
-          second, formatInterval(report, originTime, second, second + REPORT_INTERVAL_SECONDS));
-    }
-    faultsBySecond.forEach((second, fault) ->
-        System.out.printf(
-            "At %.1f s, %s: %s%n",
-            second, fault, formatInterval(report, originTime, second - 1, second + 2)));
-    report.printSlowestRuns(Kind.INTERACTIVE, 15);
-    report.printSlowestRuns(Kind.MONTH, 3);
-    report.printTable();
-    DeskReport.printRow(
-        "live lag", lags.formatSummary(originTime, originTime + durationSeconds * Times.SECOND));
-    long finishedCount =
-        report.outcomes().stream()
-            .filter(outcome -> outcome.dueSecond() + outcome.seconds() <= durationSeconds)
-            .count();
-    DeskReport.printRow(
-        "runs per core-hour",
-        "%.0f on %d cores"
-            .formatted(finishedCount * 3600.0 / durationSeconds / coreCount, coreCount));
-  }
-
-  private String formatInterval(
-      DeskReport report, long originTime, double fromSecond, double toSecond) {
-    return "interactive %s; lag %s"
-        .formatted(
-            report.formatLatencies(
-                Kind.INTERACTIVE,
-                outcome -> outcome.dueSecond() >= fromSecond && outcome.dueSecond() < toSecond),
-            lags.formatSummary(
-                originTime + (long) (fromSecond * Times.SECOND),
-                originTime + (long) (toSecond * Times.SECOND)));
-  }
-
-  private static void verifyResults(
-      FencelineClient client,
-      DeskHistory history,
-      DeskReport report,
-      List<MeasuredStream> streams) {
-    int sampleCount = report.verifySamples(client, history);
-    ContentHash snapshotId = client.sealSnapshot(List.of("trades", "quotes"), null).snapshotId();
-    List<MeasuredStream> sampledStreams = streams.stream().limit(3).toList();
-    sampledStreams.forEach(stream -> stream.verifyWindows(Run.Mode.BATCH, snapshotId));
-    System.out.printf(
-        "Verified the last window of %d runs against the reference evaluator, and %d streams against batch%n",
-        sampleCount, sampledStreams.size());
+  private static long readStoredBytes(FencelineClient client) {
+    return client.getClusterStatus().nodes().stream()
+        .mapToLong(node -> node.metrics().getOrDefault("stored_bytes", 0L))
+        .sum();
   }
 }

@@ -2,23 +2,36 @@ package io.fenceline.benchmarks.support;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.TableFormat;
+import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.core.record.Schema;
 import io.fenceline.gateway.datasets.RecordTables;
 
 /** Imports generated records through the HTTP API as an Arrow stream, without a local file. */
 public final class HistoryImporter {
+  /** The fields that every release accepts, so that older releases can be measured too. */
+  private record ImportRequest(String dataset, String fileName) {}
+
+  private static final Endpoint<ImportRequest, ImportApi.ImportResult> IMPORT =
+      Endpoint.post(
+              ImportApi.IMPORT.path(),
+              ImportApi.IMPORT.permission(),
+              ImportApi.IMPORT.summary(),
+              ImportRequest.class,
+              ImportApi.ImportResult.class)
+          .withUpload()
+          .withReadTimeout(ImportApi.IMPORT.readTimeout());
+
   private HistoryImporter() {}
 
   /** Returns the added row count. {@code source} is read again if a gateway fails. */
   public static long importBatches(
       FencelineClient client, String dataset, Schema schema, RecordTables.BatchSource source) {
-    var request =
-        new ImportApi.ImportRequest(dataset, "generated.arrow", false, null, null, null, false);
+    var request = new ImportRequest(dataset, "generated.arrow");
     return client
         .getConnection()
         .upload(
-            ImportApi.IMPORT,
+            IMPORT,
             request,
             output -> RecordTables.writeTable(output, TableFormat.ARROW, schema, source))
         .rowCount();

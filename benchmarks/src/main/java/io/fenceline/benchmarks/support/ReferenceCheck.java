@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -24,8 +25,13 @@ public final class ReferenceCheck {
 
   /** Returns the versions of the keys that match {@code keyFilter}, in append order. */
   public static List<RecordVersion> listVersions(RecordBatch batch, Predicate<String> keyFilter) {
+    return listRows(batch, row -> keyFilter.test(batch.getKey(row)));
+  }
+
+  /** Returns the versions whose indexes match {@code rowFilter}, in append order. */
+  public static List<RecordVersion> listRows(RecordBatch batch, IntPredicate rowFilter) {
     return IntStream.range(0, batch.rowCount())
-        .filter(row -> keyFilter.test(batch.getKey(row)))
+        .filter(rowFilter)
         .mapToObj(row ->
             new RecordVersion(
                 batch.getKey(row),
@@ -77,6 +83,6 @@ public final class ReferenceCheck {
         case Object text -> values.put(name, text);
       }
     }
-    return values;
+    return Map.copyOf(values);
   }
 }

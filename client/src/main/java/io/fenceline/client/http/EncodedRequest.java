@@ -30,6 +30,8 @@ record EncodedRequest(String target, byte[] jsonBody) {
 
   static <Q extends Record> EncodedRequest encode(Endpoint<Q, ?> endpoint, Q request) {
     ObjectNode fields = Codec.getJsonMapper().valueToTree(request);
+    // A null field is omitted, because an older gateway refuses a field that it does not know.
+    fields.removeNulls();
     String path = endpoint.path();
     for (String name : endpoint.getPathParameters()) {
       path =
@@ -48,12 +50,17 @@ record EncodedRequest(String target, byte[] jsonBody) {
     return URLEncoder.encode(value, UTF_8).replace("+", "%20");
   }
 
-  /** A list repeats its parameter, and a nested object is JSON text. */
+  /**
+   * A list repeats its parameter, and a nested object is JSON text, without nulls and empty lists.
+   */
   private static String encodeQuery(ObjectNode fields) {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
     for (Map.Entry<String, JsonNode> field : fields.properties()) {
       JsonNode value = field.getValue();
       for (JsonNode element : value.isArray() ? value.values() : List.of(value)) {
+        if (element instanceof ObjectNode object) {
+          object.removeIf(member -> member.isNull() || (member.isArray() && member.isEmpty()));
+        }
         if (!element.isNull()) {
           String text = element.isObject() ? element.toString() : element.asString();
           query.add(field.getKey() + "=" + URLEncoder.encode(text, UTF_8));

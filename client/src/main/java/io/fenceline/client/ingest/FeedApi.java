@@ -1,5 +1,6 @@
 package io.fenceline.client.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
@@ -63,7 +64,7 @@ public final class FeedApi {
       String sessionId,
       boolean resume,
       @Nullable Repeats repeats,
-      boolean isPrivate) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isPrivate) {
     public OpenProducerRequest(
         String dataset, String producerId, String sessionId, boolean resume) {
       this(dataset, producerId, sessionId, resume, null, false);

@@ -3,7 +3,7 @@ package io.fenceline.ingest.market;
 import java.util.SplittableRandom;
 
 /** Draws Zipf-distributed ranks by inversion, with a guide table instead of a binary search. */
-final class ZipfSampler {
+public final class ZipfSampler {
   private final double[] cumulativeWeights;
 
   /** For each equal share of the total weight, the first rank that can contain a weight in it. */
@@ -11,7 +11,7 @@ final class ZipfSampler {
 
   private final double totalWeight;
 
-  ZipfSampler(int rankCount, double exponent) {
+  public ZipfSampler(int rankCount, double exponent) {
     cumulativeWeights = new double[rankCount];
     double weight = 0;
     for (int rank = 0; rank < rankCount; rank++) {
@@ -30,7 +30,7 @@ final class ZipfSampler {
   }
 
   /** Returns a rank from 0, which is the most frequent. */
-  int drawRank(SplittableRandom random) {
+  public int drawRank(SplittableRandom random) {
     double weight = random.nextDouble(totalWeight);
     int rank = firstRanks[findShare(weight)];
     while (cumulativeWeights[rank] < weight) {

@@ -5,15 +5,15 @@ import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.RecordExpression;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Evaluates views, record expressions and aggregates by linear search. Not thread-safe. */
+/** Evaluates views, record expressions and aggregates from scratch. Not thread-safe. */
 final class ReferenceRecords {
   private static final Comparator<RecordVersion> RECORD_ORDER =
       Comparator.comparingLong(RecordVersion::eventTime).thenComparingLong(RecordVersion::recordId);
@@ -35,6 +35,10 @@ final class ReferenceRecords {
             .add(version);
       }
     }
+    // The sort is stable, so of versions with one known time, the one appended last stays last.
+    versions
+        .values()
+        .forEach(series -> series.sort(RECORD_ORDER.thenComparingLong(RecordVersion::knownTime)));
   }
 
   /** Returns a number that is equal exactly for equal strings. */
@@ -45,7 +49,6 @@ final class ReferenceRecords {
   /** The records of view(T). */
   final class View {
     private final long asOfTime;
-    private final Map<Series, List<RecordVersion>> visibleRecords = new HashMap<>();
 
     View(long asOfTime) {
       this.asOfTime = asOfTime;
@@ -137,23 +140,26 @@ final class ReferenceRecords {
       if (input.keys() != null && !input.keys().contains(key)) {
         return Stream.empty();
       }
-      return visibleRecords
-          .computeIfAbsent(new Series(input.name(), key), this::resolveVersions)
-          .stream()
-          .filter(record -> record.eventTime() > start && record.eventTime() <= end);
-    }
-
-    private List<RecordVersion> resolveVersions(Series series) {
-      Map<RecordVersion, RecordVersion> newest = new TreeMap<>(RECORD_ORDER);
-      for (RecordVersion version : versions.getOrDefault(series, List.of())) {
+      List<RecordVersion> series = versions.getOrDefault(new Series(input.name(), key), List.of());
+      List<RecordVersion> visible = new ArrayList<>();
+      for (RecordVersion version :
+          series.subList(
+              countVersions(series, start), countVersions(series, Math.max(start, end)))) {
         if (version.knownTime() <= asOfTime) {
-          newest.merge(
-              version,
-              version,
-              (earlier, later) -> later.knownTime() >= earlier.knownTime() ? later : earlier);
+          if (!visible.isEmpty() && RECORD_ORDER.compare(visible.getLast(), version) == 0) {
+            visible.removeLast();
+          }
+          visible.add(version);
         }
       }
-      return newest.values().stream().filter(version -> !version.deleted()).toList();
+      return visible.stream().filter(version -> !version.deleted());
     }
+  }
+
+  /** Counts the versions whose event times are at most {@code time}. */
+  private static int countVersions(List<RecordVersion> series, long time) {
+    var probe = RecordVersion.of("", time, 0, Map.of());
+    return ~Collections.binarySearch(
+        series, probe, (version, _) -> version.eventTime() <= time ? -1 : 1);
   }
 }

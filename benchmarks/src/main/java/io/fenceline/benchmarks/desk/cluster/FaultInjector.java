@@ -1,0 +1,126 @@
+package io.fenceline.benchmarks.desk.cluster;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.cluster.ClusterStatus;
+import io.fenceline.node.launcher.LocalCluster;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeRole;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Injects a trial's faults into the nodes on this host. Each minute one worker is killed and
+ * another is paused. Once, a gate leader and a store are killed. Every host selects the same nodes.
+ */
+record FaultInjector(
+    LocalCluster nodes, FencelineClient client, TrialSchedule schedule, TrialClock clock) {
+  private static final int DOWN_SECONDS = 30;
+  private static final int PAUSE_SECONDS = 25;
+
+  /** A prime, so that consecutive faults strike different workers, on different hosts. */
+  private static final int WORKER_STRIDE = 7919;
+
+  /** Each future completes when its node runs again. */
+  List<CompletableFuture<Void>> scheduleFaults() {
+    List<CompletableFuture<Void>> faults = new ArrayList<>();
+    if (schedule.getFaults() == TrialSchedule.Faults.NONE) {
+      return faults;
+    }
+    List<String> workerIds = listNodeIds(NodeRole.WORKER);
+    for (int index = 0; ; index++) {
+      int second = 60 * (index / 2) + (index % 2 == 0 ? 10 : 30);
+      if (second >= schedule.getDurationSeconds()) {
+        break;
+      }
+      String id = workerIds.get(index * WORKER_STRIDE % workerIds.size());
+      Consumer<NodeProcess> fault = index % 2 == 0 ? this::killNode : this::pauseNode;
+      faults.add(
+          clock.scheduleTask(
+              second,
+              () ->
+                  findNode(id)
+                      .ifPresent(node -> {
+                        awaitLease(id, second + 3);
+                        fault.accept(node);
+                      })));
+    }
+    if (schedule.getFaults() == TrialSchedule.Faults.ALL) {
+      double second = schedule.getDurationSeconds() / 4.0;
+      String storeId = listNodeIds(NodeRole.STORE).getLast();
+      faults.add(clock.scheduleTask(second, () -> findNode(storeId).ifPresent(this::killNode)));
+      faults.add(clock.scheduleTask(second - 3, () -> killGateLeader(second)));
+    }
+    return faults;
+  }
+
+  /** Selects the leader early, so that no host sees its successor. */
+  private void killGateLeader(double second) {
+    Optional<NodeProcess> leader =
+        client.getClusterStatus().nodes().stream()
+            .filter(node -> node.ledGroups().contains("gate-0"))
+            .findFirst()
+            .flatMap(node -> findNode(node.id()));
+    clock.waitUntil(second);
+    leader.ifPresent(this::killNode);
+  }
+
+  private void awaitLease(String workerId, double deadlineSecond) {
+    while (client.getClusterStatus().nodes().stream()
+            .filter(node -> node.id().equals(workerId))
+            .mapToLong(ClusterStatus.Node::leaseCount)
+            .sum()
+        == 0) {
+      if (clock.getSecond() > deadlineSecond) {
+        System.out.println(workerId + " holds no lease");
+        return;
+      }
+      clock.waitUntil(clock.getSecond() + 0.02);
+    }
+  }
+
+  /** Repeats the node's own command line, so that it keeps the release that started it. */
+  private void killNode(NodeProcess node) {
+    ProcessHandle.Info process = node.findProcess().orElseThrow().info();
+    List<String> command = new ArrayList<>(List.of("setsid", process.command().orElseThrow()));
+    command.addAll(List.of(process.arguments().orElseThrow()));
+    node.kill();
+    awaitEnd("Killed " + node, DOWN_SECONDS);
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    try {
+      long pid =
+          builder.redirectOutput(Redirect.appendTo(node.getLogFile().toFile())).start().pid();
+      Files.writeString(nodes.getDirectory().getRunDirectory().resolve(node + ".pid"), pid + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void pauseNode(NodeProcess node) {
+    node.pause();
+    awaitEnd("Paused " + node, PAUSE_SECONDS);
+    node.resume();
+  }
+
+  private void awaitEnd(String description, int seconds) {
+    System.out.printf("%s at %.1f s%n", description, clock.getSecond());
+    clock.waitUntil(clock.getSecond() + seconds);
+  }
+
+  private List<String> listNodeIds(NodeRole role) {
+    return nodes.getDirectory().readTopology().listNodes(role).stream()
+        .map(node -> node.nodeId().name())
+        .toList();
+  }
+
+  private Optional<NodeProcess> findNode(String id) {
+    return nodes.listNodes().stream().filter(node -> node.getNodeId().name().equals(id)).findAny();
+  }
+}
