@@ -56,6 +56,16 @@ public interface BarSource {
    */
   void readRevisions(int aggregateIndex, long step, long minBar, RevisionSink sink);
 
+  /**
+   * Reports the revisions of the steps [firstStep, lastStep]. Those of one cell are in step order.
+   */
+  default void readRevisions(
+      int aggregateIndex, long firstStep, long lastStep, long minBar, RevisionSink sink) {
+    for (long step = firstStep; step <= lastStep; step++) {
+      readRevisions(aggregateIndex, step, minBar, sink);
+    }
+  }
+
   /** Fills {@code rows[i]} with the bar {@code firstBar + i} at {@code step}, for a warm-up. */
   void readRestatedBars(int aggregateIndex, long firstBar, long step, double[][] rows);
 }

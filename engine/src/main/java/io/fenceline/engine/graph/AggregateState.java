@@ -30,9 +30,7 @@ final class AggregateState extends NodeState {
             addRevision(bar, slot, value);
           }
         };
-    for (long revisionStep = previousStep + 1; revisionStep <= step; revisionStep++) {
-      context.source.readRevisions(aggregateIndex, revisionStep, firstBar, sink);
-    }
+    context.source.readRevisions(aggregateIndex, previousStep + 1, step, firstBar, sink);
     applyPendingRevisions();
   }
 

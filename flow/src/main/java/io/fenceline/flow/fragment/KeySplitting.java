@@ -9,7 +9,7 @@ import java.util.List;
 /** Finds the parts of a plan that are too large for one evaluator, and can be split by keys. */
 final class KeySplitting {
   private static final long MAX_UNSPLIT_BYTE_COUNT = 128 << 20;
-  private static final long BUCKET_BYTE_COUNT = 64 << 20;
+  private static final long BUCKET_BYTE_COUNT = 160 << 20;
   private static final int MAX_BUCKET_COUNT = 64;
 
   /** A cut must leave at most this fraction of the state with its readers. */
@@ -53,7 +53,10 @@ final class KeySplitting {
     return cones.findTopCuts((id, retention) ->
         isSplit(id)
             && MIN_REDUCTION_FACTOR * Double.BYTES * keyCount * (retention + 1L)
-                < countConeBytes(id));
+                < countConeBytes(id)
+            // Other readers can be why the cone's nodes retain many bars.
+            && plan.extractColumn(id, retention).estimateMemoryBytes(keyCount)
+                > MAX_UNSPLIT_BYTE_COUNT);
   }
 
   static int chooseBucketCount(Plan plan, long keyCount) {

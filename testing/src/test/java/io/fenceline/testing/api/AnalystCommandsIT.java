@@ -177,7 +177,10 @@ class AnalystCommandsIT {
             .collect(Collectors.joining(","));
     Path wideFlow =
         cluster.writeFile(
-            "wide.flow", ApiCluster.FLOW.replace("input ticks", "input ticks keys [" + keys + "]"));
+            "wide.flow", // A restated cross-section cannot be split by keys.
+            ApiCluster.FLOW
+                .replace("input ticks", "input ticks keys [" + keys + "]")
+                .replace("ts_sum(close", "ts_sum(cs_rank(close)"));
 
     assertFailure(
         runOnSnapshot(wideFlow, "--param", "n=50000"),

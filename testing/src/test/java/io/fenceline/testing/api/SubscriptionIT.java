@@ -43,6 +43,7 @@ class SubscriptionIT {
         .runCli(
             "feed",
             "send",
+            "--repeats=revisions",
             "prices",
             cluster.writeFile("prices.csv", "symbol,event_time,price\n" + rows))
         .requireOutput();

@@ -120,8 +120,14 @@ public final class BlockBarSource implements BarSource {
 
   @Override
   public void readRevisions(int aggregateIndex, long step, long minBar, RevisionSink sink) {
+    readRevisions(aggregateIndex, step, step, minBar, sink);
+  }
+
+  @Override
+  public void readRevisions(
+      int aggregateIndex, long firstStep, long lastStep, long minBar, RevisionSink sink) {
     for (BlockSeries series : seriesByIndex.get(aggregateIndex)) {
-      series.readRevisions(step, step, minBar, step - 1, sink);
+      series.readRevisions(firstStep, lastStep, minBar, lastStep - 1, sink);
     }
   }
 
