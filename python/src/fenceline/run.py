@@ -39,6 +39,7 @@ class RunStatus:
     error: Json | None
     stop_time: str | None
     stopped_by: str | None
+    wait_reason: str | None
     notes: list[str]
 
 

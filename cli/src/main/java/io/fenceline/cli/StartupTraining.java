@@ -37,6 +37,7 @@ final class StartupTraining {
           Map.of("n", 1.0),
           Instant.EPOCH,
           0L,
+          null,
           Instant.EPOCH,
           Instant.EPOCH,
           null,

@@ -102,6 +102,9 @@ public final class RunCommands {
               .addRow("lag (ms)", run.lagMillis())
               .addRow("submitted", run.submitTime())
               .addRow("finished", run.finishTime());
+      if (run.waitReason() != null) {
+        table.addRow("waiting", run.waitReason());
+      }
       if (run.stopTime() != null) {
         table.addRow("stopped", run.stopTime()).addRow("stopped by", run.stoppedBy());
       }

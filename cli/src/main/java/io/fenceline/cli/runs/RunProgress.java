@@ -1,4 +1,6 @@
 package io.fenceline.cli.runs;
+import java.util.HashSet;
+import java.util.Set;
 
 import io.fenceline.cli.Terminal;
 import io.fenceline.client.FencelineClient;
@@ -21,6 +23,7 @@ public final class RunProgress {
   private static final String CLEAR_LINE = "\r\033[K";
 
   private final Terminal terminal;
+  private final Set<String> explainedRunIds = new HashSet<>();
   private final long startNanos = System.nanoTime();
   private long lastLogNanos = startNanos - LOG_INTERVAL_NANOS;
   private boolean hasShownWarnings;
@@ -40,6 +43,7 @@ public final class RunProgress {
               run -> {
                 runs.put(run.runId(), run);
                 showClusterWarnings(client);
+                showWaitReason(run);
                 showProgress(formatProgress(runs.values()));
               };
           runs.put(submitted.runId(), client.awaitRun(submitted.runId(), listener));
@@ -64,6 +68,13 @@ public final class RunProgress {
       warnings = List.of(e.getMessage());
     }
     warnings.forEach(warning -> replaceLine("warning: " + warning));
+  }
+
+  /** Prints each run's reason once. */
+  private void showWaitReason(Run run) {
+    if (run.waitReason() != null && explainedRunIds.add(run.runId())) {
+      replaceLine("Run %s is waiting. %s".formatted(run.runId(), run.waitReason()));
+    }
   }
 
   private void replaceLine(String line) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param computedWindowCount the windows that this run computed itself
  * @param publishedThrough the end of the last window before the first unfinished one
  * @param lagMillis for a running live run, how long its next window is overdue
+ * @param waitReason why no worker is computing a running run
  * @param stopTime when a user stopped this live run, whose state is then {@code SUCCEEDED}
  * @param stoppedBy that user; null too if release 0.3.0 or an earlier one stopped the run
  * @param error why the run failed
@@ -38,6 +39,7 @@ public record Run(
     Map<String, Double> params,
     @Nullable Instant publishedThrough,
     @Nullable Long lagMillis,
+    @Nullable String waitReason,
     Instant submitTime,
     @Nullable Instant finishTime,
     @Nullable Instant stopTime,

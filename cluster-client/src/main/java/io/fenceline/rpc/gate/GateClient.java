@@ -1,4 +1,5 @@
 package io.fenceline.rpc.gate;
+import java.util.Map;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -159,6 +160,19 @@ public final class GateClient {
   }
 
   /** Returns the scheduler's view of the cluster: one cheap call, which can lag the shards. */
+  /** Returns why each of {@code runs} waits for a worker, or nothing if no scheduler answers. */
+  public Map<RunId, String> listWaitReasons(List<RunStatus> runs) {
+    List<RunId> runIds =
+        runs.stream().filter(run -> run.state() == RunState.RUNNING).map(RunStatus::runId).toList();
+    try {
+      return runIds.isEmpty()
+          ? Map.of()
+          : groupClient.call(new SchedulerRequest.ListWaitReasons(runIds), Duration.ZERO);
+    } catch (FencelineException _) {
+      return Map.of();
+    }
+  }
+
   public ClusterLoad getClusterLoad() {
     return groupClient.call(new GetClusterLoad());
   }

@@ -1,4 +1,5 @@
 package io.fenceline.coordinator.catalog;
+import io.fenceline.rpc.transport.PeerHealth;
 
 import io.fenceline.coordinator.state.GroupListener;
 import io.fenceline.coordinator.state.LogTime;
@@ -35,7 +36,11 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
 
   /** The last evidence of a node. {@code failure} completes when its connection closes or fails. */
   private record Contact(
-      long elapsedNanos, boolean isPresumed, Future<?> failure, Map<String, Long> metrics) {}
+      PeerHealth health, boolean isPresumed, Future<?> failure, Map<String, Long> metrics) {
+    boolean isUp(LogTime now) {
+      return !failure.isDone() && !health.isDown(now.elapsedNanos());
+    }
+  }
 
   private final ReplicatedGroup<CatalogEntry, CatalogMachine> group;
   private final Transport transport;
@@ -58,7 +63,7 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
                   && FencelineException.from(cause).getErrorCode() == ErrorCode.UNAVAILABLE
                   && failure.complete(cause));
       contacts.put(
-          registration.node().nodeId(), new Contact(now.elapsedNanos(), true, failure, Map.of()));
+          registration.node().nodeId(), new Contact(expectHeartbeat(now), true, failure, Map.of()));
     }
   }
 
@@ -67,7 +72,7 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
     return group.readLocal((machine, now) -> {
       contacts.put(
           node.nodeId(),
-          new Contact(now.elapsedNanos(), false, caller.closeReason(), heartbeat.metrics()));
+          new Contact(expectHeartbeat(now), false, caller.closeReason(), heartbeat.metrics()));
       Optional<NodeTable.Registration> registration =
           machine.getNodeTable().findNode(node.nodeId()).filter(known -> known.node().equals(node));
       return registration.isPresent() && group.isLeader()
@@ -94,22 +99,26 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
                 .toList()));
   }
 
+  private static PeerHealth expectHeartbeat(LogTime now) {
+    var health = new PeerHealth(now.elapsedNanos());
+    health.expectMessage(now.elapsedNanos() + MembershipProtocol.HEARTBEAT_INTERVAL.toNanos());
+    return health;
+  }
+
   private boolean isAwaitingHeartbeats(LogTime now) {
     return contacts.values().stream()
         .anyMatch(contact ->
             contact.isPresumed()
-                && !contact.failure().isDone()
-                && now.elapsedNanos() - contact.elapsedNanos() < FIRST_HEARTBEAT_TIMEOUT_NANOS);
+                && contact.isUp(now)
+                && contact.health().getSilenceNanos(now.elapsedNanos()) < FIRST_HEARTBEAT_TIMEOUT_NANOS);
   }
 
   private NodeStatus getStatus(NodeTable.Registration registration, LogTime now) {
     Contact contact = Objects.requireNonNull(contacts.get(registration.node().nodeId()));
-    Duration silence = Duration.ofNanos(now.elapsedNanos() - contact.elapsedNanos());
-    boolean isUp =
-        !contact.failure().isDone() && silence.compareTo(MembershipProtocol.NODE_TIMEOUT) < 0;
+    Duration silence = Duration.ofNanos(contact.health().getSilenceNanos(now.elapsedNanos()));
     return new NodeStatus(
         registration.node(),
-        isUp,
+        contact.isUp(now),
         registration.isDraining(),
         silence.toMillis(),
         contact.metrics());

@@ -1,4 +1,6 @@
 package io.fenceline.coordinator.gate;
+import io.fenceline.core.NodeId;
+import java.util.List;
 
 import static java.util.Objects.requireNonNull;
 
@@ -42,7 +44,14 @@ final class AttemptCommands {
     }
     ActiveFlow flow = state.runs.getFlow(run);
     state.observer.onFlowChanged(flow.flowId());
-    if (grant.taskId() != Grant.NEW_TASK) {
+    if (grant.isHedge()) {
+      state
+          .tasks
+          .findTask(grant.runId(), grant.taskId())
+          .filter(task -> canHedge(task, grant.workerId()))
+          .map(task -> state.tasks.createTask(grant.runId(), TaskKind.RANGE, task.windows()))
+          .ifPresent(copy -> startAttempt(run, copy, grant, time));
+    } else if (grant.taskId() != Grant.NEW_TASK) {
       state
           .tasks
           .findTask(grant.runId(), grant.taskId())
@@ -64,6 +73,14 @@ final class AttemptCommands {
         .findLeasedTask(revocation.fenceToken())
         .ifPresent(
             task -> retryTask(task, AttemptEvent.Type.REVOKED, cause, time.elapsedNanos(), time));
+  }
+
+  void requestRelease(long fenceToken) {
+    state
+        .tasks
+        .findLeasedTask(fenceToken)
+        .filter(task -> task.kind() == TaskKind.RANGE)
+        .ifPresent(task -> state.tasks.putTask(task.markReleasing()));
   }
 
   Ack failAttempt(FailAttempt command, LogTime time) {
@@ -118,12 +135,24 @@ final class AttemptCommands {
     }
   }
 
+  /** A worker gets at most one copy, so that a repeated grant has no effect. */
+  private boolean canHedge(Task task, NodeId workerId) {
+    List<Task> copies = state.tasks.listCopies(task);
+    return task.kind() == TaskKind.RANGE
+        && task.attempt() != null
+        && copies.size() + 1 < Grant.MAX_COPY_COUNT
+        && copies.stream()
+            .map(Task::attempt)
+            .noneMatch(attempt -> attempt != null && attempt.lease().holder().equals(workerId));
+  }
+
   /** Skips the windows that other runs have published since the task was created. */
   private void startAttempt(Run run, Task task, Grant grant, LogTime time) {
     ActiveFlow flow = state.runs.getFlow(run);
     long start = task.windows().start();
     start = task.kind() == TaskKind.ROLL_UP ? start : run.finishedWindows.findFirstAbsent(start);
     if (start >= task.windows().end()) {
+      state.tasks.putTask(task);
       transitions.advanceTask(task, start, time);
       runCommands.completeFinishedRuns(flow, time);
     } else {

@@ -174,7 +174,11 @@ final class CommitCommands {
   }
 
   private void finishWindows(Run run, Task task, WindowRange windows, LogTime time) {
-    run.computedWindowCount += windows.getWindowCount();
+    long firstUncountedWindow = windows.start();
+    for (Task copy : state.tasks.listCopies(task)) {
+      firstUncountedWindow = Math.max(firstUncountedWindow, copy.windows().start());
+    }
+    run.computedWindowCount += Math.max(0, windows.end() - firstUncountedWindow);
     if (!run.spec.reusesPublications()) {
       run.finishedWindows.add(windows);
     }

@@ -1,4 +1,5 @@
 package io.fenceline.coordinator.gate;
+import java.util.Objects;
 
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
@@ -31,7 +32,11 @@ public sealed interface GateEntry {
 
   /** The scheduler's decisions. */
   @TypeTag(5)
-  record Dispatch(List<Grant> grants, List<Revocation> revocations) implements GateEntry {}
+  record Dispatch(List<Grant> grants, List<Revocation> revocations, List<Long> releasedTokens) implements GateEntry {
+    public Dispatch {
+      releasedTokens = Objects.requireNonNullElse(releasedTokens, List.of());
+    }
+  }
 
   /** Adds to the history the tokens that failed a store's check, which is only a read. */
   @TypeTag(6)

@@ -137,6 +137,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
 
   private Ack applyDispatch(GateEntry.Dispatch dispatch, LogTime time) {
     dispatch.revocations().forEach(revocation -> attemptCommands.revokeLease(revocation, time));
+    dispatch.releasedTokens().forEach(attemptCommands::requestRelease);
     dispatch.grants().forEach(grant -> attemptCommands.grantTask(grant, time));
     return Ack.INSTANCE;
   }

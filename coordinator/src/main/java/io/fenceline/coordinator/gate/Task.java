@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param windows the windows that are not finished yet
  * @param attempt null while the task waits for a worker
  * @param recovery null unless an attempt has ended since the task's last progress
+ * @param isReleasing whether the attempt ends at its next commit
  */
 public record Task(
     long taskId,
@@ -20,7 +21,8 @@ public record Task(
     TaskKind kind,
     WindowRange windows,
     @Nullable Attempt attempt,
-    @Nullable Recovery recovery) {
+    @Nullable Recovery recovery,
+    boolean isReleasing) {
   /**
    * A lease on a task.
    *
@@ -67,6 +69,12 @@ public record Task(
     }
   }
 
+  /** Creates a task that is not releasing. */
+  public Task(
+      long taskId, RunId runId, TaskKind kind, WindowRange windows, @Nullable Attempt attempt, @Nullable Recovery recovery) {
+    this(taskId, runId, kind, windows, attempt, recovery, false);
+  }
+
   public int getAttemptIndex() {
     return recovery == null ? 0 : recovery.attemptCount();
   }
@@ -78,6 +86,10 @@ public record Task(
 
   Task withAttempt(@Nullable Attempt newAttempt, @Nullable Recovery newRecovery) {
     return new Task(taskId, runId, kind, windows, newAttempt, newRecovery);
+  }
+
+  Task markReleasing() {
+    return new Task(taskId, runId, kind, windows, attempt, recovery, true);
   }
 
   Task withStart(long start) {

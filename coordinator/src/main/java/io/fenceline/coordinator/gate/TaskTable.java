@@ -60,6 +60,16 @@ final class TaskTable {
     return tasks == null ? List.of() : List.copyOf(tasks.values());
   }
 
+  /** Returns the other copies of a hedged task. Only they end at the same window in one run. */
+  List<Task> listCopies(Task task) {
+    return task.kind() != TaskKind.RANGE
+        ? List.of()
+        : listTasks(task.runId()).stream()
+            .filter(other ->
+                other.taskId() != task.taskId() && other.windows().end() == task.windows().end())
+            .toList();
+  }
+
   void putTask(Task task) {
     indexTask(task);
     if (task.attempt() == null) {

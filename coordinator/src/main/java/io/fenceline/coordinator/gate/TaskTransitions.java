@@ -70,11 +70,20 @@ final class TaskTransitions {
    */
   void advanceTask(Task task, long start, LogTime time) {
     endRecovery(task, AttemptEvent.Type.RECOVERED, "", time);
-    if (start < task.windows().end()) {
-      state.tasks.putTask(task.withStart(start).withAttempt(task.attempt(), null));
-    } else {
+    if (start >= task.windows().end()) {
       endAttempt(task, AttemptEvent.Type.COMPLETED, "", time);
       deleteTask(task, true);
+      for (Task copy : state.tasks.listCopies(task)) {
+        String detail = "task %d finished its windows first".formatted(task.taskId());
+        endAttempt(copy, AttemptEvent.Type.SUPERSEDED, detail, time);
+        endRecovery(copy, AttemptEvent.Type.RECOVERED, "", time);
+        deleteTask(copy, false);
+      }
+    } else if (task.isReleasing()) {
+      endAttempt(task, AttemptEvent.Type.RELEASED, "another user needed its slot", time);
+      deleteTask(task, false);
+    } else {
+      state.tasks.putTask(task.withStart(start).withAttempt(task.attempt(), null));
     }
   }
 

@@ -30,18 +30,35 @@ public final class WorkProtocol {
   /** A long poll for the events after {@code cursor}, which acknowledges the earlier ones. */
   public record WatchWork(GroupId groupId, WorkCursor cursor) implements GroupRequest<WorkUpdate> {}
 
-  /** Applies decisions in one log entry, then returns the events that no watch has acknowledged. */
-  public record DispatchWork(GroupId groupId, List<Grant> grants, List<Revocation> revocations)
-      implements GroupRequest<WorkUpdate> {}
+  /**
+   * Applies decisions in one log entry, then returns the events that no watch has acknowledged.
+   *
+   * @param releasedTokens range attempts that must end at their next commit
+   */
+  public record DispatchWork(
+      GroupId groupId, List<Grant> grants, List<Revocation> revocations, List<Long> releasedTokens)
+      implements GroupRequest<WorkUpdate> {
+    public DispatchWork(GroupId groupId, List<Grant> grants, List<Revocation> revocations) {
+      this(groupId, grants, revocations, List.of());
+    }
+  }
 
   /**
    * Leases a task to one process of a worker.
    *
    * @param taskId a task that waits for a worker, or {@link #NEW_TASK} for one over {@code windows}
+   * @param isHedge {@code taskId} is a leased range task, and the worker gets a new copy of it
    */
   public record Grant(
-      RunId runId, long taskId, WindowRange windows, NodeId workerId, long incarnation) {
+      RunId runId, long taskId, WindowRange windows, NodeId workerId, long incarnation, boolean isHedge) {
     public static final long NEW_TASK = 0;
+
+    /** The most copies of one task, itself included. Part of the format: never change it. */
+    public static final int MAX_COPY_COUNT = 3;
+
+    public Grant(RunId runId, long taskId, WindowRange windows, NodeId workerId, long incarnation) {
+      this(runId, taskId, windows, workerId, incarnation, false);
+    }
   }
 
   /** Ends a lease before its expiry. */

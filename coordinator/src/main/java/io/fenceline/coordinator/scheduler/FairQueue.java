@@ -1,27 +1,25 @@
 package io.fenceline.coordinator.scheduler;
 
-import static java.util.Objects.requireNonNull;
-
+import io.fenceline.coordinator.scheduler.RunIndex.Position;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.gate.RunGroup;
 import io.fenceline.rpc.gate.RunSpec;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the range runs of all shards: the owner with the fewest slots first, then that owner's
- * burst with the fewest, then the shortest run.
- *
- * <p>Each level sorts the first positions of the level below, so a change costs logarithmic time.
- * Not thread-safe.
+ * Shares the slots among the range runs of all shards. While users compete, long bursts leave part
+ * of the slots to short ones. Not thread-safe.
  */
 final class FairQueue {
   /** How long after two owners have competed for slots a further arrival is expected. */
@@ -30,154 +28,136 @@ final class FairQueue {
   /** A run joins the burst of its owner's previous run if it follows within this time. */
   private static final long BURST_GAP_NANOS = 500 * Times.MILLISECOND;
 
-  /** The sort key of a run that needs a task. The slot counts of higher levels are 0. */
-  private record Position(
-      int ownerSlotCount, int burstSlotCount, double finishNanos, RunDemand run) {}
+  private static final int SLOTS_PER_RESERVED_SLOT = 4;
 
-  private static final Comparator<Position> ORDER =
-      Comparator.comparingInt(Position::ownerSlotCount)
-          .thenComparingInt(Position::burstSlotCount)
-          .thenComparingDouble(Position::finishNanos)
-          .thenComparingLong(position -> position.run().sequence);
+  /** Younger tasks mostly end before a release could take effect. */
+  private static final long MIN_RELEASE_AGE_NANOS = Times.SECOND;
 
-  /** One owner's running runs. Only its range runs are in {@code bursts}. */
-  private static final class Owner {
-    final SequencedSet<Burst> bursts = new LinkedHashSet<>();
-    final SortedIndex<Burst, Position> waitingBursts = new SortedIndex<>(ORDER);
-    int runCount;
-    int slotCount;
-    int groupSlotCount;
-  }
-
-  /** Runs that one owner submitted together, such as a sweep. They share one part of its slots. */
-  final class Burst {
-    private final Owner owner;
-    private final SortedIndex<RunDemand, Position> waitingRuns = new SortedIndex<>(ORDER);
-    private long lastArrivalNanos;
-    private int runCount;
-    private int slotCount;
-
-    private Burst(Owner owner) {
-      this.owner = owner;
-    }
-
-    void addSlots(RunDemand run, int count) {
-      slotCount += count;
-      owner.slotCount += count;
-      owner.groupSlotCount += run.spec.group() == null ? 0 : count;
-      markChanged(run);
-    }
-
-    /** Must accompany each change of the unreserved windows or the cost of one of its runs. */
-    void markChanged(RunDemand run) {
-      changedRuns.add(run);
-    }
-
-    long getLastArrivalNanos() {
-      return lastArrivalNanos;
-    }
-
-    int getSlotCount() {
-      return slotCount;
-    }
-  }
-
-  private final Map<String, Owner> owners = new HashMap<>();
-  private final Map<RunGroup, Set<RunDemand>> runsByGroup = new HashMap<>();
-  private final SortedIndex<Owner, Position> waitingOwners = new SortedIndex<>(ORDER);
+  private final Map<String, RunOwner> owners = new HashMap<>();
+  private final Set<RunOwner> competingOwners = new LinkedHashSet<>();
+  private final RunIndex shortRuns = new RunIndex();
+  private final RunIndex longRuns = new RunIndex();
 
   /** The runs whose positions are outdated. */
   private final SequencedSet<RunDemand> changedRuns = new LinkedHashSet<>();
 
   private long nextSequence;
-  private int competingOwnerCount;
+  private int longSlotCount;
   private long contendedUntilNanos = Long.MIN_VALUE;
 
   RunDemand addRun(RunSpec spec, long nowNanos) {
-    Owner owner = owners.computeIfAbsent(spec.owner(), _ -> new Owner());
+    RunOwner owner = owners.computeIfAbsent(spec.owner(), _ -> new RunOwner());
     Burst burst = spec.isStream() ? new Burst(owner) : joinBurst(owner, nowNanos);
+    var run = new RunDemand(spec, this, burst, nextSequence++, nowNanos);
     owner.runCount++;
-    burst.runCount++;
-    var run = new RunDemand(spec, burst, nextSequence++, nowNanos);
-    if (spec.group() != null) {
-      runsByGroup.computeIfAbsent(spec.group(), _ -> new LinkedHashSet<>()).add(run);
+    burst.runs.add(run);
+    if (!spec.isStream()) {
+      addWork(burst, run.estimateTaskNanos(spec.windows()), 0);
     }
     return run;
   }
 
   void removeRun(RunDemand run) {
     run.setPendingWindows(List.of());
-    Owner owner = run.burst.owner;
-    if (--run.burst.runCount == 0 && owner.bursts.remove(run.burst) && owner.bursts.isEmpty()) {
-      competingOwnerCount--;
-    }
-    if (--owner.runCount == 0) {
-      owners.remove(run.spec.owner());
-    }
-    if (run.spec.group() != null) {
-      listGroupRuns(run).remove(run);
-      runsByGroup.remove(run.spec.group(), Set.of());
+    RunOwner owner = run.burst.owner;
+    owner.runCount--;
+    run.burst.runs.remove(run);
+    if (run.burst.runs.isEmpty() && owner.bursts.remove(run.burst) && owner.bursts.isEmpty()) {
+      competingOwners.remove(owner);
     }
   }
 
-  /** Returns the running runs of the group that {@code run} is in. */
-  Set<RunDemand> listGroupRuns(RunDemand run) {
-    return requireNonNull(runsByGroup.get(run.spec.group()));
+  /** Must accompany each change of a run's unreserved windows or cost. */
+  void markChanged(RunDemand run) {
+    changedRuns.add(run);
   }
 
-  /**
-   * Returns the most slots that an owner may use. Under contention, a quarter stays free for
-   * arrivals.
-   */
-  private int computeOwnerLimit(int slotCount, long nowNanos) {
-    return isContended(nowNanos) ? slotCount - slotCount / 4 : slotCount;
+  void addSlots(RunDemand run, int count) {
+    run.burst.slotCount += count;
+    run.burst.owner.slotCount += count;
+    longSlotCount += run.burst.isLong() ? count : 0;
+    changedRuns.add(run);
   }
 
-  /** An owner's groups get fewer, because busy slots also slow each other's memory accesses. */
-  private int computeGroupLimit(int slotCount, long nowNanos) {
-    return isContended(nowNanos) ? Math.ceilDiv(slotCount, 3) : slotCount;
+  /** Charges the time for which an attempt of {@code run} held a slot. */
+  void addUsage(RunDemand run, long slotNanos, long nowNanos) {
+    run.burst.owner.addUsage(slotNanos, nowNanos);
+    addWork(run.burst, 0, slotNanos);
+    changedRuns.add(run);
   }
 
   /** Returns whether owners have recently competed for slots. */
   boolean isContended(long nowNanos) {
-    return nowNanos < contendedUntilNanos;
+    return competingOwners.size() > 1 || nowNanos < contendedUntilNanos;
   }
 
-  /**
-   * Returns the part of its owner's slots that a range run or its group gets: 0 for one of many.
-   */
+  /** Returns the part of its owner's slots that a range run gets: 0 for one of many. */
   int computeRunShare(RunDemand run, int slotCount, long nowNanos) {
-    int limit =
-        run.spec.group() == null
-            ? computeOwnerLimit(slotCount, nowNanos)
-            : computeGroupLimit(slotCount, nowNanos);
-    return Math.min(slotCount / competingOwnerCount, limit)
+    return Math.min(slotCount / competingOwners.size(), computeLongLimit(slotCount, nowNanos))
         / run.burst.owner.bursts.size()
-        / Math.ceilDiv(run.burst.runCount, run.getGroupRunCount());
+        / run.burst.runs.size();
   }
 
   Map<String, Integer> countRunsByOwner() {
     Map<String, Integer> counts = new TreeMap<>();
     owners.forEach((name, owner) -> counts.put(name, owner.runCount));
+    counts.values().removeIf(count -> count == 0);
     return counts;
   }
 
-  /**
-   * Offers runs to {@code placeTask} in order, within their owners' limits for {@code slotCount}
-   * slots, until it has placed {@code maxTaskCount} tasks. A run is not offered again after {@code
-   * placeTask} returned false.
-   */
+  /** Offers runs to {@code placeTask} in order, until it has placed {@code maxTaskCount} tasks. */
   void drainRuns(int slotCount, int maxTaskCount, long nowNanos, Predicate<RunDemand> placeTask) {
-    int ownerLimit = computeOwnerLimit(slotCount, nowNanos);
-    int groupLimit = computeGroupLimit(slotCount, nowNanos);
+    int longLimit = computeLongLimit(slotCount, nowNanos);
+    offerRuns(() -> findFirstPosition(longSlotCount < longLimit), maxTaskCount, placeTask);
+  }
+
+  /** As {@link #drainRuns}, for only the short bursts of owners that have no slot. */
+  void drainUnservedRuns(int maxTaskCount, Predicate<RunDemand> placeTask) {
+    offerRuns(
+        () -> findFirstPosition(false).filter(first -> first.burstSlotCount() == 0),
+        maxTaskCount,
+        placeTask);
+  }
+
+  /**
+   * Returns an attempt that should give up its slot, because its owner has more than its share and
+   * another owner waits with a run for which {@code isPlaceable} holds.
+   */
+  Optional<Placement> findSurplusAttempt(Predicate<RunDemand> isPlaceable, long nowNanos) {
+    updatePositions(Set.of());
+    Position waiting = findFirstPosition(true).orElse(null);
+    if (waiting == null || competingOwners.size() < 2) {
+      return Optional.empty();
+    }
+    RunOwner largest =
+        Collections.max(competingOwners, Comparator.comparingInt(owner -> owner.slotCount));
+    List<Placement> attempts =
+        largest.bursts.stream()
+            .flatMap(burst -> burst.runs.stream())
+            .flatMap(run -> run.listPlacements().stream())
+            .filter(placement -> placement.attempt != null)
+            .toList();
+    long releasingCount = attempts.stream().filter(attempt -> attempt.isReleasing).count();
+    if (largest.slotCount - releasingCount <= waiting.ownerSlotCount() + releasingCount + 1
+        || !isPlaceable.test(waiting.run())) {
+      return Optional.empty();
+    }
+    return attempts.stream()
+        .filter(attempt ->
+            !attempt.isReleasing && nowNanos - attempt.startNanos > MIN_RELEASE_AGE_NANOS)
+        .findFirst();
+  }
+
+  /** A run is not offered again after {@code placeTask} returned false. */
+  private void offerRuns(
+      Supplier<Optional<Position>> findNext, int maxTaskCount, Predicate<RunDemand> placeTask) {
     Set<RunDemand> refusedRuns = new LinkedHashSet<>();
-    int taskCount = 0;
-    for (Position first = findFirstPosition(refusedRuns);
-        first != null && first.ownerSlotCount() < ownerLimit && taskCount < maxTaskCount;
-        first = findFirstPosition(refusedRuns)) {
-      RunDemand run = first.run();
-      if ((run.spec.group() == null || run.burst.owner.groupSlotCount < groupLimit)
-          && placeTask.test(run)) {
+    for (int taskCount = 0; taskCount < maxTaskCount; ) {
+      updatePositions(refusedRuns);
+      RunDemand run = findNext.get().map(Position::run).orElse(null);
+      if (run == null) {
+        break;
+      } else if (placeTask.test(run)) {
         taskCount++;
       } else {
         refusedRuns.add(run);
@@ -187,38 +167,41 @@ final class FairQueue {
     changedRuns.addAll(refusedRuns);
   }
 
-  private @Nullable Position findFirstPosition(Set<RunDemand> excludedRuns) {
+  private Optional<Position> findFirstPosition(boolean includesLongRuns) {
+    Position firstShort = shortRuns.findFirstPosition();
+    Position firstLong = includesLongRuns ? longRuns.findFirstPosition() : null;
+    return Optional.ofNullable(precedes(firstLong, firstShort) ? firstLong : firstShort);
+  }
+
+  private static boolean precedes(@Nullable Position left, @Nullable Position right) {
+    return left != null && (right == null || RunIndex.ORDER.compare(left, right) < 0);
+  }
+
+  private void updatePositions(Set<RunDemand> excludedRuns) {
     while (!changedRuns.isEmpty()) {
       RunDemand run = changedRuns.removeFirst();
-      updatePositions(run, run.countUnreservedWindows() > 0 && !excludedRuns.contains(run));
+      boolean isWaiting = run.countUnreservedWindows() > 0 && !excludedRuns.contains(run);
+      shortRuns.updateRun(run, isWaiting && !run.burst.isLong());
+      longRuns.updateRun(run, isWaiting && run.burst.isLong());
     }
-    return waitingOwners.findFirstEntry();
   }
 
-  private void updatePositions(RunDemand run, boolean isWaiting) {
-    Burst burst = run.burst;
-    Owner owner = burst.owner;
-    burst.waitingRuns.setEntry(
-        run, isWaiting ? new Position(0, 0, run.getVirtualFinishNanos(), run) : null);
-    owner.waitingBursts.setEntry(
-        burst, addSlotCounts(burst.waitingRuns.findFirstEntry(), 0, burst.slotCount));
-    waitingOwners.setEntry(
-        owner, addSlotCounts(owner.waitingBursts.findFirstEntry(), owner.slotCount, 0));
+  private int computeLongLimit(int slotCount, long nowNanos) {
+    return slotCount - (isContended(nowNanos) ? slotCount / SLOTS_PER_RESERVED_SLOT : 0);
   }
 
-  private static @Nullable Position addSlotCounts(
-      @Nullable Position position, int ownerSlotCount, int burstSlotCount) {
-    return position == null
-        ? null
-        : new Position(
-            position.ownerSlotCount() + ownerSlotCount,
-            position.burstSlotCount() + burstSlotCount,
-            position.finishNanos(),
-            position.run());
+  private void addWork(Burst burst, double estimatedNanos, long usedNanos) {
+    boolean wasLong = burst.isLong();
+    burst.estimatedNanos += estimatedNanos;
+    burst.usedNanos += (double) usedNanos;
+    if (burst.isLong() && !wasLong) {
+      longSlotCount += burst.slotCount;
+      changedRuns.addAll(burst.runs);
+    }
   }
 
-  private Burst joinBurst(Owner owner, long nowNanos) {
-    if (owner.bursts.isEmpty() && ++competingOwnerCount > 1) {
+  private Burst joinBurst(RunOwner owner, long nowNanos) {
+    if (competingOwners.add(owner) && competingOwners.size() > 1) {
       contendedUntilNanos = nowNanos + CONTENTION_NANOS;
     }
     if (owner.bursts.isEmpty()

@@ -19,12 +19,13 @@ final class Placement {
   final int attemptIndex;
   final Task.@Nullable Attempt attempt;
   final long startNanos;
-  final @Nullable SharedSlot sharedSlot;
 
   long lastReportNanos;
   long lastProgressNanos;
   long workUnitCount;
   boolean isRevoking;
+  boolean isReleasing;
+  int hedgeCount;
 
   /** Whether the attempt can be older than {@code startNanos}, as after a failover. */
   boolean isAdopted;
@@ -33,11 +34,9 @@ final class Placement {
       RunDemand run,
       WorkerState worker,
       Task task,
-      @Nullable SharedSlot sharedSlot,
       long startNanos) {
     this.run = run;
     this.worker = worker;
-    this.sharedSlot = sharedSlot;
     this.startNanos = startNanos;
     taskId = task.taskId();
     kind = task.kind();
@@ -50,9 +49,7 @@ final class Placement {
 
   /** Starts counting against the worker's capacity and the owner's share. */
   Placement attach() {
-    if (sharedSlot == null || sharedSlot.placementCount++ == 0) {
-      addUsage(1);
-    }
+    addUsage(1);
     worker.addPlacement(this);
     run.addPlacement(this);
     return this;
@@ -60,17 +57,14 @@ final class Placement {
 
   /** Does nothing if it is detached already. */
   void detach() {
-    if (!run.removePlacement(this)) {
-      return;
-    }
-    if (sharedSlot == null || --sharedSlot.placementCount == 0) {
+    if (run.removePlacement(this)) {
       addUsage(-1);
+      worker.removePlacement(this);
     }
-    worker.removePlacement(this);
   }
 
   long getMemoryBytes() {
-    return (sharedSlot == null ? run.spec.flow().cost() : run.getCost()).memoryBytes();
+    return run.spec.flow().cost().memoryBytes();
   }
 
   boolean usesSlot() {
@@ -81,21 +75,7 @@ final class Placement {
     return requireNonNull(attempt);
   }
 
-  /** Returns whether it could share a slot with {@code task} of the grouped {@code otherRun}. */
-  boolean isSiblingOf(RunDemand otherRun, Task task) {
-    return windows.end() == task.windows().end()
-        && Objects.equals(run.spec.group(), otherRun.spec.group());
-  }
-
   Assignment toAssignment() {
-    return createAssignment(sharedSlot == null ? 1 : sharedSlot.taskCount);
-  }
-
-  Assignment toUngroupedAssignment() {
-    return createAssignment(1);
-  }
-
-  private Assignment createAssignment(int slotTaskCount) {
     Task.Attempt granted = requireAttempt();
     return new Assignment(
         granted.lease(),
@@ -103,8 +83,7 @@ final class Placement {
         run.spec,
         granted.windows(),
         granted.isPublished(),
-        attemptIndex,
-        slotTaskCount);
+        attemptIndex);
   }
 
   void recordProgress(long newWorkUnitCount, long nowNanos) {
@@ -115,16 +94,10 @@ final class Placement {
     }
   }
 
-  /** Returns the work units per nanosecond up to the last report. */
-  double getProgressRate() {
-    return (double) workUnitCount / Math.max(1, lastReportNanos - startNanos);
-  }
-
   private void addUsage(int count) {
     worker.addUsage(this, count);
     if (usesSlot()) {
-      RunDemand chargedRun = sharedSlot == null ? run : sharedSlot.chargedRun;
-      chargedRun.burst.addSlots(chargedRun, count);
+      run.queue.addSlots(run, count);
     }
   }
 }

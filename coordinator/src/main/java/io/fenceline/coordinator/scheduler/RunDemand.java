@@ -1,4 +1,5 @@
 package io.fenceline.coordinator.scheduler;
+import io.fenceline.core.Times;
 
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WindowSet;
@@ -17,17 +18,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A running run as the scheduler sees it: the windows that need a task, and what they cost. */
 final class RunDemand {
-  private static final int MAX_RATE_SAMPLE_COUNT = 16;
 
   /** The weight of the newest task in the moving average of measured over estimated time. */
   private static final double CALIBRATION_WEIGHT = 0.25;
+
+  /** Standbys report at least every 300 ms. */
+  private static final long STANDBY_REPORT_TIMEOUT_NANOS = 400 * Times.MILLISECOND;
 
   final RunSpec spec;
 
   /** When a worker last reported a standby of this run that has caught up. */
   long standbyReportNanos = Long.MIN_VALUE;
 
-  final FairQueue.Burst burst;
+  final FairQueue queue;
+  final Burst burst;
 
   /** Orders runs that are otherwise equal. */
   final long sequence;
@@ -35,14 +39,15 @@ final class RunDemand {
   private final long startNanos;
   private final Set<Placement> placements = new LinkedHashSet<>();
   private final Set<Placement> reservations = new LinkedHashSet<>();
-  private final Deque<Double> completedRates = new ArrayDeque<>();
   private List<WindowRange> pendingWindows = List.of();
   private @Nullable WindowSet unreservedWindows;
   private long unreservedWindowCount;
   private double costScale = 1;
+  private boolean isCalibrated;
 
-  RunDemand(RunSpec spec, FairQueue.Burst burst, long sequence, long startNanos) {
+  RunDemand(RunSpec spec, FairQueue queue, Burst burst, long sequence, long startNanos) {
     this.spec = spec;
+    this.queue = queue;
     this.burst = burst;
     this.sequence = sequence;
     this.startNanos = startNanos;
@@ -51,7 +56,7 @@ final class RunDemand {
   void setPendingWindows(List<WindowRange> windows) {
     pendingWindows = windows;
     unreservedWindows = null;
-    burst.markChanged(this);
+    queue.markChanged(this);
   }
 
   /** Returns the pending windows that no grant in flight covers. */
@@ -73,28 +78,28 @@ final class RunDemand {
     return placements;
   }
 
-  /** Returns the cost of its group, if it has one. */
-  CostEstimate getCost() {
-    return spec.group() == null ? spec.flow().cost() : spec.group().cost();
+  /** Returns the placements of the copies of the range task that ends at {@code endWindow}. */
+  List<Placement> listCopies(long endWindow) {
+    return placements.stream()
+        .filter(placement -> placement.kind == TaskKind.RANGE && placement.windows.end() == endWindow)
+        .toList();
   }
 
-  /** Returns its flow with the cost of its group. */
-  FlowDescriptor getGroupFlow() {
-    FlowDescriptor flow = spec.flow();
-    return new FlowDescriptor(
-        flow.flowId(), flow.definition(), flow.kernelVersion(), flow.inputKey(), getCost());
+  boolean hasReadyStandby(long nowNanos) {
+    return standbyReportNanos >= nowNanos - STANDBY_REPORT_TIMEOUT_NANOS;
   }
 
-  int getGroupRunCount() {
-    return spec.group() == null ? 1 : spec.group().runCount();
+  /** Returns whether a completed task has corrected its estimates. */
+  boolean isCalibrated() {
+    return isCalibrated;
+  }
+
+  double estimateTaskNanos(WindowRange windows) {
+    return getSetupNanos() + windows.getWindowCount() * getWindowNanos();
   }
 
   Task createTask(WindowRange windows) {
     return new Task(Grant.NEW_TASK, spec.runId(), TaskKind.RANGE, windows, null, null);
-  }
-
-  long getStartNanos() {
-    return startNanos;
   }
 
   /** Returns the reservation whose grant has given {@code task} to {@code worker}. */
@@ -110,11 +115,11 @@ final class RunDemand {
   }
 
   double getWindowNanos() {
-    return Math.max(1, getCost().windowNanos()) * costScale;
+    return Math.max(1, spec.flow().cost().windowNanos()) * costScale;
   }
 
   double getSetupNanos() {
-    return getCost().setupNanos() * costScale;
+    return spec.flow().cost().setupNanos() * costScale;
   }
 
   /**
@@ -133,7 +138,7 @@ final class RunDemand {
       unreservedWindows.remove(placement.windows);
       unreservedWindowCount -= placement.windows.getWindowCount();
     }
-    burst.markChanged(this);
+    queue.markChanged(this);
   }
 
   /** Returns false if it does not have {@code placement}. */
@@ -141,7 +146,7 @@ final class RunDemand {
     if (reservations.remove(placement)) {
       unreservedWindows = null;
     }
-    burst.markChanged(this);
+    queue.markChanged(this);
     return placements.remove(placement);
   }
 
@@ -151,20 +156,9 @@ final class RunDemand {
    */
   void recordCompletion(Placement placement, long nowNanos, double grantNanos) {
     double expectedNanos =
-        2 * grantNanos + getSetupNanos() + placement.windows.getWindowCount() * getWindowNanos();
+        2 * grantNanos + estimateTaskNanos(placement.windows);
     double ratio = Math.max(1, nowNanos - placement.startNanos) / expectedNanos;
     costScale *= Math.pow(ratio, CALIBRATION_WEIGHT);
-    if (placement.workUnitCount > 0) {
-      completedRates.addLast(placement.getProgressRate());
-      if (completedRates.size() > MAX_RATE_SAMPLE_COUNT) {
-        completedRates.removeFirst();
-      }
-    }
-  }
-
-  /** Returns the median progress rate of recently completed tasks, or 0 with fewer than three. */
-  double getMedianProgressRate() {
-    int sampleCount = completedRates.size();
-    return sampleCount < 3 ? 0 : completedRates.stream().sorted().toList().get(sampleCount / 2);
+    isCalibrated = true;
   }
 }

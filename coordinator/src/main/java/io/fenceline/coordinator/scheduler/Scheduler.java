@@ -1,4 +1,7 @@
 package io.fenceline.coordinator.scheduler;
+import io.fenceline.rpc.lease.Lease;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
@@ -47,8 +50,7 @@ public final class Scheduler {
   private final WorkerPool workers = new WorkerPool();
   private final Set<NodeId> notifiedWorkerIds = new LinkedHashSet<>();
   private final List<ShardView> shards;
-  private final GroupPlacer groupPlacer = new GroupPlacer(workers, queue, this::getShard);
-  private final FailureDetector failureDetector;
+  private final LeaseRevoker revoker;
   private final StandbyPlanner standbyPlanner;
 
   /** Creates a scheduler whose {@code clock} returns monotonic nanoseconds. */
@@ -60,11 +62,8 @@ public final class Scheduler {
             .mapToObj(GroupId::ofGateShard)
             .map(groupId -> new ShardView(groupId, queue, workers, this::notifyWorker))
             .toList();
-    failureDetector =
-        new FailureDetector(
-            workers,
-            (attempt, reason) -> getShard(attempt.run).addRevocation(attempt, reason),
-            clock.getAsLong());
+    revoker =
+        new LeaseRevoker(workers, (attempt, reason) -> getShard(attempt.run).addRevocation(attempt, reason));
   }
 
   public WatchWork createWatch(GroupId groupId) {
@@ -81,11 +80,7 @@ public final class Scheduler {
   }
 
   public void recordPoll(PollDirectives poll) {
-    WorkerState worker = getWorker(poll.workerId());
-    if (!worker.isRegistered()) {
-      failureDetector.recordRegistration(clock.getAsLong());
-    }
-    worker.recordPoll(poll, clock.getAsLong());
+    workers.recordPoll(poll, clock.getAsLong());
     notifiedWorkerIds.add(poll.workerId());
   }
 
@@ -96,22 +91,28 @@ public final class Scheduler {
           .findRun(runId)
           .ifPresent(run -> run.standbyReportNanos = clock.getAsLong());
     }
-    return new ReportInterval(ReportTiming.computeIntervalNanos(workers.listWorkers().size()));
+    return new ReportInterval(workers.getReportIntervalNanos());
   }
 
   /** Records that the connection of a worker's latest poll has closed. */
   public void recordDisconnect(NodeId workerId) {
-    getWorker(workerId).liveness.recordDisconnect(clock.getAsLong());
+    getWorker(workerId).recordDisconnect(clock.getAsLong());
   }
 
   /**
-   * Queues the revocations that are due, and replaces lost standbys. Call it several times a
+   * Queues the revocations, hedges and releases that are due, and replaces lost standbys. Call it several times a
    * second.
    */
   public void detectFailures() {
-    failureDetector.checkWorkers(clock.getAsLong());
-    standbyPlanner.planStandbys(
-        clock.getAsLong(),
+    long nowNanos = clock.getAsLong();
+    workers.updateHealth(nowNanos);
+    revoker.revokeLeases(nowNanos);
+    Hedges.listSilentAttempts(workers).forEach(attempt -> placeHedge(attempt, true, nowNanos));
+    Hedges.listLateAttempts(workers, nowNanos).forEach(attempt -> placeHedge(attempt, false, nowNanos));
+    queue
+        .findSurplusAttempt(run -> workers.slowStart.hasSuitableWorker(run.spec.flow()), nowNanos)
+        .ifPresent(attempt -> getShard(attempt.run).addRelease(attempt));
+    standbyPlanner.planStandbys(nowNanos,
         runId -> getShard(runId.getGroupId()).findRun(runId).isPresent(),
         this::notifyWorker);
   }
@@ -156,26 +157,32 @@ public final class Scheduler {
         queue.countRunsByOwner());
   }
 
-  /** Returns the number of tasks placed. */
-  private int placeWaitingTasks(TaskKind kind, int maxCount, long nowNanos) {
+  /** Returns why no worker computes each of those {@code runIds} that are running and wait. */
+  public Map<RunId, String> listWaitReasons(List<RunId> runIds) {
+    Map<RunId, String> reasons = new LinkedHashMap<>();
+    for (RunId runId : runIds) {
+      ShardView shard = getShard(runId.getGroupId());
+      shard
+          .findRun(runId)
+          .filter(run -> run.listPlacements().stream().allMatch(task -> task.kind == TaskKind.ROLL_UP))
+          .map(run -> WaitReasons.describeWait(run, shard.findWaitingTask(run), workers))
+          .ifPresent(reason -> reasons.put(runId, reason));
+    }
+    return reasons;
+  }
+
+  private void placeWaitingTasks(TaskKind kind, int maxCount, long nowNanos) {
     int placedCount = 0;
     for (ShardView shard : shards) {
       Iterator<ShardView.WaitingTask> tasks = shard.streamWaitingTasks(kind).iterator();
       while (placedCount < maxCount && tasks.hasNext()) {
         ShardView.WaitingTask waiting = tasks.next();
-        if (nowNanos - waiting.sinceNanos() >= computeBackoffNanos(waiting.task())
-            && placeWaitingTask(waiting, nowNanos)) {
+        if (nowNanos - waiting.sinceNanos() >= computeBackoffNanos(waiting)
+            && placeTask(waiting.run(), waiting.task(), waiting.task().recovery() != null, nowNanos)) {
           placedCount++;
         }
       }
     }
-    return placedCount;
-  }
-
-  private boolean placeWaitingTask(ShardView.WaitingTask waiting, long nowNanos) {
-    return groupPlacer.canPlace(waiting.run(), waiting.task())
-        ? groupPlacer.placeRetries(waiting, nowNanos)
-        : placeTask(waiting.run(), waiting.task(), nowNanos);
   }
 
   private void fillFreeSlots(long nowNanos) {
@@ -190,14 +197,16 @@ public final class Scheduler {
         slotCount,
         countSlots(WorkerTier::getFreeSlotCount),
         nowNanos,
-        run -> placeNewTask(run, slotCount, nowNanos));
+        run -> placeNewTask(run, slotCount, false, nowNanos));
+    queue.drainUnservedRuns(
+        countSlots(WorkerTier::countUsableWorkers), run -> placeNewTask(run, slotCount, true, nowNanos));
   }
 
   private int countSlots(ToIntFunction<WorkerTier> getCount) {
     return workers.slowStart.listUsableTiers().stream().mapToInt(getCount).sum();
   }
 
-  private boolean placeNewTask(RunDemand run, int slotCount, long nowNanos) {
+  private boolean placeNewTask(RunDemand run, int slotCount, boolean usesReservedSlot, long nowNanos) {
     if (!getShard(run).isReachable()) {
       return false;
     }
@@ -207,22 +216,37 @@ public final class Scheduler {
             queue.computeRunShare(run, slotCount, nowNanos),
             queue.isContended(nowNanos),
             getShard(run).getGrantNanos());
-    Task task = run.createTask(windows);
-    return groupPlacer.canPlace(run, task)
-        ? groupPlacer.placeNewTasks(run, task, nowNanos)
-        : placeTask(run, task, nowNanos);
+    return placeTask(run, run.createTask(windows), usesReservedSlot, nowNanos);
   }
 
-  private boolean placeTask(RunDemand run, Task task, long nowNanos) {
-    WorkerState worker = workers.chooseWorker(run, run.spec.flow(), task);
+  private boolean placeTask(RunDemand run, Task task, boolean usesReservedSlot, long nowNanos) {
+    WorkerState worker = workers.chooseWorker(run, task, usesReservedSlot);
     if (worker != null) {
-      getShard(run).addGrant(new Placement(run, worker, task, null, nowNanos));
+      getShard(run).addGrant(new Placement(run, worker, task, nowNanos), false);
     }
     return worker != null;
   }
 
-  /** The first retry is immediate. */
-  private static long computeBackoffNanos(Task task) {
+  private void placeHedge(Placement attempt, boolean usesReservedSlot, long nowNanos) {
+    RunDemand run = attempt.run;
+    if (!getShard(run).isReachable()
+        || (attempt.worker.isSlow() && Hedges.hasHealthyCopy(run, attempt.windows.end()))) {
+      return;
+    }
+    var copy = new Task(attempt.taskId, run.spec.runId(), TaskKind.RANGE, attempt.windows, null, null);
+    WorkerState worker = workers.chooseHedgeWorker(attempt, copy, usesReservedSlot);
+    if (worker != null) {
+      attempt.hedgeCount++;
+      getShard(run).addGrant(new Placement(run, worker, copy, nowNanos), true);
+    }
+  }
+
+  /** The first retry is immediate, unless a copy of the task is likely to make it needless. */
+  private static long computeBackoffNanos(ShardView.WaitingTask waiting) {
+    Task task = waiting.task();
+    if (task.kind() == TaskKind.RANGE && Hedges.hasHealthyCopy(waiting.run(), task.windows().end())) {
+      return Lease.DURATION.toNanos();
+    }
     int attemptIndex = task.getAttemptIndex();
     return attemptIndex < 2
         ? 0

@@ -1,4 +1,5 @@
 package io.fenceline.coordinator.scheduler;
+import io.fenceline.rpc.gate.SchedulerRequest.ListWaitReasons;
 
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
 import io.fenceline.core.FencelineException;
@@ -138,6 +139,7 @@ final class SchedulerLoop implements AutoCloseable {
         watchConnection(poll.workerId(), caller);
       }
       case ReportProgress report -> reply.complete(scheduler.recordProgress(report));
+      case ListWaitReasons(var runIds) -> reply.complete(scheduler.listWaitReasons(runIds));
       case GetClusterLoad _ -> {
         cachedLoad = cachedLoad == null ? scheduler.getLoad() : cachedLoad;
         reply.complete(cachedLoad);

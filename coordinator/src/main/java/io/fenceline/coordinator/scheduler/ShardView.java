@@ -49,6 +49,7 @@ final class ShardView {
   private static final class Batch {
     final List<Grant> grants = new ArrayList<>();
     final List<Revocation> revocations = new ArrayList<>();
+    final List<Long> releasedTokens = new ArrayList<>();
     final List<Placement> reservations = new ArrayList<>();
     final List<Placement> revokedAttempts = new ArrayList<>();
   }
@@ -123,7 +124,7 @@ final class ShardView {
     cursor = update.cursor();
   }
 
-  void addGrant(Placement reservation) {
+  void addGrant(Placement reservation, boolean isHedge) {
     WorkerState worker = reservation.worker;
     nextBatch.grants.add(
         new Grant(
@@ -131,7 +132,8 @@ final class ShardView {
             reservation.taskId,
             reservation.windows,
             worker.workerId,
-            worker.incarnation));
+            worker.incarnation,
+ isHedge));
     nextBatch.reservations.add(reservation.attach());
     reservedTaskIds.add(reservation.taskId);
   }
@@ -143,13 +145,25 @@ final class ShardView {
     placement.isRevoking = true;
   }
 
+  void addRelease(Placement attempt) {
+    nextBatch.releasedTokens.add(attempt.requireAttempt().lease().fenceToken());
+    attempt.isReleasing = true;
+  }
+
+  Optional<Task> findWaitingTask(RunDemand run) {
+    return getWaitingTasks(run.spec.isStream() ? TaskKind.STREAM : TaskKind.RANGE).values().stream()
+        .filter(waiting -> waiting.run().equals(run))
+        .map(WaitingTask::task)
+        .findFirst();
+  }
+
   Optional<DispatchWork> takeDispatch() {
-    if (batchInFlight != null || (nextBatch.grants.isEmpty() && nextBatch.revocations.isEmpty())) {
+    if (batchInFlight != null || (nextBatch.grants.isEmpty() && nextBatch.revocations.isEmpty() && nextBatch.releasedTokens.isEmpty())) {
       return Optional.empty();
     }
     batchInFlight = nextBatch;
     nextBatch = new Batch();
-    return Optional.of(new DispatchWork(groupId, batchInFlight.grants, batchInFlight.revocations));
+    return Optional.of(new DispatchWork(groupId, batchInFlight.grants, batchInFlight.revocations, batchInFlight.releasedTokens));
   }
 
   /** Ends the dispatch in flight. If it failed, its effects arrive later as events, if at all. */
@@ -176,7 +190,7 @@ final class ShardView {
     return waitingTasks.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
   }
 
-  /** The remaining runs and attempts keep their measurements, shared slots and deliveries. */
+  /** The remaining runs and attempts keep their measurements and deliveries. */
   private void removeWorkAbsentFrom(List<WorkEvent> snapshot, long nowNanos) {
     Set<Long> absentTaskIds = new LinkedHashSet<>(attemptsByTaskId.keySet());
     Set<RunId> absentRunIds = new LinkedHashSet<>(runs.keySet());
@@ -229,9 +243,7 @@ final class ShardView {
     if (reservation != null) {
       reservation.detach();
     }
-    SharedSlot slot =
-        reservation == null ? SharedSlot.inferSlot(run, task, worker) : reservation.sharedSlot;
-    var placement = new Placement(run, worker, task, slot, nowNanos);
+    var placement = new Placement(run, worker, task, nowNanos);
     placement.isAdopted = reservation == null;
     attemptsByTaskId.put(task.taskId(), placement.attach());
     onDirective.accept(worker);
@@ -250,10 +262,13 @@ final class ShardView {
       onDirective.accept(placement.worker);
     }
     placement.detach();
+    if (placement.kind == TaskKind.RANGE) {
+      queue.addUsage(placement.run, nowNanos - placement.startNanos, nowNanos);
+    }
   }
 
   private void recordCompletion(Placement attempt, long nowNanos) {
-    attempt.worker.recordCompletion(attempt, nowNanos);
+    attempt.worker.recordCompletion(attempt);
     if (attempt.kind == TaskKind.RANGE && !attempt.isAdopted) {
       workers.slowStart.offerWarmUp(attempt, nowNanos, onDirective);
       attempt.run.recordCompletion(attempt, nowNanos, grantNanos);

@@ -85,7 +85,7 @@ final class SlowStart {
     nextOfferNanos = nowNanos + OFFER_INTERVAL_NANOS;
     admitWorkers();
     for (WorkerState worker : warming.listWorkers()) {
-      worker.directives.offerWarmUp(completed.toUngroupedAssignment());
+      worker.directives.offerWarmUp(completed.toAssignment());
       onDirective.accept(worker);
     }
   }

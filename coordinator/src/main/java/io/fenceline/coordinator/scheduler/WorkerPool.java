@@ -1,4 +1,7 @@
 package io.fenceline.coordinator.scheduler;
+import io.fenceline.rpc.gate.SchedulerRequest.ReportInterval;
+import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
+import io.fenceline.core.Times;
 
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
@@ -38,10 +41,15 @@ final class WorkerPool {
   private static final double STANDBY_BONUS = 1e4;
   private static final double PREVIOUS_HOLDER_PENALTY = 1e6;
 
+  private static final long REPORTS_PER_SECOND = 1_000;
+  private static final long MAX_REPORT_INTERVAL_NANOS = 300 * Times.MILLISECOND;
+
   private final Map<NodeId, WorkerState> workers = new LinkedHashMap<>();
 
   final SlowStart slowStart = new SlowStart();
   private long nextSequence;
+  private long lastRegistrationNanos;
+  private boolean isSlownessCredible;
 
   /**
    * Gets no further task in this dispatch, so that it frees the memory that an earlier one needs.
@@ -51,10 +59,44 @@ final class WorkerPool {
   WorkerState getOrCreateWorker(NodeId workerId, long nowNanos) {
     return workers.computeIfAbsent(
         workerId,
-        _ -> new WorkerState(workerId, nextSequence++, slowStart::updateWorker, nowNanos));
+        _ -> new WorkerState(workerId, nextSequence++, slowStart::updateWorker, this::getReportIntervalNanos, nowNanos));
   }
 
-  /** Returns a view through which workers can be removed. */
+  void recordPoll(PollDirectives poll, long nowNanos) {
+    WorkerState worker = getOrCreateWorker(poll.workerId(), nowNanos);
+    lastRegistrationNanos = worker.isRegistered() ? lastRegistrationNanos : nowNanos;
+    worker.recordPoll(poll, nowNanos);
+  }
+
+  long getLastRegistrationNanos() {
+    return lastRegistrationNanos;
+  }
+
+  /** Many workers report less often, which bounds the scheduler's load. */
+  long getReportIntervalNanos() {
+    return Math.clamp(
+        workers.size() * Times.SECOND / REPORTS_PER_SECOND,
+        ReportInterval.MIN_NANOS,
+        MAX_REPORT_INTERVAL_NANOS);
+  }
+
+  void updateHealth(long nowNanos) {
+    workers.values().removeIf(worker -> worker.isForgettable(nowNanos));
+    int slowCount = 0;
+    int availableCount = 0;
+    for (WorkerState worker : workers.values()) {
+      worker.updateHealth(nowNanos);
+      slowCount += worker.isSlow() && !worker.listAttempts().isEmpty() ? 1 : 0;
+      availableCount += worker.isAvailable() ? 1 : 0;
+    }
+    isSlownessCredible = availableCount > 0 && slowCount <= Math.max(2, availableCount);
+  }
+
+  /** Returns false while most workers are slow, which means overload or a scheduler cut off. */
+  boolean isSlownessCredible() {
+    return isSlownessCredible;
+  }
+
   Collection<WorkerState> listWorkers() {
     return workers.values();
   }
@@ -67,17 +109,18 @@ final class WorkerPool {
    * Returns the best worker that can take {@code task} now, or null. If only memory is lacking, and
    * the task is a stream, a retry or the first of its burst, holds a worker for it.
    */
-  @Nullable WorkerState chooseWorker(RunDemand run, FlowDescriptor flow, Task task) {
+  @Nullable WorkerState chooseWorker(RunDemand run, Task task, boolean usesReservedSlot) {
+    FlowDescriptor flow = run.spec.flow();
     List<WorkerTier> tiers = slowStart.selectTiers(flow, task);
     WorkerState worker =
         task.kind() == TaskKind.STREAM
             ? chooseStreamWorker(flow, task)
-            : chooseSlotWorker(tiers, flow, task);
-    boolean canStarve = task.taskId() != Grant.NEW_TASK || run.burst.getSlotCount() == 0;
+            : chooseSlotWorker(tiers, flow, task, usesReservedSlot, heldWorker);
+    boolean canStarve = task.taskId() != Grant.NEW_TASK || run.burst.slotCount == 0;
     if (worker == null && heldWorker == null && canStarve) {
       heldWorker =
           tiers.stream()
-              .flatMap(tier -> tier.listCandidates(task.recovery() != null).stream())
+              .flatMap(tier -> tier.listCandidates(usesReservedSlot).stream())
               .map(WorkerTier.Entry::worker)
               .filter(candidate -> candidate.canRunWhenIdle(flow))
               .findFirst()
@@ -86,18 +129,25 @@ final class WorkerPool {
     return worker;
   }
 
+  /** Returns the best worker for {@code copy}, other than that of the hedged {@code attempt}. */
+  @Nullable WorkerState chooseHedgeWorker(Placement attempt, Task copy, boolean usesReservedSlot) {
+    FlowDescriptor flow = attempt.run.spec.flow();
+    return chooseSlotWorker(
+        slowStart.selectTiers(flow, copy), flow, copy, usesReservedSlot, attempt.worker);
+  }
+
   private @Nullable WorkerState chooseSlotWorker(
-      List<WorkerTier> tiers, FlowDescriptor flow, Task task) {
+      List<WorkerTier> tiers, FlowDescriptor flow, Task task, boolean usesReservedSlot, @Nullable WorkerState excludedWorker) {
     int remainingLookupCount = task.kind() == TaskKind.RANGE ? MAX_CACHE_LOOKUP_COUNT : 0;
     WorkerState bestWorker = null;
     double bestCost = Double.POSITIVE_INFINITY;
     for (WorkerTier tier : tiers) {
-      for (WorkerTier.Entry candidate : tier.listCandidates(task.recovery() != null)) {
+      for (WorkerTier.Entry candidate : tier.listCandidates(usesReservedSlot)) {
         if (candidate.load() - (remainingLookupCount > 0 ? CACHE_WEIGHT : 0) >= bestCost) {
           break;
         }
         WorkerState worker = candidate.worker();
-        if (worker.equals(heldWorker) || !worker.canRun(flow)) {
+        if (worker.equals(excludedWorker) || !worker.canRun(flow)) {
           continue;
         }
         double cost = candidate.load() + computePenalty(worker, flow, task);

@@ -1,4 +1,7 @@
 package io.fenceline.coordinator.scheduler;
+import java.util.function.LongSupplier;
+import io.fenceline.rpc.gate.SchedulerRequest;
+import io.fenceline.rpc.transport.PeerHealth;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.NodeId;
@@ -32,6 +35,8 @@ final class WorkerState {
 
   private static final long STANDBY_SUSPENSION_NANOS = Times.MINUTE;
 
+  private static final long POLL_TIMEOUT_NANOS = SchedulerRequest.POLL_WAIT.plusSeconds(3).toNanos();
+
   final NodeId workerId;
 
   /** Orders workers of equal load. */
@@ -39,15 +44,18 @@ final class WorkerState {
 
   final WorkerStandbys standbys = new WorkerStandbys();
   final WorkerDirectives directives = new WorkerDirectives(standbys);
-  final WorkerLiveness liveness;
+  final PeerHealth health;
   final CachedWindows cachedWindows = new CachedWindows();
   long incarnation;
 
   private final Consumer<WorkerState> onChange;
+  private final LongSupplier reportIntervalNanos;
   private WorkerCapacity capacity = NO_CAPACITY;
   private long completedTaskCount;
   private boolean isRegistered;
+  private boolean isSlow;
   private boolean isDraining;
+  private long drainStartNanos;
   private final Map<Lease, Placement> attempts = new LinkedHashMap<>();
   private final Map<ContentHash, Integer> streamCountByInput = new HashMap<>();
   private int usedSlotCount;
@@ -60,33 +68,35 @@ final class WorkerState {
   private long standbysSuspendedUntilNanos = Long.MIN_VALUE;
 
   /** {@code onChange} runs after each change of the worker's availability, load or warmth. */
-  WorkerState(NodeId workerId, long sequence, Consumer<WorkerState> onChange, long nowNanos) {
+  WorkerState(NodeId workerId, long sequence, Consumer<WorkerState> onChange, LongSupplier reportIntervalNanos, long nowNanos) {
     this.workerId = workerId;
     this.sequence = sequence;
     this.onChange = onChange;
-    liveness = new WorkerLiveness(() -> onChange.accept(this), nowNanos);
+    this.reportIntervalNanos = reportIntervalNanos;
+    health = new PeerHealth(nowNanos);
   }
 
   void recordPoll(PollDirectives poll, long nowNanos) {
     recordContact(nowNanos);
     if (!isRegistered || incarnation != poll.incarnation()) {
-      recordNewProcess(poll);
+      recordNewProcess(poll, nowNanos);
     }
     completedTaskCount = Math.max(completedTaskCount, poll.endedAttemptCount());
     capacity = poll.capacity();
+    drainStartNanos = isDraining ? drainStartNanos : nowNanos;
     isDraining = poll.isDraining();
     standbys.reportedRunIds = Set.copyOf(poll.standbyRunIds());
     poll.receivedLeases().forEach(directives.undeliveredAttempts::remove);
-    liveness.recordConnect();
+    onChange.accept(this);
   }
 
-  private void recordNewProcess(PollDirectives poll) {
+  private void recordNewProcess(PollDirectives poll, long nowNanos) {
     isRegistered = true;
     incarnation = poll.incarnation();
     completedTaskCount = poll.endedAttemptCount();
     cachedWindows.clear();
     if (!isWarm()) {
-      liveness.timing.recordColdStart();
+      health.recordColdStart(nowNanos);
     }
   }
 
@@ -100,10 +110,44 @@ final class WorkerState {
     }
   }
 
-  /** Must precede the removal of {@code attempt}. */
-  void recordCompletion(Placement attempt, long nowNanos) {
+  void recordCompletion(Placement attempt) {
     completedTaskCount += attempt.kind == TaskKind.RANGE ? 1 : 0;
-    recordContact(nowNanos);
+  }
+
+  void recordDisconnect(long nowNanos) {
+    health.recordDisconnect(nowNanos);
+    updateHealth(nowNanos);
+  }
+
+  /** A worker that has finished its attempts owes no further report, only its next poll. */
+  void updateHealth(long nowNanos) {
+    if (attempts.isEmpty() && !isSlow && !health.isDisconnected()) {
+      health.expectMessage(nowNanos - health.getSilenceNanos(nowNanos) + POLL_TIMEOUT_NANOS);
+    }
+    if (isSlow != health.isSlow(nowNanos)) {
+      isSlow = !isSlow;
+      onChange.accept(this);
+    }
+  }
+
+  /** Returns the verdict of the last {@link #updateHealth}. */
+  boolean isSlow() {
+    return isSlow;
+  }
+
+  boolean isDraining() {
+    return isDraining;
+  }
+
+  long getDrainNanos(long nowNanos) {
+    return nowNanos - drainStartNanos;
+  }
+
+  /** Returns whether it has nothing placed on it, and has not been heard of for long. */
+  boolean isForgettable(long nowNanos) {
+    return (health.isDisconnected() || !isRegistered)
+        && usedSlotCount + streamCount == 0
+        && health.getSilenceNanos(nowNanos) > POLL_TIMEOUT_NANOS;
   }
 
   /** Returns whether a poll has told this scheduler the worker's incarnation. */
@@ -117,17 +161,26 @@ final class WorkerState {
   }
 
   boolean isAvailable() {
-    return liveness.isConnected() && !liveness.isSuspected() && !isDraining;
+    return isRegistered && !isSlow && !isDraining;
   }
 
   /** Returns whether the worker has a flow's kernel version and, without standbys, its memory. */
   boolean canRun(FlowDescriptor flow) {
-    return canRunWithin(flow, getFreeMemoryBytes() + standbyMemoryBytes);
+    return canRunWithin(flow, getUsableMemoryBytes());
   }
 
   /** Like {@link #canRun}, once the tasks in its slots have ended. */
   boolean canRunWhenIdle(FlowDescriptor flow) {
-    return canRunWithin(flow, getFreeMemoryBytes() + standbyMemoryBytes + slotMemoryBytes);
+    return canRunWithin(flow, getUsableMemoryBytes() + slotMemoryBytes);
+  }
+
+  boolean canRunKernel(FlowDescriptor flow) {
+    return isAvailable() && capacity.kernelVersions().contains(flow.kernelVersion());
+  }
+
+  /** Returns the memory that is free once its standbys are evicted. */
+  long getUsableMemoryBytes() {
+    return getFreeMemoryBytes() + standbyMemoryBytes;
   }
 
   long getFreeMemoryBytes() {
@@ -135,11 +188,10 @@ final class WorkerState {
   }
 
   boolean acceptsStandbys(long nowNanos) {
-    return liveness.isConnected()
+    return isRegistered && !health.isDisconnected()
         && !isDraining
         && nowNanos >= standbysSuspendedUntilNanos
-        && (!liveness.isSuspected()
-            || liveness.getSilenceNanos(nowNanos) < Lease.DURATION.toNanos());
+        && health.getDelayNanos(nowNanos) < Lease.DURATION.toNanos();
   }
 
   void addStandby(Assignment primary) {
@@ -198,8 +250,8 @@ final class WorkerState {
       standbysSuspendedUntilNanos = placement.startNanos + STANDBY_SUSPENSION_NANOS;
     }
     if (placement.attempt != null) {
-      if (attempts.isEmpty()) {
-        liveness.expectReports(placement.startNanos);
+      if (attempts.isEmpty() && !isSlow) {
+        health.expectMessage(placement.startNanos + reportIntervalNanos.getAsLong());
       }
       attempts.put(placement.attempt.lease(), placement);
       directives.undeliveredAttempts.put(placement.attempt.lease(), placement);
@@ -232,13 +284,14 @@ final class WorkerState {
   }
 
   private void recordContact(long nowNanos) {
-    liveness.recordContact(!attempts.isEmpty(), nowNanos);
+    health.recordMessage(nowNanos);
+    health.expectMessage(
+        nowNanos + (attempts.isEmpty() ? POLL_TIMEOUT_NANOS : reportIntervalNanos.getAsLong()));
+    updateHealth(nowNanos);
   }
 
   private boolean canRunWithin(FlowDescriptor flow, long memoryBytes) {
-    return isAvailable()
-        && flow.cost().memoryBytes() <= memoryBytes
-        && capacity.kernelVersions().contains(flow.kernelVersion());
+    return flow.cost().memoryBytes() <= memoryBytes && canRunKernel(flow);
   }
 
   private void addStandbyUsage(FlowDescriptor flow, int count) {

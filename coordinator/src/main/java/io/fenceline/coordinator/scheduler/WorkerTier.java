@@ -20,7 +20,7 @@ final class WorkerTier {
 
   private final Map<WorkerState, Entry> entries = new LinkedHashMap<>();
   private final SortedIndex<WorkerState, Entry> withFreeSlot = new SortedIndex<>(LOAD_ORDER);
-  private final SortedIndex<WorkerState, Entry> withRetrySlot = new SortedIndex<>(LOAD_ORDER);
+  private final SortedIndex<WorkerState, Entry> withReservedSlot = new SortedIndex<>(LOAD_ORDER);
   private int slotCount;
   private int freeSlotCount;
   private int rollUpCount;
@@ -44,7 +44,7 @@ final class WorkerTier {
     }
     addSlots(entry, 1);
     withFreeSlot.setEntry(worker, freeCount > 0 ? entry : null);
-    withRetrySlot.setEntry(
+    withReservedSlot.setEntry(
         worker, freeCount + WorkerCapacity.RESERVED_SLOT_COUNT > 0 ? entry : null);
   }
 
@@ -53,7 +53,7 @@ final class WorkerTier {
     if (entry != null) {
       addSlots(entry, -1);
       withFreeSlot.setEntry(worker, null);
-      withRetrySlot.setEntry(worker, null);
+      withReservedSlot.setEntry(worker, null);
     }
   }
 
@@ -63,8 +63,13 @@ final class WorkerTier {
   }
 
   /** Returns the workers that have a slot for a task, least loaded first. */
-  Collection<Entry> listCandidates(boolean isRetry) {
-    return (isRetry ? withRetrySlot : withFreeSlot).listEntries();
+  Collection<Entry> listCandidates(boolean usesReservedSlot) {
+    return (usesReservedSlot ? withReservedSlot : withFreeSlot).listEntries();
+  }
+
+  /** Counts the workers that have a free slot, ordinary or reserved. */
+  int countUsableWorkers() {
+    return withReservedSlot.listEntries().size();
   }
 
   int getSlotCount() {

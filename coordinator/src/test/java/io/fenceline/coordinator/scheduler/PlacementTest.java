@@ -155,7 +155,8 @@ class PlacementTest {
 
     assertThat(cluster.listAssignments())
         .filteredOn(task -> task.run().owner().equals("bob"))
-        .hasSize(6);
+        .hasSize(5);
+    assertThat(cluster.listAssignments()).hasSize(9);
     assertThat(cluster.scheduler.getLoad().activeRunCountByOwner())
         .isEqualTo(Map.of("sweeper", 50, "bob", 1));
   }

@@ -59,8 +59,8 @@ class RandomScheduleTest {
   private void applyRandomEvent(int step) {
     SchedulerFixture.Worker worker = cluster.workers.get(random.nextInt(WORKER_COUNT));
     switch (random.nextInt(24)) {
-      case 0, 1, 2 -> submitRuns(null);
-      case 3, 4 -> submitRuns(new RunGroup(ContentHash.of("group-" + step), 3, drawCost()));
+      case 0, 1, 2 -> submitRuns(1);
+      case 3, 4 -> submitRuns(3);
       case 5 -> cancelRun();
       case 6 -> worker.isPaused = true;
       case 7 -> {
@@ -81,14 +81,12 @@ class RandomScheduleTest {
     }
   }
 
-  private void submitRuns(RunGroup group) {
+  private void submitRuns(int runCount) {
     String owner = "user-" + random.nextInt(3);
     var windows = new WindowRange(0, random.nextInt(1, 1_000));
-    cluster.runGroup = group;
-    for (int index = 0; index < (group == null ? 1 : group.runCount()); index++) {
+    for (int index = 0; index < runCount; index++) {
       uncancelledRunIds.add(cluster.submitRun(owner, RunMode.BATCH, windows, "input", drawCost()));
     }
-    cluster.runGroup = null;
   }
 
   private CostEstimate drawCost() {

@@ -49,7 +49,7 @@ final class SchedulerFixture {
     long incarnation;
     int warmUpCount;
     boolean isPaused;
-    boolean isPolling = true;
+    boolean isDraining;
     long workUnitsPerTick = 1_000;
     private final Map<Lease, Long> workUnitCounts = new HashMap<>();
 
@@ -77,7 +77,6 @@ final class SchedulerFixture {
       List.of(new GateFixture(GroupId.ofGateShard(0)), new GateFixture(GroupId.ofGateShard(1)));
   final List<Worker> workers = new ArrayList<>();
   Scheduler scheduler;
-  RunGroup runGroup;
   Duration grantLatency = Duration.ZERO;
   private int runCount;
 
@@ -122,7 +121,7 @@ final class SchedulerFixture {
     shard.call(
         new SubmitRun(
             new RunSpec(
-                runId, owner, flow, flowId, mode, windows, false, 0, new byte[0], runGroup)));
+                runId, owner, flow, flowId, mode, windows, false, 0, new byte[0], null)));
     exchangeMessages();
     return runId;
   }
@@ -162,8 +161,12 @@ final class SchedulerFixture {
   }
 
   long countRevocations() {
+    return countEvents(AttemptEvent.Type.REVOKED);
+  }
+
+  long countEvents(AttemptEvent.Type type) {
     return shards.stream()
-        .mapToLong(shard -> shard.getStatistics().getEventCount(AttemptEvent.Type.REVOKED))
+        .mapToLong(shard -> shard.getStatistics().getEventCount(type))
         .sum();
   }
 
@@ -220,14 +223,14 @@ final class SchedulerFixture {
 
   private void pollWorkers() {
     for (Worker worker : workers) {
-      if (!worker.isPaused && worker.isPolling) {
+      if (!worker.isPaused) {
         scheduler.recordPoll(
             new PollDirectives(
                 worker.workerId,
                 worker.incarnation,
                 worker.workUnitCounts.size() - worker.assignments.size() + worker.warmUpCount,
                 worker.capacity,
-                false,
+                worker.isDraining,
                 List.copyOf(worker.assignments.keySet()),
                 List.copyOf(worker.standbyRunIds)));
         scheduler.deliverDirectives(

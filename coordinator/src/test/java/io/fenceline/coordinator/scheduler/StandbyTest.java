@@ -54,6 +54,63 @@ class StandbyTest {
   }
 
   @Test
+  void regularlyReportingHolderLosesStreamSoonAfterPause() {
+    cluster.advanceMillis(40_000);
+
+    pauseHolder(400);
+
+    assertThat(standby.assignments).hasSize(1);
+  }
+
+  @Test
+  void holderWithRecentPausesKeepsStream() {
+    for (int index = 0; index < 30; index++) {
+      pauseHolder(600);
+      cluster.advanceMillis(5_000);
+    }
+
+    assertThat(cluster.countRevocations()).isZero();
+  }
+
+  @Test
+  void newSchedulerWaitsWhileWorkersKeepRegistering() {
+    SchedulerFixture.Worker other = cluster.workers.get(2);
+    holder.isPaused = true;
+    other.isPaused = true;
+    cluster.replaceScheduler();
+
+    cluster.advanceMillis(500);
+    other.isPaused = false;
+    cluster.advanceMillis(500);
+    assertThat(cluster.countRevocations()).isZero();
+    cluster.advanceMillis(400);
+
+    assertThat(standby.assignments).hasSize(1);
+  }
+
+  @Test
+  void drainingHolderHandsStreamToStandby() {
+    holder.isDraining = true;
+
+    cluster.advanceMillis(300);
+
+    assertThat(standby.assignments).hasSize(1);
+    assertThat(holder.assignments).isEmpty();
+  }
+
+  @Test
+  void drainingHolderKeepsStreamUntilAnotherWorkerCanRunIt() {
+    cluster.workers.forEach(worker -> worker.isDraining = true);
+    cluster.advanceMillis(20_000);
+    assertThat(holder.assignments).hasSize(1);
+
+    cluster.workers.get(2).isDraining = false;
+    cluster.advanceMillis(300);
+
+    assertThat(cluster.workers.get(2).assignments).hasSize(1);
+  }
+
+  @Test
   void newSchedulerAdoptsRunningStandby() {
     standby.standbyRunIds.clear();
     cluster.workers.get(2).standbyRunIds.add(runId);
@@ -86,6 +143,12 @@ class StandbyTest {
 
     assertThat(standby.assignments).hasSize(1);
     assertThat(listStandbyWorkers()).containsExactly(standby);
+  }
+
+  private void pauseHolder(long millis) {
+    holder.isPaused = true;
+    cluster.advanceMillis(millis);
+    holder.isPaused = false;
   }
 
   private void submitBatch(long memoryBytes) {

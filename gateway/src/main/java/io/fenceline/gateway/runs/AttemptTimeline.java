@@ -33,7 +33,7 @@ final class AttemptTimeline {
     var rejectedWrites = new ArrayList<TaskAttempt.RejectedWrite>();
     for (AttemptEvent event : events) {
       switch (event.type()) {
-        case COMPLETED, EXPIRED, REVOKED, FAILED, CANCELLED -> end = event;
+        case COMPLETED, EXPIRED, REVOKED, FAILED, CANCELLED, SUPERSEDED, RELEASED -> end = event;
         case COMMIT_REJECTED, STAGE_REJECTED, RENEWAL_REJECTED ->
             rejectedWrites.add(
                 new TaskAttempt.RejectedWrite(

@@ -74,12 +74,12 @@ public final class RunRoutes implements RouteGroup {
     router.add(
         RunApi.SUBMIT_SWEEP,
         (call, request) -> describeRuns(submitSweep(call.getPrincipal(), request)));
-    router.add(RunApi.LIST_RUNS, (_, request) -> describeRuns(listRuns(request)));
+    router.add(RunApi.LIST_RUNS, (_, request) -> explainRuns(listRuns(request)));
     router.add(
         RunApi.GET_RUN,
         (_, request) ->
-            describeRun(
-                gate.awaitRun(RunId.parse(request.runId()), resolveWait(request.waitMillis()))));
+            explainRuns(List.of(
+                gate.awaitRun(RunId.parse(request.runId()), resolveWait(request.waitMillis())))).runs().getFirst());
     router.add(
         RunApi.GET_FLOW,
         (_, request) -> describeFlow(gate.getRunSpec(RunId.parse(request.runId()))));
@@ -196,7 +196,18 @@ public final class RunRoutes implements RouteGroup {
     return new RunApi.RunList(runs.stream().map(this::describeRun).toList());
   }
 
+  /** Also says why runs wait, which a run that was just submitted or changed has no answer to. */
+  private RunApi.RunList explainRuns(List<RunStatus> runs) {
+    Map<RunId, String> reasons = gate.listWaitReasons(runs);
+    return new RunApi.RunList(
+        runs.stream().map(run -> describeRun(run, reasons.get(run.runId()))).toList());
+  }
+
   private Run describeRun(RunStatus run) {
+    return describeRun(run, null);
+  }
+
+  private Run describeRun(RunStatus run, @Nullable String waitReason) {
     RunMetadata metadata = RunMetadata.decode(run.metadata());
     Schedule schedule = metadata.createSchedule(calendars);
     RunFailure failure = run.failure();
@@ -216,6 +227,7 @@ public final class RunRoutes implements RouteGroup {
             ? WindowResolver.findWindowEnd(schedule, run.cursor() - 1)
             : null,
         measureLagMillis(run, schedule),
+        waitReason,
         Times.toInstant(run.submitTime()),
         run.finishTime() == null ? null : Times.toInstant(run.finishTime()),
         run.stopTime() == null ? null : Times.toInstant(run.stopTime()),

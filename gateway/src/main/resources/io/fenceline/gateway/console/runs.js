@@ -64,6 +64,7 @@ function createRunFacts(run) {
   return createFacts({
     Flow: `${run.flow_name} ${formatPairs(run.params)}`,
     State: createStateBadge(run),
+    Waiting: run.wait_reason,
     Stopped: run.stop_time && formatTime(run.stop_time),
     "Stopped by": run.stopped_by,
     Mode: run.mode,

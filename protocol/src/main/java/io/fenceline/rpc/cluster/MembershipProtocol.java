@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipProtocol {
   public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
 
-  /** A node is down after this silence, or as soon as its heartbeats' connection closes. */
-  public static final Duration NODE_TIMEOUT = Duration.ofSeconds(7);
-
   private MembershipProtocol() {}
 
   /** Asks any coordinator which groups it leads. */

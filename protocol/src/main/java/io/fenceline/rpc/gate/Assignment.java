@@ -8,7 +8,6 @@ import io.fenceline.rpc.lease.Lease;
  * @param windows the task's unfinished windows, which the attempt must publish in order
  * @param isPublished whether all of them were published at the grant, so that none needs staging
  * @param attemptIndex the number of consecutive attempts that ended without progress
- * @param slotTaskCount the tasks that the worker should evaluate together, this one included
  */
 public record Assignment(
     Lease lease,
@@ -16,5 +15,4 @@ public record Assignment(
     RunSpec run,
     WindowRange windows,
     boolean isPublished,
-    int attemptIndex,
-    int slotTaskCount) {}
+    int attemptIndex) {}

@@ -39,6 +39,10 @@ public record AttemptEvent(
     FAILED,
     /** Ends the attempt: its run ended. */
     CANCELLED,
+    /** Ends the attempt: a copy of its task on another worker finished first. */
+    SUPERSEDED,
+    /** Ends the attempt at a commit: another user needed its slot. */
+    RELEASED,
     /** The attempt made the task's first progress since the task lost a lease. */
     RECOVERED,
     /** The task lost a lease, and it was marked failed or its run ended before it recovered. */

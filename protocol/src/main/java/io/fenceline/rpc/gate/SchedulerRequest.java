@@ -82,6 +82,9 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
   /** The work that an attempt has done, in units that are comparable within one run. */
   record AttemptProgress(Lease lease, long workUnitCount) {}
 
+  /** Asks why no worker computes each of these runs. The reply omits those that one does. */
+  record ListWaitReasons(List<RunId> runIds) implements SchedulerRequest<Map<RunId, String>> {}
+
   /** Asks for the scheduler's view of the cluster. */
   record GetClusterLoad() implements SchedulerRequest<ClusterLoad> {}
 

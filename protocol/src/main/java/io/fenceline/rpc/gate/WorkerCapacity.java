@@ -11,6 +11,6 @@ import java.util.Set;
  */
 public record WorkerCapacity(
     int slotCount, long memoryBytes, Set<Integer> kernelVersions, long lookbackBytes) {
-  /** The further slots of each worker that only retries can use, so that they need not wait. */
+  /** The further slots of each worker, for retries, hedges and short runs that have no slot. */
   public static final int RESERVED_SLOT_COUNT = 1;
 }

@@ -1,4 +1,5 @@
 package io.fenceline.testing.simulation;
+import io.fenceline.rpc.gate.SchedulerRequest.ListWaitReasons;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,6 +40,7 @@ final class SimulatedScheduler {
       case PollDirectives poll -> answerPoll(poll, worker);
       case ReportProgress report ->
           CompletableFuture.completedFuture(scheduler.recordProgress(report));
+      case ListWaitReasons(var runIds) -> CompletableFuture.completedFuture(scheduler.listWaitReasons(runIds));
       case GetClusterLoad _ -> CompletableFuture.completedFuture(scheduler.getLoad());
     };
   }

@@ -23,6 +23,7 @@ class SimulationTest {
             "stage_rejected",
             "expired",
             "revoked",
+            "superseded",
             "recovered",
             "deadlines_reached",
             "verified_windows",

@@ -11,20 +11,16 @@ import org.jspecify.annotations.Nullable;
  * connection, so they never wait behind bulk data. Thread-safe.
  */
 final class Peer {
-  private static final long LATE_PING_NANOS = 120 * Times.MILLISECOND;
-  private static final long LATE_FIRST_PING_NANOS = 500 * Times.MILLISECOND;
   private static final long MIN_PING_INTERVAL_NANOS = 50 * Times.MILLISECOND;
 
   private final Address address;
   private final NodeCredentials credentials;
+  private final PeerHealth health = new PeerHealth(System.nanoTime());
   private final CallWatchdog watchdog = new CallWatchdog(this);
   private volatile @Nullable ClientConnection controlConnection;
   private volatile @Nullable ClientConnection bulkConnection;
-  private volatile long lastActivityNanos = System.nanoTime();
-  private volatile boolean hasAnswered;
-  private volatile boolean isUnreachable;
   private volatile boolean isPingPending;
-  private volatile long pingStartNanos = lastActivityNanos - MIN_PING_INTERVAL_NANOS;
+  private volatile long pingStartNanos = System.nanoTime() - MIN_PING_INTERVAL_NANOS;
 
   Peer(Address address, NodeCredentials credentials) {
     this.address = address;
@@ -36,7 +32,7 @@ final class Peer {
     watchdog.watchCall(request, reply);
     reply.whenComplete((_, failure) -> {
       if (failure != null && isControlConnectionClosed()) {
-        isUnreachable = true;
+        health.recordDisconnect(System.nanoTime());
       }
     });
     return reply;
@@ -50,20 +46,19 @@ final class Peer {
   }
 
   boolean isSuspected() {
-    if (isUnreachable) {
+    if (health.isDisconnected()) {
       sendPing();
     }
-    return isUnreachable
-        || getPingDelayNanos() >= (hasAnswered ? LATE_PING_NANOS : LATE_FIRST_PING_NANOS);
+    return health.isDisconnected() || (isPingPending && health.isSlow(System.nanoTime()));
   }
 
   long getSilenceNanos() {
-    return System.nanoTime() - lastActivityNanos;
+    return health.getSilenceNanos(System.nanoTime());
   }
 
   /** Returns how long the peer has been silent with a ping pending. */
   long getPingDelayNanos() {
-    return isPingPending ? Math.min(getSilenceNanos(), System.nanoTime() - pingStartNanos) : 0;
+    return isPingPending ? health.getDelayNanos(System.nanoTime()) : 0;
   }
 
   /** Sends a ping, unless one is pending or was just sent. */
@@ -73,12 +68,13 @@ final class Peer {
         return;
       }
       pingStartNanos = System.nanoTime();
+      health.expectMessage(pingStartNanos);
       isPingPending = true;
     }
     send(new Ping())
         .whenComplete((_, failure) -> {
           if (failure != null) {
-            isUnreachable = true;
+            health.recordDisconnect(System.nanoTime());
             closeSilentConnections();
           }
           isPingPending = false;
@@ -130,8 +126,10 @@ final class Peer {
   }
 
   private void recordActivity() {
-    lastActivityNanos = System.nanoTime();
-    hasAnswered = true;
-    isUnreachable = false;
+    long nowNanos = System.nanoTime();
+    health.recordMessage(nowNanos);
+    if (isPingPending) {
+      health.expectMessage(nowNanos);
+    }
   }
 }

@@ -88,7 +88,7 @@ final class StandbyStreams {
   private StandbyAttempt startAttempt(Assignment primary, long cursor) {
     var windows = new WindowRange(cursor, primary.windows().end());
     var assignment =
-        new Assignment(primary.lease(), TaskKind.STREAM, primary.run(), windows, false, 0, 1);
+        new Assignment(primary.lease(), TaskKind.STREAM, primary.run(), windows, false, 0);
     var attempt = new StandbyAttempt(assignment);
     executor.accept(attempt);
     return attempt;

@@ -88,7 +88,7 @@ class StandbyAttemptTest {
   }
 
   private static Assignment createAssignment(long start) {
-    return new Assignment(null, TaskKind.STREAM, null, WindowRange.startingAt(start), false, 0, 1);
+    return new Assignment(null, TaskKind.STREAM, null, WindowRange.startingAt(start), false, 0);
   }
 
   private static final class RecordingAttempt implements TaskAttempt {

@@ -32,7 +32,7 @@ class StandbyStreamsTest {
     var run =
         new RunSpec(
             RUN_ID, "alice", null, null, RunMode.LIVE, windows, false, 0, new byte[0], null);
-    standbys.startStandby(new Assignment(null, TaskKind.STREAM, run, windows, false, 0, 1));
+    standbys.startStandby(new Assignment(null, TaskKind.STREAM, run, windows, false, 0));
   }
 
   @Test

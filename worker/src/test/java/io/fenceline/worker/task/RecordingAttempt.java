@@ -25,7 +25,7 @@ final class RecordingAttempt implements TaskAttempt {
 
   @Override
   public Assignment getAssignment() {
-    return new Assignment(null, TaskKind.RANGE, null, windows, false, 0, 2);
+    return new Assignment(null, TaskKind.RANGE, null, windows, false, 0);
   }
 
   @Override

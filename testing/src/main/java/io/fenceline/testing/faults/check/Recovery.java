@@ -52,7 +52,9 @@ record Recovery(Attempt attempt, long loggedTime, long endTime) {
         List<Attempt> successors =
             attempts.getOrDefault(attempt.runId(), List.of()).stream()
                 .filter(next ->
-                    next.taskId() == attempt.taskId() && next.fenceToken() > attempt.fenceToken())
+                    next.taskId() == attempt.taskId()
+                        ? next.fenceToken() > attempt.fenceToken()
+                        : isCompletedCopy(next, attempt))
                 .toList();
         recoveries.add(
             measureRecovery(
@@ -63,6 +65,14 @@ record Recovery(Attempt attempt, long loggedTime, long endTime) {
       }
     }
     return recoveries;
+  }
+
+  /** Returns whether {@code other} is a hedge of {@code attempt}'s task, or its original, and won. */
+  private static boolean isCompletedCopy(Attempt other, Attempt attempt) {
+    return other.kind().equals("range")
+        && other.outcome().equals("completed")
+        && attempt.lastWindowEnd() != null
+        && attempt.lastWindowEnd().equals(other.lastWindowEnd());
   }
 
   private static Recovery measureRecovery(

@@ -95,7 +95,7 @@ public sealed interface Event {
       List<String> rejectedWrites)
       implements Event {
     public boolean isFenced() {
-      return outcome.equals("expired") || outcome.equals("revoked");
+      return List.of("expired", "revoked", "superseded").contains(outcome);
     }
   }
 

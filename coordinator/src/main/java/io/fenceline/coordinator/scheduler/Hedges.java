@@ -1,0 +1,65 @@
+package io.fenceline.coordinator.scheduler;
+
+import io.fenceline.coordinator.gate.WorkProtocol.Grant;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.TaskKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the range tasks that a second worker should compute too. The first to finish supersedes the
+ * other, so a wrong guess costs CPU time, but no lease and no latency.
+ */
+final class Hedges {
+  private static final int LATE_RATIO = 3;
+  private static final long MIN_LATENESS_NANOS = 200 * Times.MILLISECOND;
+
+  private Hedges() {}
+
+  /** Returns the attempts whose windows only slow workers are computing. */
+  static List<Placement> listSilentAttempts(WorkerPool workers) {
+    List<Placement> attempts = new ArrayList<>();
+    for (WorkerState worker : workers.listWorkers()) {
+      if (worker.isSlow() && workers.isSlownessCredible()) {
+        worker.listAttempts().stream().filter(Hedges::canHedge).forEach(attempts::add);
+      }
+    }
+    return attempts;
+  }
+
+  /**
+   * Returns the attempts that keep their runs waiting, long after their peers finished. Tasks that
+   * are late on several workers wait for the same input, so another copy would gain nothing.
+   */
+  static List<Placement> listLateAttempts(WorkerPool workers, long nowNanos) {
+    return workers.listWorkers().stream()
+        .flatMap(worker -> worker.listAttempts().stream())
+        .filter(attempt ->
+            isLate(attempt, nowNanos)
+                && attempt.run.listPlacements().stream()
+                    .allMatch(other -> other.worker.equals(attempt.worker)))
+        .toList();
+  }
+
+  /** Returns whether a worker that is not slow computes the windows of a task of {@code run}. */
+  static boolean hasHealthyCopy(RunDemand run, long endWindow) {
+    return run.listCopies(endWindow).stream().anyMatch(copy -> !copy.worker.isSlow());
+  }
+
+  private static boolean canHedge(Placement attempt) {
+    return attempt.kind == TaskKind.RANGE
+        && !attempt.isRevoking
+        && !hasHealthyCopy(attempt.run, attempt.windows.end())
+        && attempt.hedgeCount < Grant.MAX_COPY_COUNT - 1;
+  }
+
+  private static boolean isLate(Placement attempt, long nowNanos) {
+    RunDemand run = attempt.run;
+    return attempt.kind == TaskKind.RANGE
+        && attempt.hedgeCount == 0
+        && run.isCalibrated()
+        && run.countUnreservedWindows() == 0
+        && nowNanos - attempt.startNanos
+            > MIN_LATENESS_NANOS + LATE_RATIO * run.estimateTaskNanos(attempt.windows);
+  }
+}

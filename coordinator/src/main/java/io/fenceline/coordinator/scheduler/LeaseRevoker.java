@@ -1,0 +1,85 @@
+package io.fenceline.coordinator.scheduler;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.transport.PeerHealth;
+
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.TaskKind;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which leases to end before they expire. A brief silence moves only a stream whose standby
+ * is ready, because a range task is hedged instead. A live stream without a standby would lose more
+ * time rebuilding its lookback than waiting for its lease to expire.
+ */
+final class LeaseRevoker {
+  private static final long SILENCE_TIMEOUT_NANOS = 2 * Times.SECOND;
+  private static final long STALL_TIMEOUT_NANOS = 10 * Times.SECOND;
+  private static final int MAX_BACKOFF_EXPONENT = 3;
+
+  /** While workers are still finding a new scheduler, the missing ones do not count as failed. */
+  private static final long REGISTRATION_WAIT_NANOS = 600 * Times.MILLISECOND;
+
+  /** How long a draining worker keeps a stream whose standby has not caught up. */
+  private static final long STANDBY_WAIT_NANOS = 10 * Times.SECOND;
+
+  private final WorkerPool workers;
+  private final BiConsumer<Placement, String> revoker;
+
+  LeaseRevoker(WorkerPool workers, BiConsumer<Placement, String> revoker) {
+    this.workers = workers;
+    this.revoker = revoker;
+  }
+
+  void revokeLeases(long nowNanos) {
+    for (WorkerState worker : workers.listWorkers()) {
+      for (Placement attempt : worker.listAttempts()) {
+        String reason = attempt.isRevoking ? null : findReason(attempt, nowNanos);
+        if (reason != null) {
+          revoker.accept(attempt, reason);
+        }
+      }
+    }
+  }
+
+  private @Nullable String findReason(Placement attempt, long nowNanos) {
+    WorkerState worker = attempt.worker;
+    if (worker.isRegistered() && worker.incarnation != attempt.requireAttempt().incarnation()) {
+      return "the worker restarted";
+    }
+    if (worker.health.isLost(nowNanos)) {
+      return "the worker's connection closed";
+    }
+    if (attempt.kind == TaskKind.STREAM && worker.isDraining() && canHandOver(attempt, nowNanos)) {
+      return "the worker is draining";
+    }
+    if (isSilent(attempt, nowNanos)
+        && workers.isSlownessCredible()
+        && (worker.isRegistered()
+            || nowNanos - workers.getLastRegistrationNanos() > REGISTRATION_WAIT_NANOS)) {
+      return "the worker sent no report for %d ms"
+          .formatted(worker.health.getSilenceNanos(nowNanos) / Times.MILLISECOND);
+    }
+    long stallNanos = attempt.lastReportNanos - attempt.lastProgressNanos;
+    return attempt.usesSlot() && stallNanos > extendForRetry(STALL_TIMEOUT_NANOS, attempt)
+        ? "the task made no progress for %d ms".formatted(stallNanos / Times.MILLISECOND)
+        : null;
+  }
+
+  private static boolean isSilent(Placement attempt, long nowNanos) {
+    PeerHealth health = attempt.worker.health;
+    return attempt.kind == TaskKind.STREAM && attempt.run.spec.mode() == RunMode.LIVE
+        ? health.isFailed(nowNanos) && attempt.run.hasReadyStandby(nowNanos)
+        : health.getDelayNanos(nowNanos) > extendForRetry(SILENCE_TIMEOUT_NANOS, attempt);
+  }
+
+  /** The task itself can be the cause, such as of long garbage collections. */
+  private static long extendForRetry(long timeoutNanos, Placement attempt) {
+    return timeoutNanos << Math.min(attempt.attemptIndex, MAX_BACKOFF_EXPONENT);
+  }
+
+  private boolean canHandOver(Placement stream, long nowNanos) {
+    return (stream.run.hasReadyStandby(nowNanos) || stream.worker.getDrainNanos(nowNanos) > STANDBY_WAIT_NANOS)
+        && workers.listWorkers().stream().anyMatch(other -> other.canRun(stream.run.spec.flow()));
+  }
+}

@@ -1,0 +1,30 @@
+package io.fenceline.coordinator.scheduler;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/** One user's running runs, slots and recent use. Only its range runs are in {@code bursts}. */
+final class RunOwner {
+  private static final double USAGE_HALF_LIFE_NANOS = 10e9;
+
+  final SequencedSet<Burst> bursts = new LinkedHashSet<>();
+  int runCount;
+  int slotCount;
+
+  /**
+   * The logarithm of its slot time, each part weighted by a factor that doubles every half-life. So
+   * owners compare as their decayed usages do, and no key changes merely because time passes.
+   */
+  private double usageRank = Double.NEGATIVE_INFINITY;
+
+  double getUsageRank() {
+    return usageRank;
+  }
+
+  void addUsage(long slotNanos, long nowNanos) {
+    double addedRank =
+        Math.log((double) Math.max(1, slotNanos)) + Math.log(2) * nowNanos / USAGE_HALF_LIFE_NANOS;
+    usageRank =
+        Math.max(usageRank, addedRank) + Math.log1p(Math.exp(-Math.abs(usageRank - addedRank)));
+  }
+}

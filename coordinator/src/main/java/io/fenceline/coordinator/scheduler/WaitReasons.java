@@ -1,0 +1,44 @@
+package io.fenceline.coordinator.scheduler;
+
+import io.fenceline.coordinator.gate.Task;
+import io.fenceline.rpc.gate.FlowDescriptor;
+import java.util.List;
+import java.util.Optional;
+
+/** Tells a user why no worker is computing a running run. */
+final class WaitReasons {
+  private static final double MEGABYTE = 1e6;
+
+  private WaitReasons() {}
+
+  /** {@code waitingTask} is one of the run's tasks that has no lease. */
+  static String describeWait(RunDemand run, Optional<Task> waitingTask, WorkerPool pool) {
+    if (waitingTask.isEmpty() && run.countUnreservedWindows() == 0) {
+      return "Another run of the same flow is computing its windows";
+    }
+    FlowDescriptor flow = run.spec.flow();
+    List<WorkerState> workers =
+        pool.listWorkers().stream().filter(worker -> worker.canRunKernel(flow)).toList();
+    if (workers.isEmpty()) {
+      return "No worker that has kernel version %d is available".formatted(flow.kernelVersion());
+    }
+    if (workers.stream().noneMatch(worker -> worker.canRun(flow))) {
+      return "It needs %.0f MB of a worker's memory, but %s leave at most %.0f MB free"
+          .formatted(
+              flow.cost().memoryBytes() / MEGABYTE,
+              workers.stream().anyMatch(worker -> worker.canRunWhenIdle(flow))
+                  ? "other tasks"
+                  : "live streams",
+              workers.stream().mapToLong(WorkerState::getUsableMemoryBytes).max().orElse(0)
+                  / MEGABYTE);
+    }
+    return waitingTask
+        .map(Task::recovery)
+        .map(recovery -> "It will be retried. Last cause: " + recovery.lastMessage())
+        .orElseGet(() ->
+            "It needs a slot, and other runs use %d of %d"
+                .formatted(
+                    workers.stream().mapToInt(WorkerState::getUsedSlotCount).sum(),
+                    workers.stream().mapToInt(worker -> worker.getCapacity().slotCount()).sum()));
+  }
+}

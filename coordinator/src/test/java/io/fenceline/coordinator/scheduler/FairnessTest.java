@@ -1,0 +1,107 @@
+package io.fenceline.coordinator.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.CostEstimate;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FairnessTest {
+  private final SchedulerFixture cluster = new SchedulerFixture();
+
+  @Test
+  void userWithLeastRecentUseGetsNextSlot() {
+    cluster.addWorkers(1, 1);
+    for (int index = 0; index < 5; index++) {
+      cluster.submitBatch("busy-" + index, 100_000);
+    }
+    for (int index = 0; index < 10; index++) {
+      cluster.advanceMillis(200);
+      cluster.listAssignments().forEach(cluster::finishTask);
+    }
+    cluster.submitBatch("idle", 1_000_000);
+
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    assertThat(listTasks("idle")).hasSize(1);
+  }
+
+  @Test
+  void tinyRunStartsAtOnceWhileOneRunHoldsEverySlot() {
+    cluster.addWorkers(2, 4);
+    cluster.submitBatch("heavy", 1_000_000);
+
+    cluster.submitBatch("light", 30);
+
+    assertThat(listTasks("heavy")).hasSize(8);
+    assertThat(listTasks("light")).hasSize(1);
+  }
+
+  @Test
+  void competingLongRunsTogetherLeaveQuarterOfSlots() {
+    cluster.addWorkers(2, 4);
+    for (int index = 0; index < 20; index++) {
+      cluster.submitBatch("user-" + index, 100_000);
+    }
+
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    assertThat(cluster.listAssignments()).hasSize(6);
+  }
+
+  @Test
+  void surplusTasksReleaseTheirSlotsAtNextCommit() {
+    cluster.addWorkers(2, 4);
+    cluster.submitBatch("first", 1_000_000);
+    List<Assignment> firstTasks = cluster.listAssignments();
+    cluster.submitBatch("second", 1_000_000);
+    cluster.advanceMillis(2_000);
+    assertThat(listTasks("second")).isEmpty();
+
+    for (Assignment task : firstTasks) {
+      long start = task.windows().start();
+      cluster.getShard(task.lease().groupId()).commitWindows(task.lease(), start, start + 1);
+    }
+    cluster.advanceMillis(100);
+
+    assertThat(cluster.countEvents(AttemptEvent.Type.RELEASED)).isEqualTo(4);
+    assertThat(listTasks("first")).hasSize(4);
+    assertThat(listTasks("second")).hasSize(2);
+  }
+
+  @Test
+  void waitingRunSaysWhatItWaitsFor() {
+    RunId running = cluster.submitBatch("alice", 100_000);
+    assertThat(findWaitReason(running)).contains("No worker");
+
+    cluster.addWorkers(1, 1);
+    RunId queued = cluster.submitBatch("bob", 100_000);
+    submitRun(RunMode.LIVE, WindowRange.startingAt(0), 600);
+    RunId large = submitRun(RunMode.BATCH, new WindowRange(0, 10), 600);
+
+    assertThat(findWaitReason(running)).isNull();
+    assertThat(findWaitReason(queued)).isEqualTo("It needs a slot, and other runs use 1 of 1");
+    assertThat(findWaitReason(large)).contains("memory", "live streams");
+  }
+
+  private RunId submitRun(RunMode mode, WindowRange windows, long memoryBytes) {
+    var cost = new CostEstimate(0, Times.MILLISECOND, memoryBytes);
+    return cluster.submitRun("carol", mode, windows, "input", cost);
+  }
+
+  private String findWaitReason(RunId runId) {
+    return cluster.scheduler.listWaitReasons(List.of(runId)).get(runId);
+  }
+
+  private List<Assignment> listTasks(String owner) {
+    return cluster.listAssignments().stream()
+        .filter(task -> task.run().owner().equals(owner))
+        .toList();
+  }
+}

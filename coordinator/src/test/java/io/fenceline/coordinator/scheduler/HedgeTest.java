@@ -1,0 +1,151 @@
+package io.fenceline.coordinator.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.rpc.gate.GateQuery.GetRun;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunState;
+import io.fenceline.rpc.gate.RunStatus;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HedgeTest {
+  private final SchedulerFixture cluster = new SchedulerFixture();
+  private RunId runId;
+  private SchedulerFixture.Worker victim;
+  private Assignment original;
+
+  @BeforeEach
+  void occupyAllSlots() {
+    cluster.addWorkers(10, 1);
+    runId = cluster.submitBatch("alice", 1_000);
+    victim = cluster.workers.getFirst();
+    original = victim.assignments.values().iterator().next();
+    cluster.advanceMillis(100);
+  }
+
+  @Test
+  void copyInReservedSlotFinishesRunOfPausedWorker() {
+    victim.isPaused = true;
+
+    cluster.advanceMillis(200);
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    assertThat(getRun().state()).isEqualTo(RunState.SUCCEEDED);
+    assertThat(cluster.countEvents(AttemptEvent.Type.SUPERSEDED)).isOne();
+    assertThat(cluster.countRevocations()).isZero();
+    assertThat(cluster.renewLease(original.lease())).isFalse();
+  }
+
+  @Test
+  void briefPauseCostsNoLeaseAndOriginalCanWin() {
+    victim.isPaused = true;
+    cluster.advanceMillis(1_900);
+    victim.isPaused = false;
+    Assignment copy = listCopies().getFirst();
+
+    cluster.finishTask(original);
+
+    assertThat(cluster.renewLease(copy.lease())).isFalse();
+    assertThat(cluster.countRevocations()).isZero();
+  }
+
+  @Test
+  void windowsThatBothCopiesCommitCountOnce() {
+    victim.isPaused = true;
+    cluster.advanceMillis(200);
+    Assignment copy = listCopies().getFirst();
+    var shard = cluster.getShard(runId.getGroupId());
+
+    shard.commitWindows(original.lease(), 0, 40);
+    shard.commitWindows(copy.lease(), 0, 40);
+    shard.commitWindows(copy.lease(), 40, 100);
+
+    assertThat(getRun().computedWindowCount()).isEqualTo(100);
+  }
+
+  @Test
+  void copyOnSecondPausedWorkerIsHedgedOnceMore() {
+    for (int round = 0; round < 4; round++) {
+      cluster.workers.stream()
+          .filter(worker ->
+              worker.assignments.values().stream()
+                  .anyMatch(task -> task.windows().equals(original.windows())))
+          .forEach(worker -> worker.isPaused = true);
+      cluster.advanceMillis(300);
+      assertThat(listCopies()).hasSize(round < 2 ? 1 : 0);
+    }
+  }
+
+  @Test
+  void killedWorkersTaskIsComputedOnlyOnceMore() {
+    cluster.killWorker(victim);
+
+    cluster.advanceMillis(1_000);
+    assertThat(listCopies()).hasSize(1);
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    assertThat(getRun().state()).isEqualTo(RunState.SUCCEEDED);
+  }
+
+  @Test
+  void lastTaskIsHedgedWhenItIsLate() {
+    finishTasksExcept(List.of(victim));
+    cluster.advanceMillis(200);
+    assertThat(listCopies()).isEmpty();
+
+    cluster.advanceMillis(5_000);
+
+    assertThat(listCopies()).hasSize(1);
+  }
+
+  @Test
+  void tasksThatAreLateOnSeveralWorkersAreNotHedged() {
+    finishTasksExcept(List.of(victim, cluster.workers.getLast()));
+
+    cluster.advanceMillis(5_000);
+
+    assertThat(cluster.listAssignments()).hasSize(2);
+  }
+
+  @Test
+  void silenceOfMostWorkersHedgesNothing() {
+    cluster.workers.subList(0, 8).forEach(worker -> worker.isPaused = true);
+
+    cluster.advanceMillis(8_000);
+
+    assertThat(cluster.listAssignments()).hasSize(2);
+    assertThat(cluster.countRevocations()).isZero();
+  }
+
+  @Test
+  void workerThatFailsWithSchedulerIsHedged() {
+    victim.isPaused = true;
+    cluster.replaceScheduler();
+
+    cluster.advanceMillis(800);
+
+    assertThat(listCopies()).hasSize(1);
+  }
+
+  private void finishTasksExcept(List<SchedulerFixture.Worker> lateWorkers) {
+    cluster.workers.stream()
+        .filter(worker -> !lateWorkers.contains(worker))
+        .flatMap(worker -> worker.assignments.values().stream())
+        .toList()
+        .forEach(cluster::finishTask);
+  }
+
+  private List<Assignment> listCopies() {
+    return cluster.listAssignments().stream()
+        .filter(task -> task.windows().equals(original.windows()) && !task.equals(original))
+        .toList();
+  }
+
+  private RunStatus getRun() {
+    return cluster.getShard(runId.getGroupId()).call(new GetRun(runId, 0));
+  }
+}
