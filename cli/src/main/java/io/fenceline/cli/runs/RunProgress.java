@@ -1,6 +1,4 @@
 package io.fenceline.cli.runs;
-import java.util.HashSet;
-import java.util.Set;
 
 import io.fenceline.cli.Terminal;
 import io.fenceline.client.FencelineClient;
@@ -8,9 +6,11 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**

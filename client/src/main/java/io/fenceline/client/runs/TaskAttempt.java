@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param startTime null if the grant is older than the retained history
  * @param renewalTime the last renewal of the lease of an attempt that has ended
  * @param outcome {@code running}, {@code completed}, {@code expired}, {@code revoked}, {@code
- *     failed}, {@code cancelled}, {@code superseded} (a copy on another worker finished first) or {@code released} (another user needed its slot)
+ *     failed}, {@code cancelled}, {@code superseded} (a copy on another worker finished first) or
+ *     {@code released} (another user needed its slot)
  * @param abandonTime when the task was given up without having recovered: at its deadline, or at
  *     its run's end
  * @param rejectedWrites what the worker tried as a zombie, after it had lost the lease

@@ -145,7 +145,7 @@ final class LeaderLocator {
     List<Address> addresses = awaitedAddresses;
     return addresses.isEmpty()
         ? "it needs a quorum of " + describeCoordinators(coordinatorAddresses)
-        : "the coordinators are waiting for " + describeCoordinators(addresses);
+        : "the quorum is waiting for " + describeCoordinators(addresses);
   }
 
   private String describeCoordinators(Collection<Address> addresses) {

@@ -1,5 +1,4 @@
 package io.fenceline.rpc.gate;
-import java.util.Map;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;

@@ -62,7 +62,7 @@ class GroupClientTest {
     leader = new Address("third", 1);
 
     assertThatThrownBy(() -> client.call(new Locate(GroupId.CATALOG, true), Duration.ZERO))
-        .hasMessageEndingWith("the coordinators are waiting for the coordinator at third:1");
+        .hasMessageEndingWith("the quorum is waiting for the coordinator at third:1");
   }
 
   private Address sendRequest(boolean isValid) {

@@ -1,5 +1,4 @@
 package io.fenceline.coordinator.catalog;
-import io.fenceline.rpc.transport.PeerHealth;
 
 import io.fenceline.coordinator.state.GroupListener;
 import io.fenceline.coordinator.state.LogTime;
@@ -15,6 +14,7 @@ import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.transport.Caller;
+import io.fenceline.rpc.transport.PeerHealth;
 import io.fenceline.rpc.transport.Transport;
 import java.time.Duration;
 import java.util.HashMap;
@@ -110,7 +110,8 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
         .anyMatch(contact ->
             contact.isPresumed()
                 && contact.isUp(now)
-                && contact.health().getSilenceNanos(now.elapsedNanos()) < FIRST_HEARTBEAT_TIMEOUT_NANOS);
+                && contact.health().getSilenceNanos(now.elapsedNanos())
+                    < FIRST_HEARTBEAT_TIMEOUT_NANOS);
   }
 
   private NodeStatus getStatus(NodeTable.Registration registration, LogTime now) {

@@ -1,6 +1,4 @@
 package io.fenceline.coordinator.gate;
-import io.fenceline.core.NodeId;
-import java.util.List;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,7 @@ import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.coordinator.state.FeatureLevel;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.GateCommand.FailAttempt;
@@ -16,6 +15,7 @@ import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
+import java.util.List;
 import java.util.Optional;
 
 /**

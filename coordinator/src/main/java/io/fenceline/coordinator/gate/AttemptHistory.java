@@ -26,7 +26,10 @@ final class AttemptHistory {
   /** The hash code of each event's run id, so that listing one run reads only its events. */
   private final int[] runHashes = new int[CAPACITY];
 
-  /** The events that expired, revoked or superseded attempts, oldest first. Their later writes are recorded. */
+  /**
+   * The events that expired, revoked or superseded attempts, oldest first. Their later writes are
+   * recorded.
+   */
   private final SequencedMap<Long, AttemptEvent> fencingEventsByToken = new LinkedHashMap<>();
 
   private long lastSequence;
@@ -64,7 +67,9 @@ final class AttemptHistory {
             detail,
             leases.findRenewalTime(lease.fenceToken()));
     appendEvent(event);
-    if (type == AttemptEvent.Type.EXPIRED || type == AttemptEvent.Type.REVOKED || type == AttemptEvent.Type.SUPERSEDED) {
+    if (type == AttemptEvent.Type.EXPIRED
+        || type == AttemptEvent.Type.REVOKED
+        || type == AttemptEvent.Type.SUPERSEDED) {
       rememberFencedAttempt(event, time);
     }
   }

@@ -1,5 +1,4 @@
 package io.fenceline.coordinator.gate;
-import java.util.Objects;
 
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
@@ -10,6 +9,7 @@ import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.GateCommand.CommitOutput;
 import io.fenceline.rpc.lease.RenewLeases;
 import java.util.List;
+import java.util.Objects;
 
 /** One command in the log of a gate shard. */
 @Polymorphic
@@ -32,7 +32,8 @@ public sealed interface GateEntry {
 
   /** The scheduler's decisions. */
   @TypeTag(5)
-  record Dispatch(List<Grant> grants, List<Revocation> revocations, List<Long> releasedTokens) implements GateEntry {
+  record Dispatch(List<Grant> grants, List<Revocation> revocations, List<Long> releasedTokens)
+      implements GateEntry {
     public Dispatch {
       releasedTokens = Objects.requireNonNullElse(releasedTokens, List.of());
     }

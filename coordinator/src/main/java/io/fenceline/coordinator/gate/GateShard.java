@@ -89,7 +89,9 @@ public final class GateShard implements FencedGroup {
 
   private CompletableFuture<Object> dispatchWork(DispatchWork request) {
     return group
-        .propose(new GateEntry.Dispatch(request.grants(), request.revocations(), request.releasedTokens()))
+        .propose(
+            new GateEntry.Dispatch(
+                request.grants(), request.revocations(), request.releasedTokens()))
         .thenApply(
             _ -> group.readLocal((_, now) -> requireLongPolls().readUnacknowledgedEvents(now)));
   }

@@ -71,7 +71,12 @@ public record Task(
 
   /** Creates a task that is not releasing. */
   public Task(
-      long taskId, RunId runId, TaskKind kind, WindowRange windows, @Nullable Attempt attempt, @Nullable Recovery recovery) {
+      long taskId,
+      RunId runId,
+      TaskKind kind,
+      WindowRange windows,
+      @Nullable Attempt attempt,
+      @Nullable Recovery recovery) {
     this(taskId, runId, kind, windows, attempt, recovery, false);
   }
 

@@ -50,7 +50,12 @@ public final class WorkProtocol {
    * @param isHedge {@code taskId} is a leased range task, and the worker gets a new copy of it
    */
   public record Grant(
-      RunId runId, long taskId, WindowRange windows, NodeId workerId, long incarnation, boolean isHedge) {
+      RunId runId,
+      long taskId,
+      WindowRange windows,
+      NodeId workerId,
+      long incarnation,
+      boolean isHedge) {
     public static final long NEW_TASK = 0;
 
     /** The most copies of one task, itself included. Part of the format: never change it. */

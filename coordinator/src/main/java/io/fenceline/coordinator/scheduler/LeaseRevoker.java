@@ -1,9 +1,9 @@
 package io.fenceline.coordinator.scheduler;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.transport.PeerHealth;
 
 import io.fenceline.core.Times;
+import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.transport.PeerHealth;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,8 @@ final class LeaseRevoker {
   }
 
   private boolean canHandOver(Placement stream, long nowNanos) {
-    return (stream.run.hasReadyStandby(nowNanos) || stream.worker.getDrainNanos(nowNanos) > STANDBY_WAIT_NANOS)
+    return (stream.run.hasReadyStandby(nowNanos)
+            || stream.worker.getDrainNanos(nowNanos) > STANDBY_WAIT_NANOS)
         && workers.listWorkers().stream().anyMatch(other -> other.canRun(stream.run.spec.flow()));
   }
 }

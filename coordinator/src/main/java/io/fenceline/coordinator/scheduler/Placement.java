@@ -6,7 +6,6 @@ import io.fenceline.coordinator.gate.Task;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A task on a worker: a reservation while its grant is in flight, or an attempt with its lease. */
@@ -30,11 +29,7 @@ final class Placement {
   /** Whether the attempt can be older than {@code startNanos}, as after a failover. */
   boolean isAdopted;
 
-  Placement(
-      RunDemand run,
-      WorkerState worker,
-      Task task,
-      long startNanos) {
+  Placement(RunDemand run, WorkerState worker, Task task, long startNanos) {
     this.run = run;
     this.worker = worker;
     this.startNanos = startNanos;
@@ -78,12 +73,7 @@ final class Placement {
   Assignment toAssignment() {
     Task.Attempt granted = requireAttempt();
     return new Assignment(
-        granted.lease(),
-        kind,
-        run.spec,
-        granted.windows(),
-        granted.isPublished(),
-        attemptIndex);
+        granted.lease(), kind, run.spec, granted.windows(), granted.isPublished(), attemptIndex);
   }
 
   void recordProgress(long newWorkUnitCount, long nowNanos) {

@@ -1,16 +1,12 @@
 package io.fenceline.coordinator.scheduler;
-import io.fenceline.core.Times;
 
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WindowSet;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
-import io.fenceline.rpc.gate.CostEstimate;
-import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -81,7 +77,8 @@ final class RunDemand {
   /** Returns the placements of the copies of the range task that ends at {@code endWindow}. */
   List<Placement> listCopies(long endWindow) {
     return placements.stream()
-        .filter(placement -> placement.kind == TaskKind.RANGE && placement.windows.end() == endWindow)
+        .filter(
+            placement -> placement.kind == TaskKind.RANGE && placement.windows.end() == endWindow)
         .toList();
   }
 
@@ -155,8 +152,7 @@ final class RunDemand {
    * commit each took about {@code grantNanos}.
    */
   void recordCompletion(Placement placement, long nowNanos, double grantNanos) {
-    double expectedNanos =
-        2 * grantNanos + estimateTaskNanos(placement.windows);
+    double expectedNanos = 2 * grantNanos + estimateTaskNanos(placement.windows);
     double ratio = Math.max(1, nowNanos - placement.startNanos) / expectedNanos;
     costScale *= Math.pow(ratio, CALIBRATION_WEIGHT);
     isCalibrated = true;

@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class RunIndex {
   /** The sort key of a run. The components of higher levels are 0. */
   record Position(
-      int ownerSlotCount, double usageRank, int burstSlotCount, double finishNanos, RunDemand run) {}
+      int ownerSlotCount,
+      double usageRank,
+      int burstSlotCount,
+      double finishNanos,
+      RunDemand run) {}
 
   static final Comparator<Position> ORDER =
       Comparator.comparingInt(Position::ownerSlotCount)

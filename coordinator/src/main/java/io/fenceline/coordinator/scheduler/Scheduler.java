@@ -1,7 +1,4 @@
 package io.fenceline.coordinator.scheduler;
-import io.fenceline.rpc.lease.Lease;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
@@ -19,9 +16,12 @@ import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.gate.WorkerCapacity;
+import io.fenceline.rpc.lease.Lease;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -63,7 +63,8 @@ public final class Scheduler {
             .map(groupId -> new ShardView(groupId, queue, workers, this::notifyWorker))
             .toList();
     revoker =
-        new LeaseRevoker(workers, (attempt, reason) -> getShard(attempt.run).addRevocation(attempt, reason));
+        new LeaseRevoker(
+            workers, (attempt, reason) -> getShard(attempt.run).addRevocation(attempt, reason));
   }
 
   public WatchWork createWatch(GroupId groupId) {
@@ -100,19 +101,21 @@ public final class Scheduler {
   }
 
   /**
-   * Queues the revocations, hedges and releases that are due, and replaces lost standbys. Call it several times a
-   * second.
+   * Queues the revocations, hedges and releases that are due, and replaces lost standbys. Call it
+   * several times a second.
    */
   public void detectFailures() {
     long nowNanos = clock.getAsLong();
     workers.updateHealth(nowNanos);
     revoker.revokeLeases(nowNanos);
     Hedges.listSilentAttempts(workers).forEach(attempt -> placeHedge(attempt, true, nowNanos));
-    Hedges.listLateAttempts(workers, nowNanos).forEach(attempt -> placeHedge(attempt, false, nowNanos));
+    Hedges.listLateAttempts(workers, nowNanos)
+        .forEach(attempt -> placeHedge(attempt, false, nowNanos));
     queue
         .findSurplusAttempt(run -> workers.slowStart.hasSuitableWorker(run.spec.flow()), nowNanos)
         .ifPresent(attempt -> getShard(attempt.run).addRelease(attempt));
-    standbyPlanner.planStandbys(nowNanos,
+    standbyPlanner.planStandbys(
+        nowNanos,
         runId -> getShard(runId.getGroupId()).findRun(runId).isPresent(),
         this::notifyWorker);
   }
@@ -164,7 +167,8 @@ public final class Scheduler {
       ShardView shard = getShard(runId.getGroupId());
       shard
           .findRun(runId)
-          .filter(run -> run.listPlacements().stream().allMatch(task -> task.kind == TaskKind.ROLL_UP))
+          .filter(
+              run -> run.listPlacements().stream().allMatch(task -> task.kind == TaskKind.ROLL_UP))
           .map(run -> WaitReasons.describeWait(run, shard.findWaitingTask(run), workers))
           .ifPresent(reason -> reasons.put(runId, reason));
     }
@@ -178,7 +182,8 @@ public final class Scheduler {
       while (placedCount < maxCount && tasks.hasNext()) {
         ShardView.WaitingTask waiting = tasks.next();
         if (nowNanos - waiting.sinceNanos() >= computeBackoffNanos(waiting)
-            && placeTask(waiting.run(), waiting.task(), waiting.task().recovery() != null, nowNanos)) {
+            && placeTask(
+                waiting.run(), waiting.task(), waiting.task().recovery() != null, nowNanos)) {
           placedCount++;
         }
       }
@@ -199,14 +204,16 @@ public final class Scheduler {
         nowNanos,
         run -> placeNewTask(run, slotCount, false, nowNanos));
     queue.drainUnservedRuns(
-        countSlots(WorkerTier::countUsableWorkers), run -> placeNewTask(run, slotCount, true, nowNanos));
+        countSlots(WorkerTier::countUsableWorkers),
+        run -> placeNewTask(run, slotCount, true, nowNanos));
   }
 
   private int countSlots(ToIntFunction<WorkerTier> getCount) {
     return workers.slowStart.listUsableTiers().stream().mapToInt(getCount).sum();
   }
 
-  private boolean placeNewTask(RunDemand run, int slotCount, boolean usesReservedSlot, long nowNanos) {
+  private boolean placeNewTask(
+      RunDemand run, int slotCount, boolean usesReservedSlot, long nowNanos) {
     if (!getShard(run).isReachable()) {
       return false;
     }
@@ -233,7 +240,8 @@ public final class Scheduler {
         || (attempt.worker.isSlow() && Hedges.hasHealthyCopy(run, attempt.windows.end()))) {
       return;
     }
-    var copy = new Task(attempt.taskId, run.spec.runId(), TaskKind.RANGE, attempt.windows, null, null);
+    var copy =
+        new Task(attempt.taskId, run.spec.runId(), TaskKind.RANGE, attempt.windows, null, null);
     WorkerState worker = workers.chooseHedgeWorker(attempt, copy, usesReservedSlot);
     if (worker != null) {
       attempt.hedgeCount++;
@@ -244,7 +252,8 @@ public final class Scheduler {
   /** The first retry is immediate, unless a copy of the task is likely to make it needless. */
   private static long computeBackoffNanos(ShardView.WaitingTask waiting) {
     Task task = waiting.task();
-    if (task.kind() == TaskKind.RANGE && Hedges.hasHealthyCopy(waiting.run(), task.windows().end())) {
+    if (task.kind() == TaskKind.RANGE
+        && Hedges.hasHealthyCopy(waiting.run(), task.windows().end())) {
       return Lease.DURATION.toNanos();
     }
     int attemptIndex = task.getAttemptIndex();

@@ -1,5 +1,4 @@
 package io.fenceline.coordinator.scheduler;
-import io.fenceline.rpc.gate.SchedulerRequest.ListWaitReasons;
 
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
 import io.fenceline.core.FencelineException;
@@ -14,6 +13,7 @@ import io.fenceline.rpc.gate.SchedulerRequest;
 import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.GetClusterLoad;
+import io.fenceline.rpc.gate.SchedulerRequest.ListWaitReasons;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.rpc.transport.Caller;

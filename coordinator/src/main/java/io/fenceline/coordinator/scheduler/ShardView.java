@@ -133,7 +133,7 @@ final class ShardView {
             reservation.windows,
             worker.workerId,
             worker.incarnation,
- isHedge));
+            isHedge));
     nextBatch.reservations.add(reservation.attach());
     reservedTaskIds.add(reservation.taskId);
   }
@@ -158,12 +158,20 @@ final class ShardView {
   }
 
   Optional<DispatchWork> takeDispatch() {
-    if (batchInFlight != null || (nextBatch.grants.isEmpty() && nextBatch.revocations.isEmpty() && nextBatch.releasedTokens.isEmpty())) {
+    if (batchInFlight != null
+        || (nextBatch.grants.isEmpty()
+            && nextBatch.revocations.isEmpty()
+            && nextBatch.releasedTokens.isEmpty())) {
       return Optional.empty();
     }
     batchInFlight = nextBatch;
     nextBatch = new Batch();
-    return Optional.of(new DispatchWork(groupId, batchInFlight.grants, batchInFlight.revocations, batchInFlight.releasedTokens));
+    return Optional.of(
+        new DispatchWork(
+            groupId,
+            batchInFlight.grants,
+            batchInFlight.revocations,
+            batchInFlight.releasedTokens));
   }
 
   /** Ends the dispatch in flight. If it failed, its effects arrive later as events, if at all. */

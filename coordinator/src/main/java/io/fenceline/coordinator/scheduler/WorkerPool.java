@@ -1,13 +1,13 @@
 package io.fenceline.coordinator.scheduler;
-import io.fenceline.rpc.gate.SchedulerRequest.ReportInterval;
-import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
-import io.fenceline.core.Times;
 
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.NodeId;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
+import io.fenceline.rpc.gate.SchedulerRequest.ReportInterval;
 import io.fenceline.rpc.gate.TaskKind;
 import java.util.Collection;
 import java.util.Comparator;
@@ -59,7 +59,13 @@ final class WorkerPool {
   WorkerState getOrCreateWorker(NodeId workerId, long nowNanos) {
     return workers.computeIfAbsent(
         workerId,
-        _ -> new WorkerState(workerId, nextSequence++, slowStart::updateWorker, this::getReportIntervalNanos, nowNanos));
+        _ ->
+            new WorkerState(
+                workerId,
+                nextSequence++,
+                slowStart::updateWorker,
+                this::getReportIntervalNanos,
+                nowNanos));
   }
 
   void recordPoll(PollDirectives poll, long nowNanos) {
@@ -137,7 +143,11 @@ final class WorkerPool {
   }
 
   private @Nullable WorkerState chooseSlotWorker(
-      List<WorkerTier> tiers, FlowDescriptor flow, Task task, boolean usesReservedSlot, @Nullable WorkerState excludedWorker) {
+      List<WorkerTier> tiers,
+      FlowDescriptor flow,
+      Task task,
+      boolean usesReservedSlot,
+      @Nullable WorkerState excludedWorker) {
     int remainingLookupCount = task.kind() == TaskKind.RANGE ? MAX_CACHE_LOOKUP_COUNT : 0;
     WorkerState bestWorker = null;
     double bestCost = Double.POSITIVE_INFINITY;

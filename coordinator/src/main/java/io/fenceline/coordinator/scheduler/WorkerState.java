@@ -1,7 +1,4 @@
 package io.fenceline.coordinator.scheduler;
-import java.util.function.LongSupplier;
-import io.fenceline.rpc.gate.SchedulerRequest;
-import io.fenceline.rpc.transport.PeerHealth;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.NodeId;
@@ -9,18 +6,21 @@ import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.SchedulerRequest;
 import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.WorkerCapacity;
 import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.transport.PeerHealth;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** One worker as the scheduler sees it: its session, and what its placements use. */
 final class WorkerState {
@@ -35,7 +35,8 @@ final class WorkerState {
 
   private static final long STANDBY_SUSPENSION_NANOS = Times.MINUTE;
 
-  private static final long POLL_TIMEOUT_NANOS = SchedulerRequest.POLL_WAIT.plusSeconds(3).toNanos();
+  private static final long POLL_TIMEOUT_NANOS =
+      SchedulerRequest.POLL_WAIT.plusSeconds(3).toNanos();
 
   final NodeId workerId;
 
@@ -68,7 +69,12 @@ final class WorkerState {
   private long standbysSuspendedUntilNanos = Long.MIN_VALUE;
 
   /** {@code onChange} runs after each change of the worker's availability, load or warmth. */
-  WorkerState(NodeId workerId, long sequence, Consumer<WorkerState> onChange, LongSupplier reportIntervalNanos, long nowNanos) {
+  WorkerState(
+      NodeId workerId,
+      long sequence,
+      Consumer<WorkerState> onChange,
+      LongSupplier reportIntervalNanos,
+      long nowNanos) {
     this.workerId = workerId;
     this.sequence = sequence;
     this.onChange = onChange;
@@ -188,7 +194,8 @@ final class WorkerState {
   }
 
   boolean acceptsStandbys(long nowNanos) {
-    return isRegistered && !health.isDisconnected()
+    return isRegistered
+        && !health.isDisconnected()
         && !isDraining
         && nowNanos >= standbysSuspendedUntilNanos
         && health.getDelayNanos(nowNanos) < Lease.DURATION.toNanos();

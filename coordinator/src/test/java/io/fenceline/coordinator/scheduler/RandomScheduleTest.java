@@ -2,13 +2,11 @@ package io.fenceline.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.GateCommand.CancelRun;
 import io.fenceline.rpc.gate.GateQuery.GetRun;
-import io.fenceline.rpc.gate.RunGroup;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunState;

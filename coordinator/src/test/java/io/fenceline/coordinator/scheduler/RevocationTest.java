@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.WindowRange;
-import io.fenceline.rpc.gate.WorkerCapacity;
 import io.fenceline.rpc.lease.Lease;
 import java.util.List;
 import java.util.Set;

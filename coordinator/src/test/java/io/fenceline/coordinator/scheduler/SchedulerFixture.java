@@ -12,7 +12,6 @@ import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.GateCommand.SubmitRun;
-import io.fenceline.rpc.gate.RunGroup;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
@@ -120,8 +119,7 @@ final class SchedulerFixture {
     RunId runId = RunId.derive(shard.group.getGroupId(), flowId, owner, "");
     shard.call(
         new SubmitRun(
-            new RunSpec(
-                runId, owner, flow, flowId, mode, windows, false, 0, new byte[0], null)));
+            new RunSpec(runId, owner, flow, flowId, mode, windows, false, 0, new byte[0], null)));
     exchangeMessages();
     return runId;
   }
@@ -165,9 +163,7 @@ final class SchedulerFixture {
   }
 
   long countEvents(AttemptEvent.Type type) {
-    return shards.stream()
-        .mapToLong(shard -> shard.getStatistics().getEventCount(type))
-        .sum();
+    return shards.stream().mapToLong(shard -> shard.getStatistics().getEventCount(type)).sum();
   }
 
   void advanceMillis(long millis) {

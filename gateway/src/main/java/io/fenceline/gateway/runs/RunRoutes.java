@@ -78,8 +78,12 @@ public final class RunRoutes implements RouteGroup {
     router.add(
         RunApi.GET_RUN,
         (_, request) ->
-            explainRuns(List.of(
-                gate.awaitRun(RunId.parse(request.runId()), resolveWait(request.waitMillis())))).runs().getFirst());
+            explainRuns(
+                    List.of(
+                        gate.awaitRun(
+                            RunId.parse(request.runId()), resolveWait(request.waitMillis()))))
+                .runs()
+                .getFirst());
     router.add(
         RunApi.GET_FLOW,
         (_, request) -> describeFlow(gate.getRunSpec(RunId.parse(request.runId()))));

@@ -1,5 +1,4 @@
 package io.fenceline.testing.simulation;
-import io.fenceline.rpc.gate.SchedulerRequest.ListWaitReasons;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import io.fenceline.core.NodeId;
 import io.fenceline.rpc.gate.SchedulerRequest;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.GetClusterLoad;
+import io.fenceline.rpc.gate.SchedulerRequest.ListWaitReasons;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
 import java.util.HashMap;
@@ -40,7 +40,8 @@ final class SimulatedScheduler {
       case PollDirectives poll -> answerPoll(poll, worker);
       case ReportProgress report ->
           CompletableFuture.completedFuture(scheduler.recordProgress(report));
-      case ListWaitReasons(var runIds) -> CompletableFuture.completedFuture(scheduler.listWaitReasons(runIds));
+      case ListWaitReasons(var runIds) ->
+          CompletableFuture.completedFuture(scheduler.listWaitReasons(runIds));
       case GetClusterLoad _ -> CompletableFuture.completedFuture(scheduler.getLoad());
     };
   }

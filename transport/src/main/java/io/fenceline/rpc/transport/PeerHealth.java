@@ -3,8 +3,8 @@ package io.fenceline.rpc.transport;
 import io.fenceline.core.Times;
 
 /**
- * Decides whether one peer is slow, failed or down, from how late its next message is. The more
- * a wrong verdict would cost, the longer it waits: a slow peer is avoided, a failed one loses its
+ * Decides whether one peer is slow, failed or down, from how late its next message is. The more a
+ * wrong verdict would cost, the longer it waits: a slow peer is avoided, a failed one loses its
  * streams, and one that is down loses its share of data.
  *
  * <p>The caller supplies monotonic times. Thread-safe; concurrent updates can lose a sample.

@@ -67,7 +67,9 @@ record Recovery(Attempt attempt, long loggedTime, long endTime) {
     return recoveries;
   }
 
-  /** Returns whether {@code other} is a hedge of {@code attempt}'s task, or its original, and won. */
+  /**
+   * Returns whether {@code other} is a hedge of {@code attempt}'s task, or its original, and won.
+   */
   private static boolean isCompletedCopy(Attempt other, Attempt attempt) {
     return other.kind().equals("range")
         && other.outcome().equals("completed")
