@@ -159,7 +159,6 @@ public final class GateClient {
     return callAllShards(GetGateStatistics::new).reduce(GateStatistics::merge).orElseThrow();
   }
 
-  /** Returns the scheduler's view of the cluster: one cheap call, which can lag the shards. */
   /** Returns why each of {@code runs} waits for a worker, or nothing if no scheduler answers. */
   public Map<RunId, String> listWaitReasons(List<RunStatus> runs) {
     List<RunId> runIds =
@@ -173,6 +172,7 @@ public final class GateClient {
     }
   }
 
+  /** Returns the scheduler's view of the cluster: one cheap call, which can lag the shards. */
   public ClusterLoad getClusterLoad() {
     return groupClient.call(new GetClusterLoad());
   }

@@ -68,7 +68,8 @@ final class LeaseRevoker {
 
   private static boolean isSilent(Placement attempt, long nowNanos) {
     PeerHealth health = attempt.worker.health;
-    return attempt.kind == TaskKind.STREAM && attempt.run.spec.mode() == RunMode.LIVE
+    boolean isLive = attempt.kind == TaskKind.STREAM && attempt.run.spec.mode() == RunMode.LIVE;
+    return isLive
         ? health.isFailed(nowNanos) && attempt.run.hasReadyStandby(nowNanos)
         : health.getDelayNanos(nowNanos) > extendForRetry(SILENCE_TIMEOUT_NANOS, attempt);
   }
