@@ -10,4 +10,9 @@ import java.util.List;
 public record BlobRef(
     BlobId blobId, ContentHash contentHash, int byteCount, List<NodeId> storeIds) {
   public static final int MAX_BYTE_COUNT = 64 << 20;
+
+  /** Returns whether {@code content} has this blob's size and hash. */
+  public boolean hasContent(byte[] content) {
+    return content.length == byteCount && ContentHash.of(content).equals(contentHash);
+  }
 }

@@ -1,13 +1,12 @@
 package io.fenceline.engine;
 
+import io.fenceline.core.result.KeyTable;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.kernel.NullReplacer;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Rows;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +16,9 @@ final class ResultRows {
   private final BarSource source;
   private final NullReplacer nullReplacer = new NullReplacer();
 
-  /** The encoded keys in slot order, so that the keys of consecutive slots are copied together. */
-  private byte[] encodedKeys = {};
+  /** A key's code is its slot. */
+  private final KeyTable.Builder keyTable = new KeyTable.Builder();
 
-  private final IntArrayList keyOffsets = IntArrayList.of(0);
-  private int[] slots;
   private int[] nextSlots = {};
   private ResultKeys keys;
 
@@ -29,7 +26,6 @@ final class ResultRows {
   ResultRows(BarSource source, boolean isSummary) {
     this.source = source;
     keys = ResultKeys.of(isSummary ? List.of("") : List.of());
-    slots = new int[keys.getCount()];
   }
 
   /** Selects the slots that have a value in any of {@code keyBoundRows}, and pass the filter. */
@@ -41,11 +37,11 @@ final class ResultRows {
     if (filter != null) {
       count = applyFilter(filter, nextSlots, count);
     }
-    if (!Arrays.equals(nextSlots, 0, count, slots, 0, keys.getCount())) {
-      int[] reused = slots;
-      slots = nextSlots;
-      nextSlots = reused;
-      keys = encodeKeys(count);
+    if (!Arrays.equals(nextSlots, 0, count, keys.getCodes(), 0, keys.getCount())) {
+      while (keyTable.getKeyCount() < source.getKeyCount()) {
+        keyTable.addKey(source.getKey(keyTable.getKeyCount()));
+      }
+      keys = new ResultKeys(keyTable.build(), Arrays.copyOf(nextSlots, count));
     }
   }
 
@@ -79,47 +75,6 @@ final class ResultRows {
     return count;
   }
 
-  private ResultKeys encodeKeys(int count) {
-    appendNewKeys();
-    var ranges = new IntArrayList();
-    int byteCount = 0;
-    for (int start = 0, end; start < count; start = end) {
-      end = findRunEnd(slots, start, count);
-      int offset = keyOffsets.getInt(slots[start]);
-      ranges.add(offset);
-      ranges.add(keyOffsets.getInt(slots[end - 1] + 1) - offset);
-      byteCount += ranges.topInt();
-    }
-    ByteBuffer bytes = ByteBuffer.allocate(byteCount);
-    for (int index = 0; index < ranges.size(); index += 2) {
-      bytes.put(encodedKeys, ranges.getInt(index), ranges.getInt(index + 1));
-    }
-    return new ResultKeys(bytes.array(), count);
-  }
-
-  private void appendNewKeys() {
-    for (int slot = keyOffsets.size() - 1; slot < source.getKeyCount(); slot++) {
-      byte[] key = ResultKeys.encodeKey(source.getKey(slot));
-      int end = keyOffsets.topInt() + key.length;
-      if (end > encodedKeys.length) {
-        encodedKeys = Arrays.copyOf(encodedKeys, 2 * end);
-      }
-      System.arraycopy(key, 0, encodedKeys, keyOffsets.topInt(), key.length);
-      keyOffsets.add(end);
-    }
-  }
-
-  /** Returns the end of the consecutive slots from {@code start} on. */
-  private static int findRunEnd(int[] slots, int start, int count) {
-    int distance = slots[start] - start;
-    for (int end = start + 1; end < count; end++) {
-      if (slots[end] - end != distance) {
-        return end;
-      }
-    }
-    return count;
-  }
-
   ResultKeys getKeys() {
     return keys;
   }
@@ -132,7 +87,7 @@ final class ResultRows {
     if (row.length == 1) {
       Arrays.fill(column, row[0]);
     } else {
-      Rows.gatherValues(row, slots, column, column.length);
+      Rows.gatherValues(row, keys.getCodes(), column, column.length);
     }
     nullReplacer.replaceNulls(column, Double.NaN, column, column.length);
     return column;

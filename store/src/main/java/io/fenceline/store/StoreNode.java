@@ -98,8 +98,7 @@ public final class StoreNode implements AutoCloseable {
             inventory.addBlob(
                 request.blobId(), request.content().getBytes(), BlobDisk.WriteKind.REPAIR));
     router.registerAsync(
-        ReadBlob.class,
-        (request, _) -> CompletableFuture.completedFuture(getContent(request.blobId())));
+        ReadBlob.class, (request, _) -> CompletableFuture.completedFuture(getContent(request)));
     router.registerAsync(
         ReadBlobs.class,
         (request, _) -> CompletableFuture.completedFuture(listContents(request.blobIds())));
@@ -133,9 +132,9 @@ public final class StoreNode implements AutoCloseable {
     return disk.measureStall().currentNanos() / Times.MILLISECOND;
   }
 
-  private Payload getContent(BlobId blobId) {
+  private Payload getContent(ReadBlob request) {
     return disk.getReader()
-        .findContent(blobId)
+        .findRanges(request.blobId(), request.ranges())
         .orElseThrow(
             () -> new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The store has no copy"));
   }

@@ -121,7 +121,8 @@ public final class EvaluatorBenchmark {
         maxWindowNanos = Math.max(maxWindowNanos, nanos);
       }
       writer.append(result);
-      if (window == end - 1 || writer.getByteCount() >= OperatorBenchmark.MAX_BLOB_BYTE_COUNT) {
+      if (window == end - 1
+          || writer.estimateByteCount() >= OperatorBenchmark.MAX_BLOB_BYTE_COUNT) {
         finishBlob();
       }
       encodingNanos += takeElapsedNanos();
@@ -129,7 +130,7 @@ public final class EvaluatorBenchmark {
   }
 
   private void finishBlob() {
-    byteCount += writer.getByteCount();
+    byteCount += writer.estimateByteCount();
     ResultBlob blob = ResultBlob.open(writer.finish());
     for (int index = 0; index < blob.getWindowCount(); index++) {
       hashes.add(blob.getEntry(blob.getFirstWindow() + index).contentHash());

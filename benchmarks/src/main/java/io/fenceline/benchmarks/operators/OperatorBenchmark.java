@@ -132,7 +132,7 @@ public final class OperatorBenchmark {
     lastResult = evaluator.evaluateWindow(lastResult.window() + 1);
     if (isEncoding) {
       writer.append(lastResult);
-      if (writer.getByteCount() >= MAX_BLOB_BYTE_COUNT) {
+      if (writer.estimateByteCount() >= MAX_BLOB_BYTE_COUNT) {
         writer.finish();
         writer = new ResultBlobWriter();
       }

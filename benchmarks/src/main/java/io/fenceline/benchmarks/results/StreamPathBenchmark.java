@@ -39,16 +39,6 @@ public final class StreamPathBenchmark implements Runnable {
   private static final int KEY_COUNT = 8_000;
   private static final int FEED_KEY_COUNT = 200;
   private static final Schema SCHEMA = Schema.of(new Schema.Column("price", ColumnType.FLOAT64));
-  private static final String FLOW =
-      """
-      flow watchlist
-      input %s as ticks keys %s
-      bar 1s
-      let price = latest(ticks.price, 10m)
-      output level   = price
-      output inverse = 1 / price
-      output root    = sqrt(price)
-      """;
 
   @Option(names = "--config", required = true, description = "A running cluster on this machine.")
   private Path configFile;
@@ -96,7 +86,17 @@ public final class StreamPathBenchmark implements Runnable {
             .limit(random.nextInt(100, 801))
             .mapToObj(MarketOptions::getSymbol)
             .toList();
-    String flow = FLOW.formatted(dataset, Codec.toJson(keys));
+    String flow =
+        """
+        flow watchlist
+        input %s as ticks keys %s
+        bar 1s
+        let price = latest(ticks.price, 10m)
+        output level   = price
+        output inverse = 1 / price
+        output root    = sqrt(price)
+        """
+            .formatted(dataset, Codec.toJson(keys));
     return client.submitRun(RunRequest.builder(flow).setMode(Run.Mode.LIVE).build()).runId();
   }
 

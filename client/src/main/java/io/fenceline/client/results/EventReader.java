@@ -1,15 +1,19 @@
 package io.fenceline.client.results;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.http.ResponseStream;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.result.ResultKeys;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,8 @@ public final class EventReader implements AutoCloseable {
   private @Nullable ResponseStream body;
   private @Nullable MappingIterator<SubscriptionEvent> events;
   private boolean hasStarted;
+  private List<String> columnNames = List.of();
+  private ResultKeys lastKeys = PackedRows.INITIAL_KEYS;
   private final ReentrantLock readLock = new ReentrantLock();
   private volatile boolean isClosed;
 
@@ -121,11 +127,25 @@ public final class EventReader implements AutoCloseable {
         body = connection.openStream(ResultApi.SUBSCRIBE, request);
         events = Codec.getBinaryMapper().readerFor(SubscriptionEvent.class).readValues(body);
       }
-      return events.nextValue();
+      return unpackEvent(events.nextValue());
     } catch (JacksonException | NoSuchElementException e) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE, "The subscription's connection broke: " + e.getMessage(), e);
     }
+  }
+
+  private SubscriptionEvent unpackEvent(SubscriptionEvent event) {
+    if (event.start() != null) {
+      columnNames = event.start().columns();
+      lastKeys = PackedRows.INITIAL_KEYS;
+    }
+    PackedRows rows = event.packedRows();
+    if (rows == null) {
+      return event;
+    }
+    lastKeys = rows.unpackKeys(lastKeys);
+    return SubscriptionEvent.ofWindow(
+        rows.fillWindow(requireNonNull(event.window()), lastKeys, columnNames), null);
   }
 
   private void setResumePoint(String source, @Nullable Instant after) {
@@ -137,7 +157,7 @@ public final class EventReader implements AutoCloseable {
             request.key(),
             request.stopAtCursor(),
             request.rowFormat(),
-            ResultApi.EventEncoding.CBOR);
+            ResultApi.EventEncoding.PACKED);
   }
 
   private void disconnect() {

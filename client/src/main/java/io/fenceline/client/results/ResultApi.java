@@ -43,7 +43,9 @@ public final class ResultApi {
   /** How the {@link SubscriptionEvent}s of a response are encoded. */
   public enum EventEncoding {
     JSONL,
-    CBOR
+    CBOR,
+    /** As {@link #CBOR}, with {@link PackedRows} unless there is a row format. */
+    PACKED
   }
 
   /**

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param data with a {@code row_format}: the table's header, a window's rows, or the table's
  *     trailer
+ * @param packedRows a window's rows in the {@code packed} encoding
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record SubscriptionEvent(
@@ -21,9 +22,10 @@ public record SubscriptionEvent(
     @Nullable ResultWindow window,
     @Nullable Empty end,
     @Nullable ErrorResponse error,
-    byte @Nullable [] data) {
+    byte @Nullable [] data,
+    @Nullable PackedRows packedRows) {
   public static final SubscriptionEvent HEARTBEAT =
-      new SubscriptionEvent(null, null, null, null, null);
+      new SubscriptionEvent(null, null, null, null, null, null);
 
   /**
    * What was subscribed to.
@@ -35,18 +37,22 @@ public record SubscriptionEvent(
       String source, @Nullable Instant after, ContentHash flowId, List<String> columns) {}
 
   public static SubscriptionEvent ofStart(Start start, byte @Nullable [] data) {
-    return new SubscriptionEvent(start, null, null, null, data);
+    return new SubscriptionEvent(start, null, null, null, data, null);
   }
 
   public static SubscriptionEvent ofWindow(ResultWindow window, byte @Nullable [] data) {
-    return new SubscriptionEvent(null, window, null, null, data);
+    return new SubscriptionEvent(null, window, null, null, data, null);
+  }
+
+  public static SubscriptionEvent ofPackedWindow(ResultWindow window, PackedRows rows) {
+    return new SubscriptionEvent(null, window, null, null, null, rows);
   }
 
   public static SubscriptionEvent ofEnd(byte @Nullable [] data) {
-    return new SubscriptionEvent(null, null, new Empty(), null, data);
+    return new SubscriptionEvent(null, null, new Empty(), null, data, null);
   }
 
   public static SubscriptionEvent ofError(ErrorResponse error) {
-    return new SubscriptionEvent(null, null, null, error, null);
+    return new SubscriptionEvent(null, null, null, error, null, null);
   }
 }

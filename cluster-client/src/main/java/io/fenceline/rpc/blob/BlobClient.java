@@ -2,6 +2,7 @@ package io.fenceline.rpc.blob;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.ByteRange;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Stages and reads blobs, failing over between stores. Calls block, and hash the content on the
@@ -73,7 +75,15 @@ public final class BlobClient {
    *     CORRUPT_DATA} or {@code UNAVAILABLE}
    */
   public byte[] read(BlobRef blobRef) {
-    return callStores(stores -> createReader(stores).readBlob(blobRef));
+    return readRanges(blobRef, List.of(new ByteRange(0, blobRef.byteCount())), blobRef::hasContent);
+  }
+
+  /**
+   * Returns the concatenated {@code ranges} of a copy for which {@code verifier} accepts them, or
+   * fails as {@link #read} does.
+   */
+  public byte[] readRanges(BlobRef blobRef, List<ByteRange> ranges, Predicate<byte[]> verifier) {
+    return callStores(stores -> createReader(stores).readRanges(blobRef, ranges, verifier));
   }
 
   /** Returns what {@link #read} does for each blob, with one request for many small ones. */

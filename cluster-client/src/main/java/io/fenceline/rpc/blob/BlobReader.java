@@ -2,7 +2,7 @@ package io.fenceline.rpc.blob;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
-import io.fenceline.core.ContentHash;
+import io.fenceline.core.ByteRange;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** One attempt to read and verify blobs from {@code stores}. Confined to one thread. */
 record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus> stores) {
@@ -28,16 +29,17 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
   private static final int MIN_BYTES_PER_SECOND = 8 << 20;
 
   /**
-   * Tries the stores until one returns an intact copy. Once a holder lacks it, the blob's group is
-   * asked too: searching all stores for a retired blob can outlast its replacement.
+   * Tries the stores until one returns {@code ranges} that {@code verifier} accepts. Once a holder
+   * lacks it, the blob's group is asked too: searching all stores for a retired blob can outlast
+   * its replacement.
    */
-  byte[] readBlob(BlobRef blob) {
+  byte[] readRanges(BlobRef blob, List<ByteRange> ranges, Predicate<byte[]> verifier) {
     List<NodeInfo> ranked =
         BlobPlacement.rankStores(blob.blobId(), stores.stream().map(NodeStatus::node).toList());
     ranked.sort(Comparator.comparing(store -> !isHolder(store, blob)));
     // Many readers of one blob spread over its copies.
     Collections.shuffle(ranked.subList(0, Math.min(ranked.size(), blob.storeIds().size())));
-    try (var call = createCall(new ReadBlob(blob.blobId(), blob.byteCount()), ranked)) {
+    try (var call = createCall(new ReadBlob(blob.blobId(), ranges), ranked)) {
       CompletableFuture<Boolean> isRetired = null;
       while (!isMissingAtUpStores(blob, call) && ensurePendingRead(call)) {
         if (isRetired == null && isMissingAtHolder(blob, call)) {
@@ -49,7 +51,7 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
         }
         var reply = call.pollReply().orElse(null);
         if (reply != null) {
-          if (verifyCopy(blob, reply.store(), reply.value())) {
+          if (verifyCopy(blob, reply.store(), reply.value(), verifier)) {
             return reply.value().getBytes();
           }
           call.recordFailure(
@@ -92,7 +94,8 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
         List<Payload> copies = call.pollReply().map(HedgedCall.Reply::value).orElse(List.of());
         for (int index = 0; index < copies.size(); index++) {
           if (copies.get(index).getByteCount() > 0
-              && verifyCopy(batch.get(index), store, copies.get(index))) {
+              && verifyCopy(
+                  batch.get(index), store, copies.get(index), batch.get(index)::hasContent)) {
             contents.put(batch.get(index), copies.get(index).getBytes());
           }
         }
@@ -152,9 +155,12 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
         || !call.listPendingStores().isEmpty();
   }
 
-  /** Returns whether {@code copy} has the blob's hash, and otherwise makes its store check it. */
-  private boolean verifyCopy(BlobRef blob, NodeInfo store, Payload copy) {
-    boolean isIntact = ContentHash.of(copy.getBytes()).equals(blob.contentHash());
+  /**
+   * Returns whether {@code copy} passes {@code verifier}, and otherwise makes its store check it.
+   */
+  private boolean verifyCopy(
+      BlobRef blob, NodeInfo store, Payload copy, Predicate<byte[]> verifier) {
+    boolean isIntact = verifier.test(copy.getBytes());
     if (!isIntact) {
       transport.send(store.address(), new ScrubBlob(blob.blobId()));
     }

@@ -147,7 +147,7 @@ final class CommitCommands {
     List<WindowRange> gaps = flow.publishedWindows().listGaps(part.windows());
     for (WindowRange gap : gaps) {
       state.publications.insertPublication(
-          flow, new Publication(gap, part.blob().toBlobRef(), provenance, null));
+          flow, new Publication(gap, part.blob().toBlobRef(), provenance, null, part.index()));
       state.counters.publishedWindowCount += gap.getWindowCount();
     }
     if (gaps.isEmpty()) {

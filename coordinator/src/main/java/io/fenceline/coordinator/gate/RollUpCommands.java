@@ -85,7 +85,8 @@ final class RollUpCommands {
               rollUp.windows(),
               rollUp.blob().toBlobRef(),
               null,
-              rollUp.provenanceBlob().toBlobRef());
+              rollUp.provenanceBlob().toBlobRef(),
+              rollUp.index());
       state.publications.replacePublications(flowId, originals.get(index), merged);
       originals.get(index).forEach(original -> state.blobs.retireBlob(original.blob().blobId()));
     }

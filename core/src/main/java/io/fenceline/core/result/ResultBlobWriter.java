@@ -1,39 +1,71 @@
 package io.fenceline.core.result;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.ContentHash;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes consecutive windows of one flow as a {@link ResultBlob}. It retains the results until
- * {@link #finish}, which copies their values once and hashes them in the blob. Not thread-safe.
+ * Encodes consecutive windows of one flow as a {@link ResultBlob}. It hashes and encodes each
+ * window while its values are in the cache. Not thread-safe.
  */
 public final class ResultBlobWriter {
-  private record Section(int offset, byte[] bytes) {}
+  private static final int CHUNK_ROW_COUNT = ValueCodec.CHUNK_ROW_COUNT;
+  private static final int ENTRY_BYTE_COUNT =
+      ContentHash.BYTE_COUNT + 2 * Long.BYTES + 2 * Integer.BYTES;
 
-  private record PlacedWindow(WindowResult result, Section keyRanges, int valuesOffset) {}
+  /** {@code chunkFields} holds each chunk's byte count and checksum. */
+  private record EncodedWindow(
+      ResultBlob.Entry entry, boolean hasNewKeys, int[] chunkFields, ByteBuffer chunks) {}
 
-  private final List<Section> sections = new ArrayList<>();
-  private final List<PlacedWindow> windows = new ArrayList<>();
-
-  /** The last list of keys that is stored whole. */
-  private KeyListPatch.@Nullable Base baseKeys;
-
-  private int byteCount = ResultBlob.HEADER_BYTE_COUNT;
+  private final List<EncodedWindow> windows = new ArrayList<>();
+  private @Nullable WindowResult lastResult;
+  private @Nullable KeyListEncoder keyLists;
+  private ContentHash columnNamesHash = ContentHash.ZERO;
+  private int entryByteCount;
+  private int chunkByteCount;
 
   /** Appends the next window. */
   public void append(WindowResult result) {
-    if (windows.isEmpty()) {
-      addSection(ResultKeys.of(result.columnNames()).getEncoded());
+    boolean hasNewKeys = true;
+    if (lastResult == null) {
+      keyLists = new KeyListEncoder(result.keys());
+      columnNamesHash = ResultKeys.of(result.columnNames()).getHash();
     } else {
-      checkIsNext(windows.getLast().result, result);
+      checkIsNext(lastResult, result);
+      hasNewKeys = !result.keys().hasSameCodes(lastResult.keys());
+      if (hasNewKeys) {
+        requireNonNull(keyLists).addList(result.keys());
+      }
     }
-    Section keyRanges = addKeys(result.keys().getEncoded());
-    windows.add(new PlacedWindow(result, keyRanges, reserveBytes(result.getValueByteCount())));
+    lastResult = result;
+    EncodedWindow window = encodeWindow(result, hasNewKeys);
+    windows.add(window);
+    entryByteCount += ENTRY_BYTE_COUNT + window.chunkFields().length * Integer.BYTES;
+    chunkByteCount = Math.addExact(chunkByteCount, window.chunks().limit());
+  }
+
+  public int getWindowCount() {
+    return windows.size();
+  }
+
+  /** Returns about the size of the blob that {@link #finish} would return. */
+  public int estimateByteCount() {
+    return entryByteCount + chunkByteCount + (keyLists == null ? 0 : keyLists.estimateByteCount());
+  }
+
+  /** Returns the blob. At least one window must have been appended. */
+  public byte[] finish() {
+    ByteBuffer index =
+        encodeIndex(requireNonNull(lastResult), requireNonNull(keyLists).encodeLists());
+    ByteBuffer blob = ByteBuffer.allocate(index.limit() + chunkByteCount).put(index);
+    windows.forEach(window -> blob.put(window.chunks().rewind()));
+    return blob.array();
   }
 
   private static void checkIsNext(WindowResult last, WindowResult next) {
@@ -44,74 +76,62 @@ public final class ResultBlobWriter {
     }
   }
 
-  private Section addKeys(byte[] keys) {
-    if (!windows.isEmpty() && Arrays.equals(keys, windows.getLast().result.keys().getEncoded())) {
-      return windows.getLast().keyRanges;
+  private EncodedWindow encodeWindow(WindowResult result, boolean hasNewKeys) {
+    int rowCount = result.getRowCount();
+    int chunkCount = Math.ceilDiv(rowCount, CHUNK_ROW_COUNT);
+    int maxColumnByteCount =
+        rowCount * Double.BYTES + chunkCount * ValueCodec.MAX_OVERHEAD_BYTE_COUNT;
+    byte[] bytes = new byte[Math.multiplyExact(result.columns().length, maxColumnByteCount)];
+    ByteBuffer chunks = ResultIndex.wrapBytes(bytes);
+    var codec = new ValueCodec(rowCount);
+    int[] chunkFields = new int[2 * chunkCount];
+    for (int chunk = 0; chunk < chunkCount; chunk++) {
+      int offset = chunks.position();
+      int firstRow = chunk * CHUNK_ROW_COUNT;
+      for (double[] column : result.columns()) {
+        codec.encodeColumn(
+            column, firstRow, Math.min(CHUNK_ROW_COUNT, rowCount - firstRow), chunks);
+      }
+      int byteCount = chunks.position() - offset;
+      chunkFields[2 * chunk] = byteCount;
+      chunkFields[2 * chunk + 1] = ResultIndex.computeChecksum(bytes, offset, byteCount);
     }
-    KeyListPatch patch =
-        baseKeys == null ? null : KeyListPatch.createPatch(baseKeys, keys, byteCount);
-    if (patch == null) {
-      int offset = addSection(keys).offset;
-      baseKeys = new KeyListPatch.Base(keys, offset);
-      return addRanges(List.of(new KeyListPatch.Range(offset, keys.length)));
+    if (chunks.flip().limit() < chunks.capacity() / 2) {
+      chunks = ByteBuffer.wrap(Arrays.copyOf(bytes, chunks.limit()));
     }
-    addSection(patch.getAddedKeys());
-    return addRanges(patch.getRanges());
+    var entry =
+        new ResultBlob.Entry(
+            result.computeHash(columnNamesHash), result.windowEnd(), result.asOfTime(), rowCount);
+    return new EncodedWindow(entry, hasNewKeys, chunkFields, chunks);
   }
 
-  private Section addRanges(List<KeyListPatch.Range> ranges) {
-    ByteBuffer buffer =
-        ByteBuffer.allocate(ranges.size() * KeyListPatch.RANGE_BYTE_COUNT)
-            .order(ByteOrder.LITTLE_ENDIAN);
-    ranges.forEach(range -> buffer.putInt(range.offset()).putInt(range.length()));
-    return addSection(buffer.array());
-  }
-
-  public int getWindowCount() {
-    return windows.size();
-  }
-
-  /** Returns the size of the blob that {@link #finish} would return. */
-  public int getByteCount() {
-    return byteCount + windows.size() * ResultBlob.Entry.BYTE_COUNT;
-  }
-
-  /** Returns the blob. At least one window must have been appended. */
-  public byte[] finish() {
-    WindowResult first = windows.getFirst().result;
-    byte[] columnNames = sections.getFirst().bytes;
-    ByteBuffer buffer = ByteBuffer.allocate(getByteCount()).order(ByteOrder.LITTLE_ENDIAN);
-    buffer.putInt(ResultBlob.MAGIC).putInt(ResultBlob.FORMAT_VERSION).putLong(first.window());
-    buffer.putInt(windows.size()).putInt(first.columnNames().size()).putInt(columnNames.length);
-    sections.forEach(section -> buffer.put(section.offset, section.bytes));
-    ContentHash columnNamesHash = ContentHash.of(columnNames);
-    for (int index = 0; index < windows.size(); index++) {
-      writeValues(windows.get(index), buffer, columnNamesHash)
-          .writeTo(buffer.position(byteCount + index * ResultBlob.Entry.BYTE_COUNT));
+  private ByteBuffer encodeIndex(WindowResult last, KeyListEncoder.Encoding keys) {
+    byte[] columnNames = KeyTable.of(last.columnNames()).copyTexts();
+    int maxByteCount =
+        ResultIndex.HEADER_BYTE_COUNT + columnNames.length + keys.texts().length + entryByteCount;
+    for (KeyRuns runs : keys.lists()) {
+      maxByteCount += runs.getMaxByteCount();
     }
-    return buffer.array();
-  }
-
-  private static ResultBlob.Entry writeValues(
-      PlacedWindow window, ByteBuffer buffer, ContentHash columnNamesHash) {
-    WindowResult result = window.result;
-    return new ResultBlob.Entry(
-        result.windowEnd(),
-        result.asOfTime(),
-        result.getRowCount(),
-        window.keyRanges.offset,
-        window.keyRanges.bytes.length / KeyListPatch.RANGE_BYTE_COUNT,
-        window.valuesOffset,
-        result.encodeValues(buffer.position(window.valuesOffset), columnNamesHash));
-  }
-
-  private Section addSection(byte[] bytes) {
-    sections.add(new Section(reserveBytes(bytes.length), bytes));
-    return sections.getLast();
-  }
-
-  private int reserveBytes(int length) {
-    byteCount = Math.addExact(byteCount, length);
-    return byteCount - length;
+    ByteBuffer buffer = ResultIndex.wrapBytes(new byte[maxByteCount]);
+    buffer.putInt(ResultIndex.MAGIC).putInt(ResultIndex.FORMAT_VERSION);
+    buffer.putLong(last.window() + 1 - windows.size()).putInt(windows.size());
+    buffer.putInt(last.columnNames().size()).putInt(keys.keyCount());
+    buffer.position(ResultIndex.HEADER_BYTE_COUNT).put(columnNames).put(keys.texts());
+    Iterator<KeyRuns> newKeys = keys.lists().iterator();
+    for (EncodedWindow window : windows) {
+      ResultBlob.Entry entry = window.entry();
+      buffer.put(entry.contentHash().toBytes()).putLong(entry.windowEnd());
+      buffer.putLong(entry.asOfTime()).putInt(entry.rowCount());
+      if (window.hasNewKeys()) {
+        KeyRuns runs = newKeys.next();
+        runs.writeTo(buffer.putInt(runs.bounds().length));
+      } else {
+        buffer.putInt(ResultIndex.SAME_KEYS);
+      }
+      for (int field : window.chunkFields()) {
+        buffer.putInt(field);
+      }
+    }
+    return buffer.putInt(ResultIndex.BYTE_COUNT_OFFSET, buffer.position()).flip();
   }
 }

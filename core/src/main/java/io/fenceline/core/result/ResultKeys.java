@@ -1,78 +1,80 @@
 package io.fenceline.core.result;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.fenceline.core.ContentHash;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of a window's rows, in key order. They are kept in their stored form, and consecutive
- * windows with equal keys share one instance, so that it is hashed and stored once. Thread-safe.
+ * The keys of a window's rows, in key order, as codes in a table. Consecutive windows with equal
+ * keys share one instance, so that it is hashed and stored once. Thread-safe.
  */
 public final class ResultKeys {
-  private final byte[] encoded;
-  private final int count;
+  private final KeyTable table;
+  private final int[] codes;
   private volatile @Nullable ContentHash hash;
-  private volatile @Nullable List<String> decoded;
 
-  /** {@code encoded} is the concatenation of {@code count} results of {@link #encodeKey}. */
-  public ResultKeys(byte[] encoded, int count) {
-    this.encoded = encoded;
-    this.count = count;
+  /** {@code codes} must not change afterwards. */
+  public ResultKeys(KeyTable table, int[] codes) {
+    this.table = table;
+    this.codes = codes;
   }
 
   public static ResultKeys of(List<String> keys) {
-    var bytes = new ByteArrayOutputStream();
-    keys.forEach(key -> bytes.writeBytes(encodeKey(key)));
-    return new ResultKeys(bytes.toByteArray(), keys.size());
+    return of(KeyTable.of(keys));
   }
 
-  /** Returns the key's byte count as a little-endian uint16, and its UTF-8 bytes. */
-  public static byte[] encodeKey(String key) {
-    byte[] bytes = key.getBytes(UTF_8);
-    Objects.checkIndex(bytes.length, 1 << Character.SIZE);
-    return ByteBuffer.allocate(Character.BYTES + bytes.length)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .putChar((char) bytes.length)
-        .put(bytes)
-        .array();
+  /** Returns all keys of {@code table}. */
+  static ResultKeys of(KeyTable table) {
+    int[] codes = new int[table.getKeyCount()];
+    Arrays.setAll(codes, code -> code);
+    return new ResultKeys(table, codes);
   }
 
   public int getCount() {
-    return count;
+    return codes.length;
   }
 
+  public KeyTable getTable() {
+    return table;
+  }
+
+  /** Returns each row's code. Callers must not modify the array. */
+  public int[] getCodes() {
+    return codes;
+  }
+
+  /** Returns an immutable view, which decodes only the keys that are read. */
   public List<String> toList() {
-    List<String> keys = decoded;
-    if (keys == null) {
-      ByteBuffer buffer = ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN);
-      String[] strings = new String[count];
-      for (int row = 0; row < count; row++) {
-        int length = buffer.getChar();
-        strings[row] = new String(encoded, buffer.position(), length, UTF_8);
-        buffer.position(buffer.position() + length);
-      }
-      keys = List.of(strings);
-      decoded = keys;
-    }
-    return keys;
+    return new KeyList();
   }
 
-  byte[] getEncoded() {
-    return encoded;
+  /** Returns whether both have equal tables and codes, which is cheaper than comparing keys. */
+  boolean hasSameCodes(ResultKeys other) {
+    return Arrays.equals(codes, other.codes)
+        && (table.getOrigin().equals(other.table.getOrigin()) || table.hasSameKeys(other.table));
   }
 
   ContentHash getHash() {
     ContentHash result = hash;
     if (result == null) {
-      result = ContentHash.of(encoded);
+      result = ContentHash.of(table.gatherTexts(codes));
       hash = result;
     }
     return result;
+  }
+
+  private final class KeyList extends AbstractList<String> implements RandomAccess {
+    @Override
+    public String get(int row) {
+      return table.getKey(codes[row]);
+    }
+
+    @Override
+    public int size() {
+      return codes.length;
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.DoubleBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,9 @@ public record WindowResult(
     List<String> columnNames,
     ResultKeys keys,
     double[][] columns) {
+  /** Values are hashed from a copy that stays in the first-level cache. */
+  private static final int MAX_TILE_ROW_COUNT = 512;
+
   /** Maps -0 to 0, and every null to the one NaN that results hold. */
   public static double canonicalizeValue(double value) {
     return Math.abs(value) <= Double.MAX_VALUE ? value + 0.0 : Double.NaN;
@@ -33,35 +37,24 @@ public record WindowResult(
 
   /** Computes the content hash that docs/formats/result.md specifies. */
   public ContentHash computeHash() {
-    return encodeValues(
-        ByteBuffer.allocate(getValueByteCount()).order(ByteOrder.LITTLE_ENDIAN),
-        ResultKeys.of(columnNames).getHash());
+    return computeHash(ResultKeys.of(columnNames).getHash());
   }
 
-  int getValueByteCount() {
-    return Math.multiplyExact(columns.length * Double.BYTES, getRowCount());
-  }
-
-  /** Writes the values at the position of {@code buffer}, and returns the content hash. */
-  ContentHash encodeValues(ByteBuffer buffer, ContentHash columnNamesHash) {
+  ContentHash computeHash(ContentHash columnNamesHash) {
     MessageDigest digest = ContentHash.createDigest();
-    digest.update(
-        ByteBuffer.allocate(2 * Long.BYTES)
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .putLong(windowEnd)
-            .putLong(asOfTime)
-            .array());
+    int tileRowCount = Math.clamp(getRowCount(), 2, MAX_TILE_ROW_COUNT);
+    ByteBuffer tile =
+        ByteBuffer.allocate(tileRowCount * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    DoubleBuffer tileValues = tile.asDoubleBuffer();
+    digest.update(tile.putLong(windowEnd).putLong(asOfTime).flip());
     digest.update(columnNamesHash.toBytes());
     digest.update(keys.getHash().toBytes());
-    int columnByteCount = getRowCount() * Double.BYTES;
-    for (int column = 0; column < columns.length; column++) {
-      // Each column is hashed while its copy is still in the cache.
-      ByteBuffer bytes =
-          buffer
-              .slice(buffer.position() + column * columnByteCount, columnByteCount)
-              .order(ByteOrder.LITTLE_ENDIAN);
-      bytes.asDoubleBuffer().put(columns[column], 0, getRowCount());
-      digest.update(bytes);
+    for (double[] column : columns) {
+      for (int row = 0; row < getRowCount(); row += tileRowCount) {
+        int rowCount = Math.min(tileRowCount, getRowCount() - row);
+        tileValues.put(0, column, row, rowCount);
+        digest.update(tile.array(), 0, rowCount * Double.BYTES);
+      }
     }
     return ContentHash.fromDigest(digest);
   }

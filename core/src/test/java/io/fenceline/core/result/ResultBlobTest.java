@@ -3,6 +3,8 @@ package io.fenceline.core.result;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
+import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -51,15 +53,132 @@ class ResultBlobTest {
     var writer = new ResultBlobWriter();
     windows.forEach(writer::append);
 
-    int valueByteCount = windows.stream().mapToInt(WindowResult::getValueByteCount).sum();
-    assertThat(writer.finish())
-        .hasSize(writer.getByteCount())
-        .hasSizeLessThan(valueByteCount * 11 / 10);
+    int valueByteCount = windows.stream().mapToInt(WindowResult::getRowCount).sum() * Double.BYTES;
+
+    assertThat(writer.finish()).hasSizeLessThan(valueByteCount * 11 / 10);
+  }
+
+  /** Release 0.3.0 wrote these bytes. */
+  @Test
+  void readsFormatVersion1() {
+    ResultBlob blob =
+        ResultBlob.open(
+            Base64.getMimeDecoder()
+                .decode(
+                    """
+                    RkxSUwEAAAAHAAAAAAAAAAQAAAABAAAAAwAAAAEAeAgAQUFBQUFBQUEIAEJCQkJCQkJCCABDQ0NDQ0NDQwQAw4VM
+                    Qh8AAAAkAAAAAAAAAAAAAAAAAAAAAAD4fwAAAAAAAOA/AAAAAAAA6D8AAAAAAADwPwAAAAAAAPh/AAAAAAAA+D8A
+                    AAAAAAD8Px8AAAAeAAAAAAAAAAAAAEAAAAAAAAD4fwAAAAAAAARAWMzCsvtVmE8VBNctSIzxTOwsUNcvbtrx5JYi
+                    /wDKCs0HAAAAAAAAAAgAAAAAAAAABAAAAEMAAAABAAAASwAAAPnZvBT7kY3AGHoEIUE4m8RH+uyvh8FCa3S492+n
+                    xTVcCAAAAAAAAAAJAAAAAAAAAAQAAABDAAAAAQAAAGsAAACRL8vImYVBS6XOKWWJvveb9gYYi5/O980Wbi3bH/8Q
+                    wgkAAAAAAAAACgAAAAAAAAADAAAAiwAAAAEAAACTAAAAGw8KUO7Jgt/8SEhB9VdbUVJuGc5Cvg75QvjFFXvXqSoK
+                    AAAAAAAAAAsAAAAAAAAAAAAAAKsAAAAAAAAAqwAAAA==
+                    """));
+    List<String> keys = List.of("AAAAAAAA", "BBBBBBBB", "CCCCCCCC", "ÅLB");
+
+    for (WindowResult expected :
+        List.of(
+            createResult(7, keys, 0, Double.NaN, 0.5, 0.75),
+            createResult(8, keys, 1, Double.NaN, 1.5, 1.75),
+            createResult(9, keys.subList(0, 3), 2, Double.NaN, 2.5),
+            createResult(10, List.of()))) {
+      assertThat(expected.findDifference(blob.readWindow(expected.window()))).isEmpty();
+      assertThat(blob.getEntry(expected.window()).contentHash()).isEqualTo(expected.computeHash());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.05, 0.3})
+  void fetchesOnlyTheChunksOfTheSelectedKeys(double absentFraction) {
+    List<WindowResult> windows = createWindows(absentFraction);
+    byte[] bytes = encodeWindows(windows);
+    List<String> keys = List.of("absent", "Ø1", "Ø10", "Ø101");
+    var fetched = new ByteArrayOutputStream();
+
+    ResultBlob blob =
+        ResultIndex.fetchRows(
+            ResultIndex.createReference(bytes), createReader(bytes, fetched), 10, 70, keys);
+
+    assertThat(fetched.size()).isLessThan(bytes.length * 4 / 10);
+    for (WindowResult whole : windows.subList(10, 70)) {
+      List<String> wholeKeys = whole.keys().toList();
+      List<String> presentKeys = keys.stream().filter(wholeKeys::contains).toList();
+      double[] values =
+          presentKeys.stream()
+              .mapToDouble(key -> whole.columns()[0][wholeKeys.indexOf(key)])
+              .toArray();
+      assertThat(
+              createResult(whole.window(), presentKeys, values)
+                  .findDifference(blob.readWindow(whole.window())))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void verifiesTheIndexAndEachFetchedChunk() {
+    List<WindowResult> windows = createWindows(0.05);
+    byte[] bytes = encodeWindows(windows);
+    ResultIndex.Reference reference = ResultIndex.createReference(bytes);
+    ResultIndex.RangeReader reader = createReader(bytes, new ByteArrayOutputStream());
+    int last = windows.size() - 1;
+
+    bytes[bytes.length - 1] ^= 1;
+    assertThat(
+            windows
+                .get(3)
+                .findDifference(
+                    ResultIndex.fetchRows(reference, reader, 3, 4, List.of()).readWindow(3)))
+        .isEmpty();
+    assertThatThrownBy(() -> ResultIndex.fetchRows(reference, reader, last, last + 1, List.of()))
+        .hasMessage("corrupt");
+    bytes[reference.byteCount() - 1] ^= 1;
+    assertThatThrownBy(() -> ResultIndex.fetchRows(reference, reader, 3, 3, List.of()))
+        .hasMessage("corrupt");
+  }
+
+  @Test
+  void sortsTheKeysOfAGrowingTable() {
+    var table = new KeyTable.Builder();
+    List.of("M", "C").forEach(table::addKey);
+    var first = new ResultKeys(table.build(), new int[] {1, 0});
+    List.of("Z", "A", "D").forEach(table::addKey);
+    var second = new ResultKeys(table.build(), new int[] {3, 1, 4, 2});
+
+    ResultBlob blob =
+        ResultBlob.open(
+            encodeWindows(
+                List.of(
+                    new WindowResult(0, 0, 1, List.of("x"), first, new double[][] {{1, 2}}),
+                    new WindowResult(
+                        1, 1, 2, List.of("x"), second, new double[][] {{3, 4, 5, 6}}))));
+
+    assertThat(blob.readWindow(0).keys().toList()).containsExactly("C", "M");
+    WindowResult expected = createResult(1, List.of("A", "C", "D", "Z"), 3, 4, 5, 6);
+    assertThat(expected.findDifference(blob.readWindow(1))).isEmpty();
+    assertThat(blob.getEntry(1).contentHash()).isEqualTo(expected.computeHash());
+  }
+
+  private static byte[] encodeWindows(List<WindowResult> windows) {
+    var writer = new ResultBlobWriter();
+    windows.forEach(writer::append);
+    return writer.finish();
+  }
+
+  private static ResultIndex.RangeReader createReader(byte[] bytes, ByteArrayOutputStream fetched) {
+    return (ranges, verifier) -> {
+      var copy = new ByteArrayOutputStream();
+      ranges.forEach(range -> copy.write(bytes, range.offset(), range.byteCount()));
+      fetched.writeBytes(copy.toByteArray());
+      if (!verifier.test(copy.toByteArray())) {
+        throw new IllegalStateException("corrupt");
+      }
+      return copy.toByteArray();
+    };
   }
 
   private static List<WindowResult> createWindows(double absentFraction) {
     var random = new SplittableRandom(1);
-    return LongStream.range(0, 50)
+    return LongStream.range(0, 100)
         .mapToObj(window -> {
           List<String> keys =
               IntStream.range(0, 1000)

@@ -67,6 +67,7 @@ final class DriftMeter {
       reader.readWindows(
           source.getFlowId(),
           sample.publications().stream(),
+          RowSelection.ALL_ROWS,
           (blob, window) -> {
             if (sample.windows().contains(window)) {
               HindsightEvaluator.checkLimit(

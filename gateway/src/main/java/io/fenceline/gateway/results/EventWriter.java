@@ -1,6 +1,7 @@
 package io.fenceline.gateway.results;
 
 import io.fenceline.client.TableFormat;
+import io.fenceline.client.results.PackedRows;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.SubscriptionEvent;
@@ -8,6 +9,7 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.table.TableWriter;
@@ -17,6 +19,8 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.ObjectMapper;
@@ -35,11 +39,13 @@ final class EventWriter implements AutoCloseable {
           .build();
 
   private final boolean isBinary;
+  private final boolean isPacked;
   private final OutputStream output;
   private final TimeSource timeSource;
   private final ByteArrayOutputStream tableBytes = new ByteArrayOutputStream();
   private final @Nullable TableWriter tableWriter;
   private long lastFlushNanos;
+  private ResultKeys lastKeys = PackedRows.INITIAL_KEYS;
 
   /** Writes NaN as null. */
   private static final class ValuesSerializer extends ValueSerializer<double[]> {
@@ -67,7 +73,8 @@ final class EventWriter implements AutoCloseable {
     Arguments.checkArgument(
         rowFormat != TableFormat.PARQUET,
         "Parquet is readable only when complete: follow in arrow, csv or jsonl, or download after the run has ended");
-    isBinary = request.encoding() == ResultApi.EventEncoding.CBOR;
+    isBinary = isBinary(request);
+    isPacked = request.encoding() == ResultApi.EventEncoding.PACKED;
     this.output = output;
     this.timeSource = timeSource;
     tableWriter =
@@ -77,9 +84,7 @@ final class EventWriter implements AutoCloseable {
   }
 
   static String getMediaType(ResultApi.SubscribeRequest request) {
-    return request.encoding() == ResultApi.EventEncoding.CBOR
-        ? ResultApi.CBOR_MEDIA_TYPE
-        : TableFormat.JSONL.getMediaType();
+    return isBinary(request) ? ResultApi.CBOR_MEDIA_TYPE : TableFormat.JSONL.getMediaType();
   }
 
   void writeStart(SubscriptionEvent.Start start) throws IOException {
@@ -87,24 +92,7 @@ final class EventWriter implements AutoCloseable {
   }
 
   void writeWindow(WindowResult window, ContentHash contentHash) throws IOException {
-    var values = new LinkedHashMap<String, double[]>();
-    if (tableWriter == null) {
-      window.columnNames().forEach(name -> values.put(name, window.columns()[values.size()]));
-    } else {
-      var table = new ResultTable(tableWriter);
-      table.addWindow(window);
-      table.flushWindows();
-      tableWriter.flushRows();
-    }
-    var result =
-        new ResultWindow(
-            Times.toInstant(window.windowEnd()),
-            Times.toInstant(window.asOfTime()),
-            contentHash,
-            window.getRowCount(),
-            tableWriter == null ? window.keys().toList() : List.of(),
-            values);
-    writeEvent(SubscriptionEvent.ofWindow(result, takeTableBytes()));
+    writeEvent(createEvent(window, contentHash));
     // A few keys of large windows fill the buffer more slowly than a client's timeout allows.
     if (timeSource.getMonotonicNanos() - lastFlushNanos >= HEARTBEAT_INTERVAL.toNanos()) {
       flushEvents();
@@ -135,6 +123,38 @@ final class EventWriter implements AutoCloseable {
     if (tableWriter != null) {
       tableWriter.close();
     }
+  }
+
+  private SubscriptionEvent createEvent(WindowResult window, ContentHash contentHash)
+      throws IOException {
+    BiFunction<List<String>, Map<String, double[]>, ResultWindow> createWindow =
+        (keys, values) ->
+            new ResultWindow(
+                Times.toInstant(window.windowEnd()),
+                Times.toInstant(window.asOfTime()),
+                contentHash,
+                window.getRowCount(),
+                keys,
+                values);
+    if (tableWriter != null) {
+      var table = new ResultTable(tableWriter);
+      table.addWindow(window);
+      table.flushWindows();
+      tableWriter.flushRows();
+      return SubscriptionEvent.ofWindow(createWindow.apply(List.of(), Map.of()), takeTableBytes());
+    }
+    if (isPacked) {
+      PackedRows rows = PackedRows.of(window, lastKeys);
+      lastKeys = window.keys();
+      return SubscriptionEvent.ofPackedWindow(createWindow.apply(List.of(), Map.of()), rows);
+    }
+    var values = new LinkedHashMap<String, double[]>();
+    window.columnNames().forEach(name -> values.put(name, window.columns()[values.size()]));
+    return SubscriptionEvent.ofWindow(createWindow.apply(window.keys().toList(), values), null);
+  }
+
+  private static boolean isBinary(ResultApi.SubscribeRequest request) {
+    return request.encoding() != null && request.encoding() != ResultApi.EventEncoding.JSONL;
   }
 
   private byte @Nullable [] takeTableBytes() {

@@ -18,7 +18,7 @@ final class KeySelector {
 
   /** Selects all keys if {@code requestedKeys} is empty. */
   KeySelector(List<String> requestedKeys) {
-    this.requestedKeys = requestedKeys.stream().distinct().sorted(KeyOrder::compare).toList();
+    this.requestedKeys = RowSelection.ofKeys(requestedKeys).keys();
   }
 
   /** Returns the row of {@code key}, or a negative number. */

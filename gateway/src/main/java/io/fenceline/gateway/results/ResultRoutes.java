@@ -70,19 +70,26 @@ public final class ResultRoutes implements RouteGroup {
         gate.streamPublications(
             source.getFlowId(),
             source.selectLatestWindows(request.from(), request.to(), request.latestWindowCount()));
+    RowSelection selection = RowSelection.ofKeys(request.key());
     List<TableColumn> columns = ResultTable.listColumns(source.columns());
     if (request.format() == TableFormat.ARROW) {
       try (var writer =
           new ArrowWindowWriter(columns, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
         reader.readWindows(
-            source.getFlowId(), publications, selectKeys(request.key(), writer::addWindow));
+            source.getFlowId(),
+            publications,
+            selection,
+            selectKeys(request.key(), writer::addWindow));
         writer.finishTable();
       }
     } else {
       try (TableWriter writer = TableWriter.openResponse(call, request.format(), columns)) {
         var table = new ResultTable(writer);
         reader.readWindows(
-            source.getFlowId(), publications, selectKeys(request.key(), table::addWindow));
+            source.getFlowId(),
+            publications,
+            selection,
+            selectKeys(request.key(), table::addWindow));
         table.flushWindows();
         writer.finishTable();
       }
@@ -106,6 +113,7 @@ public final class ResultRoutes implements RouteGroup {
     reader.readWindows(
         source.getFlowId(),
         publications,
+        RowSelection.HASHES_ONLY,
         (blob, window) ->
             output.write(
                 (source.getWindowEnd(window) + " " + blob.getEntry(window).contentHash() + "\n")

@@ -19,6 +19,7 @@ import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.WindowRange;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -36,11 +37,13 @@ final class SubscriptionSession {
 
   private static final Duration POLL_PAUSE = Duration.ofMillis(250);
   private static final int PAGE_SIZE = 64;
+  private static final int BUFFER_BYTE_COUNT = 128 << 10;
 
   private final GateClient gate;
   private final WindowReader reader;
   private final ResultSource source;
   private final ResultApi.SubscribeRequest request;
+  private final RowSelection selection;
   private final KeySelector keySelector;
   private final long endWindow;
   private long nextWindow;
@@ -58,6 +61,7 @@ final class SubscriptionSession {
         WindowResolver.selectWindows(source.schedule(), request.after(), request.to());
     nextWindow = Math.max(requested.start(), findFirstWindow());
     endWindow = requested.end();
+    selection = RowSelection.ofKeys(request.key());
     keySelector = new KeySelector(request.key());
   }
 
@@ -83,6 +87,10 @@ final class SubscriptionSession {
 
   void serveSubscriber(HttpCall call) throws IOException {
     OutputStream body = call.openResponseBody(EventWriter.getMediaType(request));
+    if (request.stopAtCursor() || source.run().mode() != RunMode.LIVE) {
+      // Each window would otherwise cost a system call. A live one is flushed alone anyway.
+      body = new BufferedOutputStream(body, BUFFER_BYTE_COUNT);
+    }
     try (var events = new EventWriter(body, request, source.columns(), TimeSource.SYSTEM)) {
       events.writeStart(
           new SubscriptionEvent.Start(
@@ -93,6 +101,7 @@ final class SubscriptionSession {
           reader.readWindows(
               source.getFlowId(),
               reader.streamPublications(source, request.after(), request.to()),
+              selection,
               (blob, window) -> sendWindow(events, blob, window));
         } else {
           sendEarlierRuns(events);
@@ -103,6 +112,7 @@ final class SubscriptionSession {
         events.writeEvent(
             SubscriptionEvent.ofError(ErrorResponse.of(e.getErrorCode(), e.getMessage())));
       }
+      events.flushEvents();
     }
   }
 
@@ -190,6 +200,7 @@ final class SubscriptionSession {
     reader.readWindows(
         source.getFlowId(),
         publications,
+        selection,
         (blob, window) -> {
           checkNoGapBefore(window);
           sendWindow(events, blob, window);

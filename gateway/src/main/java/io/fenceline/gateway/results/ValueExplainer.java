@@ -62,6 +62,7 @@ final class ValueExplainer {
     reader.readWindows(
         source.getFlowId(),
         Stream.of(publication),
+        RowSelection.ALL_ROWS,
         (blob, window) -> {
           values.putAll(
               getValues(

@@ -1,11 +1,8 @@
 package io.fenceline.gateway.results;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.gateway.ClusterClients;
@@ -14,14 +11,12 @@ import io.fenceline.rpc.blob.BlobBatches;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.WindowRange;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.stream.Gatherers;
@@ -42,60 +37,31 @@ final class WindowReader {
 
   private static final int MAX_FETCH_BLOB_COUNT = 64;
   private static final int MAX_PREFETCH_BYTES = 64 << 20;
-  private static final int MAX_SHARED_BLOB_BYTES = 1 << 20;
   private static final int RESERVED_BYTES = 32 << 20;
 
-  private final Storage storage;
+  private final ResultStorage storage;
+  private final ResultFetcher fetcher;
   private final CapacityLimit memory;
-
-  /** Lets all the subscribers of a stream share one read of each new window. */
-  private final AsyncCache<Publication, List<byte[]>> recentBlobs =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterWrite(Duration.ofSeconds(2))
-          .maximumWeight(MAX_PREFETCH_BYTES)
-          .weigher((Publication publication, List<byte[]> _) -> publication.blob().byteCount())
-          .buildAsync();
 
   /** Receives a window, which it decodes from {@code blob} as far as it needs. */
   interface WindowConsumer {
     void acceptWindow(ResultBlob blob, long window) throws IOException;
   }
 
-  /** The gate's publications and the stores' blobs. */
-  interface Storage {
-    Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows);
-
-    List<byte[]> readBlobs(List<BlobRef> blobs);
-  }
-
-  private record ClusterStorage(ClusterClients cluster) implements Storage {
-    @Override
-    public Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows) {
-      return cluster.gate().streamPublications(flowId, windows);
-    }
-
-    @Override
-    public List<byte[]> readBlobs(List<BlobRef> blobs) {
-      return blobs.size() == 1
-          ? List.of(cluster.blobs().read(blobs.getFirst()))
-          : cluster.blobs().readAll(blobs);
-    }
-  }
-
   /** One large blob or several small ones. {@code blobs} is empty if any is missing. */
-  private record Fetch(List<Publication> publications, Future<List<byte[]>> blobs) {
+  private record Fetch(List<Publication> publications, Future<List<ResultBlob>> blobs) {
     int getByteCount() {
       return countBytes(publications);
     }
   }
 
   WindowReader(ClusterClients cluster) {
-    this(new ClusterStorage(cluster));
+    this(new ResultStorage.Cluster(cluster));
   }
 
-  WindowReader(Storage storage) {
+  WindowReader(ResultStorage storage) {
     this.storage = storage;
+    fetcher = new ResultFetcher(storage);
     memory =
         new CapacityLimit(
             "result downloads",
@@ -111,11 +77,16 @@ final class WindowReader {
     return storage.streamPublications(source.getFlowId(), source.selectReadableWindows(from, to));
   }
 
-  void readWindows(ContentHash flowId, Stream<Publication> publications, WindowConsumer consumer)
+  /** The blobs that {@code consumer} receives hold at least the rows of {@code selection}. */
+  void readWindows(
+      ContentHash flowId,
+      Stream<Publication> publications,
+      RowSelection selection,
+      WindowConsumer consumer)
       throws IOException {
     Iterator<List<Publication>> pages =
         publications.gather(Gatherers.windowFixed(MAX_FETCH_BLOB_COUNT)).iterator();
-    try (var queue = new FetchQueue(flowId, consumer)) {
+    try (var queue = new FetchQueue(flowId, selection, consumer)) {
       while (pages.hasNext()) {
         for (List<Publication> batch :
             BlobBatches.splitBlobs(pages.next(), publication -> publication.blob().byteCount())) {
@@ -129,14 +100,16 @@ final class WindowReader {
   /** The fetches of one reader, which hold their share of the budget. Not thread-safe. */
   private final class FetchQueue implements AutoCloseable {
     private final ContentHash flowId;
+    private final RowSelection selection;
     private final WindowConsumer consumer;
     private final Deque<Fetch> fetches = new ArrayDeque<>();
 
     /** One roll-up replaces many blobs, and is read only once. */
     private Map.@Nullable Entry<BlobId, ResultBlob> lastReplacement;
 
-    FetchQueue(ContentHash flowId, WindowConsumer consumer) {
+    FetchQueue(ContentHash flowId, RowSelection selection, WindowConsumer consumer) {
       this.flowId = flowId;
+      this.selection = selection;
       this.consumer = consumer;
     }
 
@@ -144,8 +117,10 @@ final class WindowReader {
       reserveMemory(countBytes(batch));
       // The consumer waits for the first fetch anyway, and a live window has no other.
       Executor executor =
-          fetches.isEmpty() && isShared(batch) ? Runnable::run : Thread::startVirtualThread;
-      fetches.add(new Fetch(batch, fetchBlobs(batch, executor)));
+          fetches.isEmpty() && ResultFetcher.isShared(batch)
+              ? Runnable::run
+              : Thread::startVirtualThread;
+      fetches.add(new Fetch(batch, fetcher.fetchBlobs(batch, selection, executor)));
     }
 
     void consumeAllFetches() throws IOException {
@@ -169,15 +144,16 @@ final class WindowReader {
         }
         consumeFirstFetch();
       }
-      memory.acquireWithHeadroom(byteCount, byteCount > MAX_SHARED_BLOB_BYTES ? RESERVED_BYTES : 0);
+      memory.acquireWithHeadroom(
+          byteCount, byteCount > ResultFetcher.MAX_SHARED_BLOB_BYTES ? RESERVED_BYTES : 0);
     }
 
     private void consumeFirstFetch() throws IOException {
       Fetch fetch = fetches.getFirst();
-      Iterator<byte[]> blobs = Futures.await(fetch.blobs()).iterator();
+      Iterator<ResultBlob> blobs = Futures.await(fetch.blobs()).iterator();
       for (Publication publication : fetch.publications()) {
         if (blobs.hasNext()) {
-          consumeWindows(ResultBlob.open(blobs.next()), publication.windows());
+          consumeWindows(blobs.next(), publication.windows());
         } else {
           consumeCurrentBlobs(publication.windows());
         }
@@ -191,7 +167,7 @@ final class WindowReader {
         BlobId blobId = current.blob().blobId();
         if (lastReplacement == null || !lastReplacement.getKey().equals(blobId)) {
           lastReplacement =
-              Map.entry(blobId, ResultBlob.open(readBlobs(List.of(current)).getFirst()));
+              Map.entry(blobId, fetcher.readBlobs(List.of(current.blob())).getFirst());
         }
         consumeWindows(lastReplacement.getValue(), current.windows());
       }
@@ -202,38 +178,6 @@ final class WindowReader {
         consumer.acceptWindow(blob, window);
       }
     }
-  }
-
-  private Future<List<byte[]>> fetchBlobs(List<Publication> publications, Executor executor) {
-    var blobs = new CompletableFuture<List<byte[]>>();
-    CompletableFuture<List<byte[]>> sharedBlobs =
-        isShared(publications)
-            ? recentBlobs.asMap().putIfAbsent(publications.getFirst(), blobs)
-            : null;
-    return sharedBlobs != null
-        ? sharedBlobs
-        : blobs.completeAsync(() -> readBlobsIfPresent(publications), executor);
-  }
-
-  private List<byte[]> readBlobsIfPresent(List<Publication> publications) {
-    try {
-      return readBlobs(publications);
-    } catch (FencelineException e) {
-      if (e.getErrorCode().isMissingBlob()) {
-        return List.of();
-      }
-      throw e;
-    }
-  }
-
-  private static boolean isShared(List<Publication> publications) {
-    return publications.size() == 1
-        && publications.getFirst().windows().getWindowCount() == 1
-        && countBytes(publications) <= MAX_SHARED_BLOB_BYTES;
-  }
-
-  private List<byte[]> readBlobs(List<Publication> publications) {
-    return storage.readBlobs(publications.stream().map(Publication::blob).toList());
   }
 
   private static int countBytes(List<Publication> publications) {

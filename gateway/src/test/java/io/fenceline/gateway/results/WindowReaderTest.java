@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,7 +36,7 @@ class WindowReaderTest {
 
   private final MemoryStorage storage = new MemoryStorage();
 
-  private static final class MemoryStorage implements WindowReader.Storage {
+  private static final class MemoryStorage implements ResultStorage {
     final List<BlobRef> servedBlobs = new ArrayList<>();
     private final TreeMap<Long, Publication> publications = new TreeMap<>();
     private final Map<BlobRef, byte[]> contents = new HashMap<>();
@@ -61,7 +63,7 @@ class WindowReaderTest {
               List.of());
       deleteBlobs(start, end);
       publications.subMap(start, end).clear();
-      publications.put(start, new Publication(new WindowRange(start, end), blob, null, null));
+      publications.put(start, new Publication(new WindowRange(start, end), blob, null, null, null));
       contents.put(blob, content);
       return blob;
     }
@@ -86,6 +88,11 @@ class WindowReaderTest {
       servedBlobs.addAll(blobs);
       return blobs.stream().map(contents::get).toList();
     }
+
+    @Override
+    public byte[] readRanges(BlobRef blob, List<ByteRange> ranges, Predicate<byte[]> verifier) {
+      throw new AssertionError("A blob without an index must be read whole");
+    }
   }
 
   @BeforeEach
@@ -99,6 +106,7 @@ class WindowReaderTest {
         .readWindows(
             ContentHash.ZERO,
             storage.streamPublications(ContentHash.ZERO, WindowRange.ALL),
+            RowSelection.ALL_ROWS,
             (blob, window) -> {
               values.add((long) blob.readWindow(window).columns()[0][0]);
               windowListener.accept(window);

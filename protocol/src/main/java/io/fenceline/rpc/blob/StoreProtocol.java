@@ -1,6 +1,7 @@
 package io.fenceline.rpc.blob;
 
 import io.fenceline.core.BlobId;
+import io.fenceline.core.ByteRange;
 import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.transport.Request;
@@ -49,8 +50,21 @@ public final class StoreProtocol {
     }
   }
 
-  /** Returns a blob's bytes unverified, or fails with {@code BLOB_NOT_FOUND}. */
-  public record ReadBlob(BlobId blobId, int byteCount) implements Transfer<Payload> {}
+  /**
+   * Returns the concatenated {@code ranges} of a blob unverified, or fails with {@code
+   * BLOB_NOT_FOUND}. Bytes past the end of the store's copy are zeros.
+   */
+  public record ReadBlob(BlobId blobId, List<ByteRange> ranges) implements Transfer<Payload> {
+    /** Asks for a whole blob. */
+    public ReadBlob(BlobId blobId, int byteCount) {
+      this(blobId, List.of(new ByteRange(0, byteCount)));
+    }
+
+    @Override
+    public int byteCount() {
+      return ranges.stream().mapToInt(ByteRange::byteCount).sum();
+    }
+  }
 
   /** Returns each blob's bytes unverified, or no bytes if the store lacks it. */
   public record ReadBlobs(List<BlobId> blobIds, int byteCount) implements Transfer<List<Payload>> {}

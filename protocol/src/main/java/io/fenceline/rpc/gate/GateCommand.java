@@ -1,6 +1,7 @@
 package io.fenceline.rpc.gate;
 
 import io.fenceline.core.Polymorphic;
+import io.fenceline.core.result.ResultIndex;
 import io.fenceline.rpc.blob.BlobCommit;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.codec.TypeTag;
@@ -90,5 +91,13 @@ public sealed interface GateCommand {
   }
 
   /** The merged result and provenance of the publications that exactly cover {@code windows}. */
-  record RollUp(WindowRange windows, StagedBlob blob, StagedBlob provenanceBlob) {}
+  record RollUp(
+      WindowRange windows,
+      StagedBlob blob,
+      StagedBlob provenanceBlob,
+      ResultIndex.@Nullable Reference index) {
+    public RollUp(WindowRange windows, StagedBlob blob, StagedBlob provenanceBlob) {
+      this(windows, blob, provenanceBlob, null);
+    }
+  }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.rpc.gate;
 
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.result.ResultIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  *     which this publication does not make visible
  * @param provenance null if this is a roll-up of many commits
  * @param provenanceBlob for a roll-up, the provenance of each commit; otherwise null
+ * @param index null if {@code blob} must be read whole
  */
 public record Publication(
     WindowRange windows,
     BlobRef blob,
     @Nullable Provenance provenance,
-    @Nullable BlobRef provenanceBlob) {
+    @Nullable BlobRef provenanceBlob,
+    ResultIndex.@Nullable Reference index) {
 
   /** Returns whether this is all of one committed blob, so that a roll-up can retire that blob. */
   public boolean isMergeable() {
@@ -24,6 +27,6 @@ public record Publication(
 
   /** Returns the part of this publication inside {@code range}. */
   public Publication clipTo(WindowRange range) {
-    return new Publication(windows.intersect(range), blob, provenance, provenanceBlob);
+    return new Publication(windows.intersect(range), blob, provenance, provenanceBlob, index);
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.store.disk;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
 import io.fenceline.rpc.transport.Payload;
@@ -10,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,8 +61,14 @@ public final class PackReader {
   /** Returns the blob's unverified content, which is read from disk only as it is sent. */
   public Optional<Payload> findContent(BlobId blobId) {
     return Optional.ofNullable(index.findRecord(blobId))
-        .map(record ->
-            Payload.ofSource(record.header().byteCount(), output -> copyContent(record, output)));
+        .map(
+            record -> streamRanges(record, List.of(new ByteRange(0, record.header().byteCount()))));
+  }
+
+  /** As {@link #findContent}, for the concatenation of {@code ranges}. */
+  public Optional<Payload> findRanges(BlobId blobId, List<ByteRange> ranges) {
+    return Optional.ofNullable(index.findRecord(blobId))
+        .map(record -> streamRanges(record, ranges));
   }
 
   /** Returns the blob's content if it is present, is readable and matches its checksum. */
@@ -100,17 +108,25 @@ public final class PackReader {
     }
   }
 
+  private Payload streamRanges(PackRecord record, List<ByteRange> ranges) {
+    int byteCount = ranges.stream().mapToInt(ByteRange::byteCount).sum();
+    return Payload.ofSource(byteCount, output -> copyRanges(record, ranges, output));
+  }
+
   /** Follows a blob that has moved. A deleted one reads as zeros, which fail the reader's hash. */
-  private void copyContent(PackRecord record, OutputStream output) throws IOException {
+  private void copyRanges(PackRecord record, List<ByteRange> ranges, OutputStream output)
+      throws IOException {
     try (var _ = deleter.pinPack(record.pack());
         FileChannel channel = record.pack().openForReading()) {
-      record.copyContent(channel, output);
+      record.copyRanges(channel, ranges, output);
     } catch (NoSuchFileException _) {
       PackRecord current = index.findRecord(record.header().blobId());
       if (current == null || current.equals(record) || !current.header().equals(record.header())) {
-        output.write(new byte[record.header().byteCount()]);
+        for (ByteRange range : ranges) {
+          output.write(new byte[range.byteCount()]);
+        }
       } else {
-        copyContent(current, output);
+        copyRanges(current, ranges, output);
       }
     }
   }

@@ -1,8 +1,8 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import io.fenceline.core.result.ResultIndex;
 import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.Assignment;
@@ -89,7 +89,12 @@ final class OutputCommitter {
   private List<WindowRange> sendCommit(List<StagedBlob> blobs) {
     List<OutputPart> outputParts = new ArrayList<>();
     for (Part part : parts) {
-      outputParts.add(new OutputPart(part.windows(), blobs.get(outputParts.size()), part.inputs()));
+      outputParts.add(
+          new OutputPart(
+              part.windows(),
+              blobs.get(outputParts.size()),
+              part.inputs(),
+              ResultIndex.createReference(part.content())));
     }
     var commit = new CommitOutput(assignment.lease(), outputParts);
     return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
@@ -107,7 +112,7 @@ final class OutputCommitter {
     byte[] publishedBlob = null;
     for (Part part : parts) {
       WindowRange commonWindows = part.windows().intersect(publication.windows());
-      if (!commonWindows.isEmpty() && !hasContent(publication.blob(), part.content())) {
+      if (!commonWindows.isEmpty() && !publication.blob().hasContent(part.content())) {
         if (publishedBlob == null) {
           publishedBlob = services.publicationReader().readResultBlob(flowId, publication);
         }
@@ -115,9 +120,5 @@ final class OutputCommitter {
       }
     }
     lease.addProgress(publication.blob().byteCount());
-  }
-
-  private static boolean hasContent(BlobRef blob, byte[] content) {
-    return blob.byteCount() == content.length && blob.contentHash().equals(ContentHash.of(content));
   }
 }

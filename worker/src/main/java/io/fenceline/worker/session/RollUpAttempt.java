@@ -3,6 +3,7 @@ package io.fenceline.worker.session;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.result.ResultIndex;
 import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.Assignment;
@@ -92,7 +93,8 @@ final class RollUpAttempt implements Runnable {
     return new RollUp(
         new WindowRange(group.getFirst().windows().start(), group.getLast().windows().end()),
         writer.stageBlob(mergedBlob),
-        writer.stageBlob(ProvenanceBlob.encode(provenance)));
+        writer.stageBlob(ProvenanceBlob.encode(provenance)),
+        ResultIndex.createReference(mergedBlob));
   }
 
   private ResultSlice readSlice(Publication publication) {
@@ -104,7 +106,7 @@ final class RollUpAttempt implements Runnable {
   private Ack sendCommit(List<RollUp> rollUps, Iterator<StagedBlob> blobs) {
     List<RollUp> current = new ArrayList<>();
     for (RollUp rollUp : rollUps) {
-      current.add(new RollUp(rollUp.windows(), blobs.next(), blobs.next()));
+      current.add(new RollUp(rollUp.windows(), blobs.next(), blobs.next(), rollUp.index()));
     }
     return lease.callGate(new CommitRollUps(assignment.lease(), current));
   }

@@ -71,12 +71,12 @@ public final class TaskOutput {
     if (writer.getWindowCount() == 0) {
       partStartNanos = System.nanoTime();
     }
-    int oldByteCount = writer.getByteCount();
+    int oldByteCount = writer.estimateByteCount();
     writer.append(result);
     nextWindow++;
-    attempt.addProgress(writer.getByteCount() - oldByteCount);
+    attempt.addProgress(writer.estimateByteCount() - oldByteCount);
     if (attempt.isRevoked()
-        || writer.getByteCount() >= MAX_PART_BYTE_COUNT
+        || writer.estimateByteCount() >= MAX_PART_BYTE_COUNT
         || System.nanoTime() - partStartNanos >= MAX_PART_NANOS) {
       writePart(false);
     }

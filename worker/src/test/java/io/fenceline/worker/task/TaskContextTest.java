@@ -8,6 +8,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -65,10 +66,9 @@ class TaskContextTest {
 
   private void appendWindows(long windowCount) {
     TaskOutput output = task.getOutput();
+    double[][] columns = {new SplittableRandom(1).doubles(KEY_COUNT).toArray()};
     for (long index = 0; index < windowCount; index++) {
-      var result =
-          new WindowResult(
-              output.getNextWindow(), 0, 0, List.of("score"), KEYS, new double[1][KEY_COUNT]);
+      var result = new WindowResult(output.getNextWindow(), 0, 0, List.of("score"), KEYS, columns);
       output.appendWindow(result);
     }
   }

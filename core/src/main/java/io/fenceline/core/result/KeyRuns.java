@@ -1,0 +1,77 @@
+package io.fenceline.core.result;
+
+import java.nio.ByteBuffer;
+
+/**
+ * A window's keys as runs of consecutive codes.
+ *
+ * @param bounds each run's first code, and the code after its last
+ */
+record KeyRuns(int[] bounds) {
+  private static final int DIGIT_BIT_COUNT = 7;
+  private static final int DIGIT_MASK = (1 << DIGIT_BIT_COUNT) - 1;
+
+  /** Reads {@code boundCount} bounds that {@link #writeTo} wrote. */
+  static KeyRuns readFrom(ByteBuffer buffer, int boundCount) {
+    int[] bounds = new int[boundCount];
+    int code = 0;
+    for (int index = 0; index < boundCount; index++) {
+      int digit;
+      int shift = 0;
+      do {
+        digit = buffer.get();
+        code += (digit & DIGIT_MASK) << shift;
+        shift += DIGIT_BIT_COUNT;
+      } while (digit < 0);
+      bounds[index] = code;
+    }
+    return new KeyRuns(bounds);
+  }
+
+  /** Writes each bound as its difference from the previous one, in LEB128. */
+  void writeTo(ByteBuffer buffer) {
+    int previous = 0;
+    for (int bound : bounds) {
+      int difference = bound - previous;
+      if (difference < 0) {
+        throw new IllegalArgumentException("The keys of a window must be distinct and ascending");
+      }
+      for (; difference > DIGIT_MASK; difference >>>= DIGIT_BIT_COUNT) {
+        buffer.put((byte) (difference | ~DIGIT_MASK));
+      }
+      buffer.put((byte) difference);
+      previous = bound;
+    }
+  }
+
+  int getMaxByteCount() {
+    return bounds.length * Math.ceilDiv(Integer.SIZE, DIGIT_BIT_COUNT);
+  }
+
+  int[] listCodes(int rowCount) {
+    int[] codes = new int[rowCount];
+    int row = 0;
+    for (int index = 0; index < bounds.length; index += 2) {
+      for (int code = bounds[index]; code < bounds[index + 1]; code++) {
+        codes[row++] = code;
+      }
+    }
+    return codes;
+  }
+
+  /** Returns the row of each of the ascending {@code codes}, or -1 for one without a row. */
+  int[] findRows(int[] codes) {
+    int[] rows = new int[codes.length];
+    int index = 0;
+    int firstRow = 0;
+    for (int position = 0; position < codes.length; position++) {
+      int code = codes[position];
+      for (; index < bounds.length && bounds[index + 1] <= code; index += 2) {
+        firstRow += bounds[index + 1] - bounds[index];
+      }
+      rows[position] =
+          index < bounds.length && bounds[index] <= code ? firstRow + code - bounds[index] : -1;
+    }
+    return rows;
+  }
+}

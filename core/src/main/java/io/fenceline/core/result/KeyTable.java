@@ -1,0 +1,181 @@
+package io.fenceline.core.result;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers keys with codes, so that many windows share one copy of each. A key's <i>text</i> is its
+ * byte count as a little-endian uint16, and its UTF-8 bytes. Thread-safe.
+ */
+public final class KeyTable {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Most texts are this short, and two word copies cost less than a call. */
+  private static final int SHORT_BYTE_COUNT = 2 * Long.BYTES;
+
+  private final Object origin;
+  private final byte[] texts;
+  private final int[] offsets;
+  private final int keyCount;
+
+  /** Decoded on demand. A race only decodes a key twice. */
+  private final @Nullable String[] keys;
+
+  /** Adds keys to successive tables, in which a key keeps its code. Not thread-safe. */
+  public static final class Builder {
+    private byte[] texts = {};
+    private final IntArrayList offsets = IntArrayList.of(0);
+    private String[] keys = {};
+
+    public int getKeyCount() {
+      return offsets.size() - 1;
+    }
+
+    public void addKey(String key) {
+      byte[] bytes = key.getBytes(UTF_8);
+      Objects.checkIndex(bytes.length, 1 << Character.SIZE);
+      keys = ObjectArrays.grow(keys, offsets.size());
+      keys[getKeyCount()] = key;
+      int start = offsets.topInt();
+      offsets.add(start + Character.BYTES + bytes.length);
+      texts = ByteArrays.grow(texts, offsets.topInt());
+      texts[start] = (byte) bytes.length;
+      texts[start + 1] = (byte) (bytes.length >> Byte.SIZE);
+      System.arraycopy(bytes, 0, texts, start + Character.BYTES, bytes.length);
+    }
+
+    /** Returns the keys so far, without copying them. */
+    public KeyTable build() {
+      return new KeyTable(this, texts, offsets.elements(), getKeyCount(), keys);
+    }
+  }
+
+  private KeyTable(
+      Object origin, byte[] texts, int[] offsets, int keyCount, @Nullable String[] keys) {
+    this.origin = origin;
+    this.texts = texts;
+    this.offsets = offsets;
+    this.keyCount = keyCount;
+    this.keys = keys;
+  }
+
+  public static KeyTable of(List<String> keys) {
+    var builder = new Builder();
+    keys.forEach(builder::addKey);
+    return builder.build();
+  }
+
+  /** Reads {@code keyCount} texts at the position of a heap buffer, and advances it past them. */
+  public static KeyTable readFrom(ByteBuffer buffer, int keyCount) {
+    byte[] bytes = buffer.array();
+    int start = buffer.arrayOffset() + buffer.position();
+    int[] offsets = new int[keyCount + 1];
+    for (int code = 0; code < keyCount; code++) {
+      int offset = start + offsets[code];
+      int length = (bytes[offset] & 0xFF) | (bytes[offset + 1] & 0xFF) << Byte.SIZE;
+      offsets[code + 1] = offsets[code] + Character.BYTES + length;
+    }
+    byte[] texts = new byte[offsets[keyCount]];
+    buffer.get(texts);
+    return new KeyTable(new Object(), texts, offsets, keyCount, new String[keyCount]);
+  }
+
+  public int getKeyCount() {
+    return keyCount;
+  }
+
+  public String getKey(int code) {
+    String key = keys[Objects.checkIndex(code, keyCount)];
+    if (key == null) {
+      int start = offsets[code] + Character.BYTES;
+      key = new String(texts, start, offsets[code + 1] - start, UTF_8);
+      keys[code] = key;
+    }
+    return key;
+  }
+
+  /** Returns the concatenated texts of all keys. */
+  public byte[] copyTexts() {
+    return Arrays.copyOf(texts, offsets[keyCount]);
+  }
+
+  /** Returns whether both tables have the same keys with the same codes. */
+  public boolean hasSameKeys(KeyTable other) {
+    return this == other
+        || Arrays.equals(
+            texts, 0, offsets[keyCount], other.texts, 0, other.offsets[other.keyCount]);
+  }
+
+  /** Returns an object that is the same for all tables of one builder. */
+  Object getOrigin() {
+    return origin;
+  }
+
+  /** Returns the concatenated texts of {@code codes}. */
+  byte[] gatherTexts(int[] codes) {
+    var ranges = new IntArrayList();
+    int byteCount = 0;
+    for (int row = 0, endRow; row < codes.length; row = endRow) {
+      endRow = findRunEnd(codes, row);
+      ranges.add(offsets[codes[row]]);
+      ranges.add(offsets[codes[endRow - 1] + 1] - offsets[codes[row]]);
+      byteCount += ranges.topInt();
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(byteCount);
+    for (int index = 0; index < ranges.size(); index += 2) {
+      bytes.put(texts, ranges.getInt(index), ranges.getInt(index + 1));
+    }
+    return bytes.array();
+  }
+
+  /**
+   * Concatenates the UTF-8 bytes of {@code codes}, and stores each one's end in {@code endOffsets}.
+   */
+  byte[] gatherBytes(int[] codes, int[] endOffsets) {
+    int byteCount = 0;
+    for (int row = 0; row < codes.length; row++) {
+      byteCount += offsets[codes[row] + 1] - offsets[codes[row]] - Character.BYTES;
+      endOffsets[row] = byteCount;
+    }
+    byte[] bytes = new byte[byteCount];
+    int offset = 0;
+    for (int row = 0; row < codes.length; row++) {
+      int start = offsets[codes[row]] + Character.BYTES;
+      int length = endOffsets[row] - offset;
+      if (length <= SHORT_BYTE_COUNT
+          && offset + SHORT_BYTE_COUNT <= byteCount
+          && start + SHORT_BYTE_COUNT <= texts.length) {
+        // The next keys overwrite the excess bytes.
+        WORDS.set(bytes, offset, (long) WORDS.get(texts, start));
+        WORDS.set(bytes, offset + Long.BYTES, (long) WORDS.get(texts, start + Long.BYTES));
+      } else {
+        System.arraycopy(texts, start, bytes, offset, length);
+      }
+      offset += length;
+    }
+    return bytes;
+  }
+
+  /** Returns the end of the consecutive codes from {@code start} on. */
+  private static int findRunEnd(int[] codes, int start) {
+    int distance = codes[start] - start;
+    for (int end = start + 1; end < codes.length; end++) {
+      if (codes[end] - end != distance) {
+        return end;
+      }
+    }
+    return codes.length;
+  }
+}

@@ -1,0 +1,115 @@
+package io.fenceline.gateway.results;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.result.ResultBlob;
+import io.fenceline.core.result.ResultIndex;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.WindowRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+
+/** Fetches the blobs of publications, or the parts of them that a reader needs. Thread-safe. */
+final class ResultFetcher {
+  /** Most live windows are smaller. */
+  static final int MAX_SHARED_BLOB_BYTES = 1 << 20;
+
+  private static final int MAX_CACHED_BYTES = 64 << 20;
+
+  private final ResultStorage storage;
+
+  /** Lets all the subscribers of a stream share one read of each new window. */
+  private final AsyncCache<BlobRef, List<ResultBlob>> recentBlobs =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterWrite(Duration.ofSeconds(2))
+          .maximumWeight(MAX_CACHED_BYTES)
+          .weigher((BlobRef blob, List<ResultBlob> _) -> blob.byteCount())
+          .buildAsync();
+
+  ResultFetcher(ResultStorage storage) {
+    this.storage = storage;
+  }
+
+  /** Returns whether {@code publications} are one small window, which many may be reading. */
+  static boolean isShared(List<Publication> publications) {
+    return publications.size() == 1
+        && publications.getFirst().windows().getWindowCount() == 1
+        && publications.getFirst().blob().byteCount() <= MAX_SHARED_BLOB_BYTES;
+  }
+
+  /** Completes with each publication's blob, or with none if any is missing. */
+  Future<List<ResultBlob>> fetchBlobs(
+      List<Publication> publications, RowSelection selection, Executor executor) {
+    var blobs = new CompletableFuture<List<ResultBlob>>();
+    if (!isShared(publications)) {
+      return blobs.completeAsync(
+          () -> readIfPresent(() -> readSelection(publications, selection)), executor);
+    }
+    BlobRef blob = publications.getFirst().blob();
+    CompletableFuture<List<ResultBlob>> sharedBlobs = recentBlobs.asMap().putIfAbsent(blob, blobs);
+    return sharedBlobs != null
+        ? sharedBlobs
+        : blobs.completeAsync(() -> readIfPresent(() -> readBlobs(List.of(blob))), executor);
+  }
+
+  List<ResultBlob> readBlobs(List<BlobRef> blobs) {
+    return blobs.isEmpty()
+        ? List.of()
+        : storage.readBlobs(blobs).stream().map(ResultBlob::open).toList();
+  }
+
+  private List<ResultBlob> readSelection(List<Publication> publications, RowSelection selection) {
+    Iterator<ResultBlob> wholeBlobs =
+        readBlobs(
+                publications.stream()
+                    .filter(publication -> !isPartial(publication, selection))
+                    .map(Publication::blob)
+                    .toList())
+            .iterator();
+    List<ResultBlob> blobs = new ArrayList<>();
+    for (Publication publication : publications) {
+      blobs.add(
+          isPartial(publication, selection) ? readRows(publication, selection) : wholeBlobs.next());
+    }
+    return blobs;
+  }
+
+  private ResultBlob readRows(Publication publication, RowSelection selection) {
+    WindowRange windows = publication.windows();
+    return ResultIndex.fetchRows(
+        requireNonNull(publication.index()),
+        (ranges, verifier) -> storage.readRanges(publication.blob(), ranges, verifier),
+        windows.start(),
+        selection.needsRows() ? windows.end() : windows.start(),
+        selection.keys());
+  }
+
+  private static boolean isPartial(Publication publication, RowSelection selection) {
+    ResultIndex.Reference index = publication.index();
+    return index != null
+        && (!selection.equals(RowSelection.ALL_ROWS)
+            || publication.windows().getWindowCount() < index.windowCount());
+  }
+
+  private static List<ResultBlob> readIfPresent(Supplier<List<ResultBlob>> reader) {
+    try {
+      return reader.get();
+    } catch (FencelineException e) {
+      if (e.getErrorCode().isMissingBlob()) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.fenceline.gateway.results;
+
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ByteRange;
+import io.fenceline.core.ContentHash;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The gate's publications and the stores' blobs. */
+interface ResultStorage {
+  Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows);
+
+  List<byte[]> readBlobs(List<BlobRef> blobs);
+
+  byte[] readRanges(BlobRef blob, List<ByteRange> ranges, Predicate<byte[]> verifier);
+
+  /** The storage of a running cluster. */
+  record Cluster(ClusterClients cluster) implements ResultStorage {
+    @Override
+    public Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows) {
+      return cluster.gate().streamPublications(flowId, windows);
+    }
+
+    @Override
+    public List<byte[]> readBlobs(List<BlobRef> blobs) {
+      return blobs.size() == 1
+          ? List.of(cluster.blobs().read(blobs.getFirst()))
+          : cluster.blobs().readAll(blobs);
+    }
+
+    @Override
+    public byte[] readRanges(BlobRef blob, List<ByteRange> ranges, Predicate<byte[]> verifier) {
+      return cluster.blobs().readRanges(blob, ranges, verifier);
+    }
+  }
+}
