@@ -198,7 +198,7 @@ def measure_latency(options: argparse.Namespace, timings: Timings) -> None:
     with start_cluster(options) as cluster:
         input_path = cluster.config_path.with_name("tiny.csv")
         rows = [
-            f"S{key},2024-01-{day},2024-01-{day},{day}\n"
+            f"S{key},2024-01-{day}T00:00,2024-01-{day}T00:00,{day}\n"
             for key in range(10)
             for day in range(10, 20)
         ]

@@ -41,6 +41,7 @@ class RunStatus:
     stopped_by: str | None
     wait_reason: str | None
     notes: list[str]
+    waiting_for: str | None
 
 
 class Run(Results):

@@ -43,7 +43,8 @@ final class StartupTraining {
           null,
           null,
           null,
-          List.of());
+          List.of(),
+          null);
 
   private StartupTraining() {}
 

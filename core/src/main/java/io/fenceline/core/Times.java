@@ -53,4 +53,15 @@ public final class Times {
           e);
     }
   }
+
+  /** Writes a flow's duration literal in the greatest unit that adds at most {@code tolerance}. */
+  public static String formatDuration(long nanos, long tolerance) {
+    long[] units = {DAY, HOUR, MINUTE, SECOND, MILLISECOND};
+    String[] suffixes = {"d", "h", "m", "s", "ms"};
+    int index = 0;
+    while (index < units.length - 1 && Math.floorMod(-nanos, units[index]) > tolerance) {
+      index++;
+    }
+    return Math.ceilDiv(nanos, units[index]) + suffixes[index];
+  }
 }

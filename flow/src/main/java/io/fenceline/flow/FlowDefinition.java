@@ -4,9 +4,14 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.flow.UpstreamBinding.SourceDataset;
 import io.fenceline.flow.operator.LanguageVersion;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Everything from which any node compiles the same plan, without access to the catalog.
@@ -37,6 +42,21 @@ public record FlowDefinition(
               .formatted(version, FORMAT_VERSION));
     }
     return Codec.decode(bytes, FlowDefinition.class);
+  }
+
+  /** Lists the datasets that the flow reads, directly or through other flows. */
+  public List<SourceDataset> listSourceDatasets() {
+    return datasets.entrySet().stream()
+        .flatMap(entry ->
+            entry.getValue().upstream() != null
+                ? entry.getValue().upstream().datasets().stream()
+                : Stream.of(new SourceDataset(entry.getKey(), entry.getValue().datasetId())))
+        .distinct()
+        .toList();
+  }
+
+  public Set<String> listSourceNames() {
+    return listSourceDatasets().stream().map(SourceDataset::name).collect(Collectors.toSet());
   }
 
   public byte[] encode() {

@@ -18,12 +18,14 @@ import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.flows.FlowRoutes;
+import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.HttpServer;
 import io.fenceline.gateway.http.RequestDispatcher;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.ingest.IngestRoutes;
 import io.fenceline.gateway.results.ResultRoutes;
+import io.fenceline.gateway.runs.InputTimes;
 import io.fenceline.gateway.runs.RunRoutes;
 import io.fenceline.gateway.status.StatusRoutes;
 import io.fenceline.rpc.cluster.NodeContext;
@@ -49,8 +51,11 @@ public final class GatewayNode implements AutoCloseable {
     var guard = new DatasetGuard(cluster.catalog());
     var audit = new AuditLog(cluster.catalog());
     routeGroups.add(new AuditRoutes(cluster.catalog()));
-    routeGroups.add(new DatasetRoutes(cluster.catalog(), guard, audit, users::checkUserExists));
-    addAnalystRoutes(context, cluster, guard);
+    var inputTimes = new InputTimes(new RecordScanner(cluster));
+    routeGroups.add(
+        new DatasetRoutes(
+            cluster.catalog(), guard, audit, users::checkUserExists, inputTimes::prepareSnapshot));
+    addAnalystRoutes(context, cluster, guard, inputTimes);
 
     routeGroups.add(new IngestRoutes(context, guard, new LiveStreams(cluster.gate(), audit)));
 
@@ -65,21 +70,25 @@ public final class GatewayNode implements AutoCloseable {
                 users.getAuthenticator(), context.getMetrics(), context.getTimeSource()));
   }
 
-  private void addAnalystRoutes(NodeContext context, ClusterClients cluster, DatasetGuard guard) {
+  private void addAnalystRoutes(
+      NodeContext context, ClusterClients cluster, DatasetGuard guard, InputTimes inputTimes) {
     var calendars = new CalendarRegistry(cluster.catalog());
     var plugins = new PluginRegistry(cluster.catalog());
+    var flowRegistry = new FlowRegistry(cluster);
     var binder =
         new FlowBinder(
-            calendars, plugins::findJar, new ModelFeatures(cluster.catalog(), cluster.blobs()));
+            calendars,
+            plugins::findJar,
+            new ModelFeatures(cluster.catalog(), cluster.blobs()),
+            new StoredFlows(cluster, flowRegistry));
     routeGroups.add(new CacheRoutes(context, binder.getNodeUses()));
-    var flowRegistry = new FlowRegistry(cluster);
     var scanner = new RecordScanner(cluster);
     routeGroups.add(calendars);
     routeGroups.add(plugins);
 
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
     routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry, guard));
-    routeGroups.add(new RunRoutes(cluster, binder, calendars, flowRegistry, guard));
+    routeGroups.add(new RunRoutes(cluster, binder, calendars, flowRegistry, guard, inputTimes));
     routeGroups.add(new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard));
   }
 

@@ -5,14 +5,18 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.gate.FlowClient;
+import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.WorkerCapacity;
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.bars.BlockService;
 import io.fenceline.worker.driver.BatchDriver;
+import io.fenceline.worker.driver.ChainDriver;
 import io.fenceline.worker.driver.Driver;
 import io.fenceline.worker.driver.LiveDriver;
 import io.fenceline.worker.driver.ReplayDriver;
+import io.fenceline.worker.input.FlowSegments;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.input.PlanCache;
@@ -60,15 +64,15 @@ public final class WorkerNode implements AutoCloseable {
     InputServices inputs = createInputServices(context, scratchMemory, diskByteLimit);
     blockService = new BlockService(context, plans, inputs, BAR_CACHE_BYTE_COUNT);
     var barLoader =
-        new BarLoader(
-            blockService, inputs.manifests(), READ_AHEAD_BYTE_COUNT / options.slotCount());
+        new BarLoader(blockService, inputs, READ_AHEAD_BYTE_COUNT / options.slotCount());
     long maxViewByteCount = Math.max(diskByteLimit, HEAP_BYTE_COUNT);
     var batchDriver = new BatchDriver(barLoader);
     runner =
         new TaskRunner(
             plans,
             inputs.manifests(),
-            createDrivers(inputs, batchDriver, scratchMemory, maxViewByteCount));
+            createDrivers(
+                inputs, new FlowClient(context), batchDriver, scratchMemory, maxViewByteCount));
     session =
         WorkerSession.start(
             context,
@@ -106,16 +110,22 @@ public final class WorkerNode implements AutoCloseable {
       NodeContext context, ScratchMemory scratchMemory, long diskByteLimit) {
     var catalog = new CatalogClient(context);
     var blobs = new BlobClient(context);
+    var flowSegments = new FlowSegments(new GateClient(context), blobs);
     return new InputServices(
         catalog,
         blobs,
         new ManifestCache(catalog::getManifest),
         new SegmentCache(
-            blobs::read, scratchMemory::mapCopy, diskByteLimit, SMALL_SEGMENT_BYTE_COUNT));
+            flowSegments::readBlob,
+            scratchMemory::mapCopy,
+            diskByteLimit,
+            SMALL_SEGMENT_BYTE_COUNT),
+        flowSegments);
   }
 
   private static Function<RunMode, Driver> createDrivers(
       InputServices inputs,
+      FlowClient flows,
       BatchDriver batchDriver,
       ScratchMemory scratchMemory,
       long maxViewByteCount) {
@@ -125,7 +135,8 @@ public final class WorkerNode implements AutoCloseable {
     var liveInputs =
         new LiveInputs(
             inputs, new ViewMemory(scratchMemory, LIVE_VIEW_BYTE_COUNT, maxViewByteCount));
-    var liveDriver = new LiveDriver(inputs, liveInputs, batchDriver);
+    var liveDriver =
+        new ChainDriver(replayDriver, flows, new LiveDriver(inputs, liveInputs, batchDriver));
     return mode ->
         switch (mode) {
           case BATCH -> batchDriver;

@@ -94,7 +94,8 @@ public final class SchedulerBenchmark implements Runnable {
     String owner = "user-" + ++serialNumber % OWNER_COUNT;
     RunId runId = RunId.derive(SHARD, FLOW.flowId(), owner, Long.toString(serialNumber));
     var spec =
-        new RunSpec(runId, owner, FLOW, null, RunMode.BATCH, WINDOWS, false, 0, new byte[0], null);
+        new RunSpec(
+            runId, owner, FLOW, null, RunMode.BATCH, WINDOWS, false, 0, new byte[0], null, null);
     sendEvents(
         new WorkEvent.RunStarted(spec), new WorkEvent.PendingChanged(runId, List.of(WINDOWS)));
   }

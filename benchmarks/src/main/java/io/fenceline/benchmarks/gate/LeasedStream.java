@@ -79,6 +79,7 @@ public record LeasedStream(RunId runId, Lease lease) {
         false,
         0,
         new byte[0],
+        null,
         null);
   }
 

@@ -47,6 +47,13 @@ public final class ExplainCommand extends ResultCommand {
         callEndpoint(
             ResultApi.EXPLAIN_VALUE,
             new ResultApi.ExplainRequest(source, windowEnd, key, column, limit));
+    printLine(
+        json.formatOutput(
+            explanation,
+            TerminalText.escapeControls(formatExplanation(explanation).replace("\r\n", "\n"))));
+  }
+
+  private static String formatExplanation(Explanation explanation) {
     var sections = new StringJoiner("\n\n").add(formatProvenance(explanation));
     for (Explanation.InputUsage input : explanation.inputs()) {
       sections.add(
@@ -61,6 +68,11 @@ public final class ExplainCommand extends ResultCommand {
               "Visible at the as-of time", input.visibleVersionCount(), input.visibleVersions()));
       sections.add(
           formatVersions("Known only later", input.laterVersionCount(), input.laterVersions()));
+      if (input.upstream() != null) {
+        sections.add(
+            "Its newest visible window:\n"
+                + formatExplanation(input.upstream()).indent(4).stripTrailing());
+      }
     }
     if (explanation.usesOtherKeys()) {
       sections.add("The flow also reads other keys' records, which are not listed.");
@@ -70,9 +82,7 @@ public final class ExplainCommand extends ResultCommand {
         .flow()
         .includes()
         .forEach((path, text) -> sections.add("Included " + path + ":\n" + text.stripTrailing()));
-    printLine(
-        json.formatOutput(
-            explanation, TerminalText.escapeControls(sections.toString().replace("\r\n", "\n"))));
+    return sections.toString();
   }
 
   private static String formatProvenance(Explanation explanation) {

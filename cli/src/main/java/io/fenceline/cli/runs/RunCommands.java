@@ -108,6 +108,9 @@ public final class RunCommands {
       if (run.stopTime() != null) {
         table.addRow("stopped", run.stopTime()).addRow("stopped by", run.stoppedBy());
       }
+      if (run.waitingFor() != null) {
+        table.addRow("waiting for", run.waitingFor());
+      }
       if (run.error() != null) {
         table.addRow("error", "[%s] %s".formatted(run.error().code(), run.error().message()));
       }

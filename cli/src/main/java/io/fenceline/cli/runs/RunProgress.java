@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -99,13 +100,19 @@ public final class RunProgress {
     int filledWidth = BAR_WIDTH * percent / 100;
     return String.format(
         Locale.ROOT,
-        "[%s%s] %3d%% %d/%d windows, %d computed, %.1f s",
+        "[%s%s] %3d%% %d/%d windows, %d computed, %.1f s%s",
         "#".repeat(filledWidth),
         "-".repeat(BAR_WIDTH - filledWidth),
         percent,
         publishedCount,
         windowCount,
         computedCount,
-        (double) (System.nanoTime() - startNanos) / Times.SECOND);
+        (double) (System.nanoTime() - startNanos) / Times.SECOND,
+        runs.stream()
+            .map(Run::waitingFor)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .map(input -> ", waiting for " + input)
+            .orElse(""));
   }
 }

@@ -40,6 +40,7 @@ public record Explanation(
    *
    * @param visibleVersions the version of each record that was current at the as-of time
    * @param laterVersions the revisions, cancellations and late records known after the as-of time
+   * @param upstream for an input flow, the explanation of its newest visible window
    */
   public record InputUsage(
       String dataset,
@@ -49,7 +50,8 @@ public record Explanation(
       long visibleVersionCount,
       List<InputVersion> visibleVersions,
       long laterVersionCount,
-      List<InputVersion> laterVersions) {}
+      List<InputVersion> laterVersions,
+      @Nullable Explanation upstream) {}
 
   /** One version of a record. */
   public record InputVersion(

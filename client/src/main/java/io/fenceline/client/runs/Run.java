@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param stoppedBy that user; null too if release 0.3.0 or an earlier one stopped the run
  * @param error why the run failed
  * @param notes what the submission found about the inputs, such as unsealed rows
+ * @param waitingFor an input flow that has not yet published a window which the run needs
  */
 public record Run(
     String runId,
@@ -45,7 +46,8 @@ public record Run(
     @Nullable Instant stopTime,
     @Nullable String stoppedBy,
     @Nullable ErrorResponse error,
-    List<String> notes) {
+    List<String> notes,
+    @Nullable String waitingFor) {
 
   /** The driver that evaluates the windows. All three publish identical bytes. */
   public enum Mode {

@@ -19,6 +19,7 @@ final class CatalogKeys {
   static final Key REGISTRY = Key.of(26);
   static final Key NODES = Key.of(27);
   static final Key SPARSE_DATASETS = Key.of(50);
+  static final Key LIVE_HOLDS = Key.of(51);
 
   static final Key GENERATION_FILES = Key.of(40);
   static final Key REPEAT_RULES = Key.of(41);

@@ -71,6 +71,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final RepeatRuleTable repeatRules;
   private final ProducerTable producers;
   private final SnapshotTable snapshots;
+  private final LiveHoldTable holds;
   private final Registry registry;
   private final NodeTable nodes;
 
@@ -88,6 +89,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     producers = new ProducerTable(records, datasets, leases, blobs, repeatRules);
     snapshots = new SnapshotTable(records, datasets);
     reverts = new Reverts(datasets, snapshots, producers, repeatRules, blobs);
+    holds = new LiveHoldTable(records, datasets);
     registry = new Registry(records);
     nodes = new NodeTable(records);
   }
@@ -144,6 +146,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           datasets.listDatasets().stream().map(dataset -> dataset.toInfo(now)).toList();
       case GetSnapshot request -> snapshots.getSnapshot(request.snapshotId());
       case ListSnapshots request -> snapshots.listSnapshots(request.maxCount());
+      case CatalogQuery.ListLiveHolds _ -> holds.listHolds();
       case CatalogQuery.ListSeals _ -> snapshots.listSeals();
       case FindImportedFiles request ->
           datasets
@@ -205,7 +208,10 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               request.datasetName(), request.author(), () -> commits.commitImport(request, time));
       case RevertDataset request ->
           commits.commitOnce(
-              request.lease(), time, Snapshot.class, () -> reverts.applyRevert(request, time));
+              request.lease(),
+              time,
+              Snapshot.class,
+              () -> holds.followRevert(request.datasetName(), reverts.applyRevert(request, time)));
       case ChangeAccess request -> access.changeAccess(request);
       case StartAuditEntry request -> audit.startEntry(request, time);
       case FinishAuditEntry request -> audit.finishEntry(request);
@@ -213,10 +219,17 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case SealSnapshot request -> snapshots.sealSnapshot(request, time);
       case CatalogCommand.CombineSeals request -> snapshots.combineSeals(request.snapshotIds());
       case CatalogCommand.MarkSparse request -> snapshots.markSparse(request.datasetName());
-      case OpenDataset request -> openDataset(datasets.getDataset(request.datasetName()), time);
+      case OpenDataset request ->
+          holds.forgetHold(
+              request.datasetName(), openDataset(datasets.getDataset(request.datasetName()), time));
+      case CatalogCommand.HoldLive request -> holds.holdDataset(request.datasetName());
+      case CatalogCommand.ReleaseLive request ->
+          holds.releaseDataset(request.datasetName(), request.holdTime());
       case OpenProducer request ->
           access.applyChange(
-              request.datasetName(), request.author(), () -> producers.openProducer(request, time));
+              request.datasetName(),
+              request.author(),
+              () -> holds.forgetHold(request.datasetName(), producers.openProducer(request, time)));
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
       case PutEntry request -> registry.putEntry(request, time.policy().catalog());

@@ -39,7 +39,7 @@ final class AttemptCommands {
   /** Ignores a grant that is no longer valid, which makes it idempotent. */
   void grantTask(Grant grant, LogTime time) {
     Run run = state.runs.findRunningRun(grant.runId()).orElse(null);
-    if (run == null) {
+    if (run == null || run.isHeld()) {
       return;
     }
     ActiveFlow flow = state.runs.getFlow(run);

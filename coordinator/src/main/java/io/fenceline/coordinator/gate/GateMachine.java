@@ -126,6 +126,8 @@ public final class GateMachine implements StateMachine<GateEntry> {
       case CancelRun(RunId runId) -> runCommands.cancelRun(runId, time);
       case StopStream stop -> runCommands.stopStream(stop.runId(), stop.user(), time);
       case RetryRun(RunId runId) -> runCommands.retryRun(runId, time);
+      case GateCommand.ReleaseRun release -> runCommands.releaseRun(release, time);
+      case GateCommand.FailRun failure -> runCommands.failSupervisedRun(failure, time);
       case CommitOutput commit ->
           commitCommands.commitOutput(commit, /* isVerified= */ false, time);
       case ConfirmWindows confirmation -> commitCommands.confirmWindows(confirmation, time);

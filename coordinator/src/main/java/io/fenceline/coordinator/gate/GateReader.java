@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Evaluates a {@link GateQuery} on a shard's state. Staged output is not part of that state. */
 final class GateReader {
@@ -34,6 +35,14 @@ final class GateReader {
       case ListPublications list ->
           listPublications(state, list.flowId(), list.windows(), list.limit());
       case ReadRun read -> readRun(state, read);
+      case GateQuery.ReadFlow read -> readFlow(state, read);
+      case GateQuery.GetFlowState get ->
+          new GateQuery.FlowState(
+              getPublishedWindows(state, get.flowId()).listGaps(get.windows()),
+              describeRuns(
+                  state.runs.findFlow(get.flowId()).stream()
+                      .flatMap(flow -> flow.runs().stream())));
+      case GateQuery.ListSupervisedRuns _ -> describeRuns(state.runs.streamSupervisedRuns());
       case ListEvents list ->
           state.history.listEvents(list.runId(), list.afterSequence(), clampLimit(list.limit()));
       case GetGateStatistics _ ->
@@ -43,17 +52,20 @@ final class GateReader {
     };
   }
 
-  /** Returns the run for whose change {@code query} should wait, if its answer is not ready. */
-  static Optional<Run> findAwaitedRun(GateState state, GateQuery query) {
+  /** Returns the flow for whose change {@code query} should wait, if its answer is not ready. */
+  static Optional<ContentHash> findAwaitedFlow(GateState state, GateQuery query) {
     return switch (query) {
-      case GetRun get -> state.runs.findRunningRun(get.runId());
+      case GetRun get -> state.runs.findRunningRun(get.runId()).map(Run::getFlowId);
       case ReadRun read ->
           state
               .runs
               .findRunningRun(read.runId())
               .filter(run ->
                   !run.windows.intersect(read.windows()).isEmpty()
-                      && findReadableWindows(run, read).isEmpty());
+                      && findReadableWindows(run, read).isEmpty())
+              .map(Run::getFlowId);
+      case GateQuery.ReadFlow read ->
+          Optional.of(read.flowId()).filter(_ -> findContiguousWindows(state, read).isEmpty());
       default -> Optional.empty();
     };
   }
@@ -63,6 +75,7 @@ final class GateReader {
         switch (query) {
           case GetRun get -> get.waitMillis();
           case ReadRun read -> read.waitMillis();
+          case GateQuery.ReadFlow read -> read.waitMillis();
           default -> 0;
         };
     return Math.clamp(waitMillis, 0, GateQuery.MAX_WAIT.toMillis()) * Times.MILLISECOND;
@@ -76,6 +89,32 @@ final class GateReader {
     long nextWindow =
         publications.isEmpty() ? windows.start() : publications.getLast().windows().end();
     return new RunPage(publications, nextWindow, run.getCursor(), run.state, run.failure);
+  }
+
+  private static List<Publication> readFlow(GateState state, GateQuery.ReadFlow read) {
+    return listPublications(
+        state, read.flowId(), findContiguousWindows(state, read), GateQuery.MAX_PAGE_SIZE);
+  }
+
+  private static WindowRange findContiguousWindows(GateState state, GateQuery.ReadFlow read) {
+    long start = read.windows().start();
+    return read.windows()
+        .intersect(
+            new WindowRange(
+                start, getPublishedWindows(state, read.flowId()).findFirstAbsent(start)));
+  }
+
+  private static WindowSet getPublishedWindows(GateState state, ContentHash flowId) {
+    return state
+        .runs
+        .findFlow(flowId)
+        .map(ActiveFlow::publishedWindows)
+        .orElseGet(() -> state.publications.loadPublishedWindows(flowId));
+  }
+
+  private static List<GateQuery.RunningRun> describeRuns(Stream<Run> runs) {
+    return runs.map(run -> new GateQuery.RunningRun(run.toStatus(), run.isHeld(), run.retryCount))
+        .toList();
   }
 
   private static WindowRange findReadableWindows(Run run, ReadRun read) {

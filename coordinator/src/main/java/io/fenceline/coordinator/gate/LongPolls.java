@@ -54,8 +54,8 @@ final class LongPolls implements GateObserver {
   }
 
   CompletableFuture<Object> answerQuery(GateQuery query, LogTime now) {
-    Optional<Run> awaitedRun = GateReader.findAwaitedRun(state, query);
-    if (awaitedRun.isEmpty()) {
+    Optional<ContentHash> awaitedFlowId = GateReader.findAwaitedFlow(state, query);
+    if (awaitedFlowId.isEmpty()) {
       return CompletableFuture.completedFuture(GateReader.evaluateQuery(state, query));
     }
     if (queryCount >= MAX_WAITER_COUNT) {
@@ -65,7 +65,7 @@ final class LongPolls implements GateObserver {
     var waiter =
         new Waiter<>(
             query, now.elapsedNanos() + GateReader.getWaitNanos(query), new CompletableFuture<>());
-    queriesByFlow.computeIfAbsent(awaitedRun.get().getFlowId(), _ -> new ArrayList<>()).add(waiter);
+    queriesByFlow.computeIfAbsent(awaitedFlowId.get(), _ -> new ArrayList<>()).add(waiter);
     queryCount++;
     return waiter.reply();
   }
@@ -93,7 +93,7 @@ final class LongPolls implements GateObserver {
       watch.reply().complete(journal.readUpdate(watch.request()));
     }
     flowIds.forEach(flowId ->
-        answerQueries(flowId, query -> GateReader.findAwaitedRun(state, query).isEmpty(), now));
+        answerQueries(flowId, query -> GateReader.findAwaitedFlow(state, query).isEmpty(), now));
   }
 
   void answerExpiredRequests(LogTime now) {

@@ -6,6 +6,7 @@ import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.Supervision;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,9 @@ final class Run {
       @Nullable Long finishTime,
       @Nullable RunFailure failure,
       @Nullable RollUpBacklog rollUpBacklog,
-      @Nullable String stoppedBy) {}
+      @Nullable String stoppedBy,
+      boolean isReleased,
+      int retryCount) {}
 
   /**
    * The parts that a stream has committed from window {@code start} on, and no task rolls up yet.
@@ -39,6 +42,8 @@ final class Run {
   @Nullable RunFailure failure;
   @Nullable RollUpBacklog rollUpBacklog;
   @Nullable String stoppedBy;
+  boolean isReleased;
+  int retryCount;
 
   /**
    * While a run that reuses publications is running, this is its flow's set of published windows.
@@ -58,7 +63,9 @@ final class Run {
             null,
             null,
             null,
-            null));
+            null,
+            false,
+            0));
   }
 
   Run(RunSpec spec, Stored stored) {
@@ -72,6 +79,13 @@ final class Run {
     failure = stored.failure();
     rollUpBacklog = stored.rollUpBacklog();
     stoppedBy = stored.stoppedBy();
+    isReleased = stored.isReleased();
+    retryCount = stored.retryCount();
+  }
+
+  /** Returns whether the run must get no task. The scheduler does not know of such a run. */
+  boolean isHeld() {
+    return spec.supervision() == Supervision.HELD && !isReleased;
   }
 
   ContentHash getFlowId() {
@@ -95,7 +109,9 @@ final class Run {
         finishTime,
         failure,
         rollUpBacklog,
-        stoppedBy);
+        stoppedBy,
+        isReleased,
+        retryCount);
   }
 
   RunStatus toStatus() {

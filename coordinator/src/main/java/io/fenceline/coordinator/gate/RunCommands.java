@@ -6,6 +6,7 @@ import io.fenceline.coordinator.state.LogPolicy.GateLimits;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
@@ -51,8 +52,27 @@ final class RunCommands {
       return run.toStatus();
     }
     requireCapacity(run.spec, time.policy().gate());
+    run.isReleased = false;
+    run.retryCount += run.spec.supervision() == null ? 0 : 1;
     state.runs.markRunning(run);
     return startRun(run, time);
+  }
+
+  RunStatus releaseRun(GateCommand.ReleaseRun command, LogTime time) {
+    Run run = state.runs.requireRun(command.runId());
+    if (run.state != RunState.RUNNING || !run.isHeld() || run.retryCount != command.retryCount()) {
+      return run.toStatus();
+    }
+    run.isReleased = true;
+    return startRun(run, time);
+  }
+
+  RunStatus failSupervisedRun(GateCommand.FailRun command, LogTime time) {
+    Run run = state.runs.requireRun(command.runId());
+    if (run.state == RunState.RUNNING && run.retryCount == command.retryCount()) {
+      endRun(run, RunState.FAILED, command.failure(), time);
+    }
+    return run.toStatus();
   }
 
   RunStatus cancelRun(RunId runId, LogTime time) {
@@ -98,8 +118,10 @@ final class RunCommands {
   }
 
   private RunStatus startRun(Run run, LogTime time) {
-    state.observer.onWorkEvent(new RunStarted(run.spec));
-    if (run.spec.isStream() && run.getCursor() < run.windows.end()) {
+    if (!run.isHeld()) {
+      state.observer.onWorkEvent(new RunStarted(run.spec));
+    }
+    if (!run.isHeld() && run.spec.isStream() && run.getCursor() < run.windows.end()) {
       transitions.addWaitingTask(
           run, TaskKind.STREAM, new WindowRange(run.getCursor(), run.windows.end()));
     }
@@ -113,7 +135,9 @@ final class RunCommands {
           task, "the run's state became " + finalState.name().toLowerCase(Locale.ROOT), time);
     }
     state.runs.markEnded(run, finalState, failure, time);
-    state.observer.onWorkEvent(new RunEnded(run.spec.runId()));
+    if (!run.isHeld()) {
+      state.observer.onWorkEvent(new RunEnded(run.spec.runId()));
+    }
     state.observer.onFlowChanged(run.getFlowId());
   }
 

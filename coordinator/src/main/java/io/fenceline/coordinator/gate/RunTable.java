@@ -75,6 +75,10 @@ final class RunTable {
     return requireNonNull(activeFlows.get(runningRun.getFlowId()));
   }
 
+  Stream<Run> streamSupervisedRuns() {
+    return runningRuns.values().stream().filter(run -> run.spec.supervision() != null);
+  }
+
   /** Returns the running runs, oldest first. */
   List<Run> listRunningRuns() {
     return runningRuns.values().stream()

@@ -93,6 +93,9 @@ final class WorkJournal {
     List<WorkEvent> snapshot = new ArrayList<>();
     Map<ContentHash, ActiveFlow> flows = new LinkedHashMap<>();
     for (Run run : state.runs.listRunningRuns()) {
+      if (run.isHeld()) {
+        continue;
+      }
       snapshot.add(new RunStarted(run.spec));
       state.tasks.listTasks(run.spec.runId()).forEach(task -> snapshot.add(new TaskChanged(task)));
       flows.put(run.getFlowId(), state.runs.getFlow(run));

@@ -117,7 +117,8 @@ public final class GateFixture implements TimeSource {
   RunSpec createSpec(String owner, RunMode mode, WindowRange windows) {
     var flow = new FlowDescriptor(FLOW_ID, new byte[0], 1, FLOW_ID, new CostEstimate(0, 1, 0));
     RunId runId = RunId.derive(GROUP_ID, FLOW_ID, owner, "key-" + runCount++);
-    return new RunSpec(runId, owner, flow, SNAPSHOT_ID, mode, windows, false, 0, new byte[0], null);
+    return new RunSpec(
+        runId, owner, flow, SNAPSHOT_ID, mode, windows, false, 0, new byte[0], null, null);
   }
 
   RunId submitRun(RunMode mode, long start, long end) {

@@ -154,6 +154,7 @@ class RunSharingTest {
             false,
             0,
             new byte[0],
+            null,
             null);
     gate.assertRejected(new SubmitRun(other), ErrorCode.ALREADY_EXISTS);
   }

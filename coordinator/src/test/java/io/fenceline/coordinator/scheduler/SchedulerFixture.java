@@ -119,7 +119,8 @@ final class SchedulerFixture {
     RunId runId = RunId.derive(shard.group.getGroupId(), flowId, owner, "");
     shard.call(
         new SubmitRun(
-            new RunSpec(runId, owner, flow, flowId, mode, windows, false, 0, new byte[0], null)));
+            new RunSpec(
+                runId, owner, flow, flowId, mode, windows, false, 0, new byte[0], null, null)));
     exchangeMessages();
     return runId;
   }

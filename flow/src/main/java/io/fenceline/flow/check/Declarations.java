@@ -7,10 +7,12 @@ import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowEnvironment;
+import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Upstream;
 import io.fenceline.flow.plugin.PluginJar;
 import io.fenceline.flow.syntax.CompileException;
 import io.fenceline.flow.syntax.Expression;
@@ -32,6 +34,7 @@ import java.util.TreeSet;
  */
 final class Declarations {
   private static final int MAX_INPUT_COUNT = 32;
+  private static final int MAX_LEVEL_COUNT = 32;
 
   private final FlowEnvironment environment;
   private final LanguageVersion version;
@@ -39,6 +42,7 @@ final class Declarations {
   private final Map<String, Expression.DurationLiteral> durations = new HashMap<>();
   private final Map<String, Value.Dataset> datasets = new LinkedHashMap<>();
   private final Map<String, OperatorDefinition> operators = new HashMap<>();
+  private final Map<Input, Position> inputPositions = new HashMap<>();
   private final Set<ContentHash> pluginIds = new HashSet<>();
 
   Declarations(List<Statement> statements, FlowEnvironment environment, LanguageVersion version) {
@@ -122,13 +126,20 @@ final class Declarations {
   /** An exact repeat is allowed, so that a flow and a file that it includes can both declare it. */
   private void addInput(Statement.InputDeclaration declaration) {
     Token name = declaration.dataset();
-    List<String> keys =
-        declaration.keys() == null ? null : List.copyOf(new TreeSet<>(declaration.keys()));
+    DatasetBinding binding =
+        environment
+            .findDataset(name.text())
+            .orElseThrow(() ->
+                name.position()
+                    .createError(
+                        "Unknown dataset '%s'".formatted(name.text()),
+                        Suggestions.suggestOneOf(
+                            name.text(), environment.listDatasetNames(), "datasets")));
+    Input input = createInput(declaration, binding);
     for (var existing : datasets.entrySet()) {
-      Input input = existing.getValue().input();
-      if (input.name().equals(name.text())) {
+      if (existing.getValue().input().name().equals(input.name())) {
         if (existing.getKey().equals(declaration.alias().text())
-            && Objects.equals(input.keys(), keys)) {
+            && existing.getValue().input().equals(input)) {
           return;
         }
         throw name.position()
@@ -143,19 +154,35 @@ final class Declarations {
           .createError(
               "The flow has more than %s inputs".formatted(MAX_INPUT_COUNT), "Split the flow.");
     }
-    DatasetBinding binding =
-        environment
-            .findDataset(name.text())
-            .orElseThrow(() ->
-                name.position()
-                    .createError(
-                        "Unknown dataset '%s'".formatted(name.text()),
-                        Suggestions.suggestOneOf(
-                            name.text(), environment.listDatasetNames(), "datasets")));
-    putOnce(
-        datasets,
-        declaration.alias(),
-        new Value.Dataset(new Input(name.text(), binding.datasetId(), keys), binding.schema()));
+    putOnce(datasets, declaration.alias(), new Value.Dataset(input, binding.schema()));
+    inputPositions.put(input, name.position());
+  }
+
+  private static Input createInput(Statement.InputDeclaration declaration, DatasetBinding binding) {
+    Token name = declaration.dataset();
+    Set<String> keys = declaration.keys() == null ? null : new TreeSet<>(declaration.keys());
+    UpstreamBinding upstream = binding.upstream();
+    if (upstream == null) {
+      return new Input(name.text(), binding.datasetId(), keys == null ? null : List.copyOf(keys));
+    }
+    if (upstream.level() >= MAX_LEVEL_COUNT) {
+      throw name.position()
+          .createError(
+              "The chain of flows would have more than %s levels".formatted(MAX_LEVEL_COUNT),
+              "Merge some of its flows.");
+    }
+    if (keys != null) {
+      keys.add(Upstream.WINDOW_KEY);
+    }
+    return new Input(
+        binding.datasetId().toString(),
+        binding.datasetId(),
+        keys == null ? null : List.copyOf(keys),
+        new Upstream(binding.datasetId(), upstream));
+  }
+
+  Position getPosition(Input input) {
+    return Objects.requireNonNull(inputPositions.get(input));
   }
 
   /** Reports a missing {@code bar} statement at {@code flowStart}. */

@@ -1,5 +1,6 @@
 package io.fenceline.flow.check;
 
+import io.fenceline.core.Times;
 import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.operator.LanguageVersion;
@@ -16,6 +17,7 @@ import io.fenceline.flow.syntax.Token;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -65,7 +67,20 @@ public final class FlowChecker {
     statements.forEach(checker::checkStatement);
     checker.checkOverrides();
     checker.checkRows();
-    return checker.buildPlan();
+    Plan plan = checker.buildPlan();
+    UpstreamDelays.findLateInput(plan).ifPresent(checker::refuseLateInput);
+    return plan;
+  }
+
+  private void refuseLateInput(Input input) {
+    long delay = Objects.requireNonNull(input.upstream()).getSchedule().getDelay();
+    throw declarations
+        .getPosition(input)
+        .createError(
+            "A read of '%s' is always null, because its delay is longer than this flow's"
+                .formatted(input.getLabel()),
+            "Write 'delay %s', or read an earlier window with lag(...) or latest(...)."
+                .formatted(Times.formatDuration(delay, 0)));
   }
 
   private void checkStatement(Statement statement) {

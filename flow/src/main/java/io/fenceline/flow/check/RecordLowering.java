@@ -37,7 +37,8 @@ final class RecordLowering {
       throw column
           .position()
           .createError(
-              "Dataset '%s' has no column '%s'".formatted(dataset.input().name(), column.text()),
+              "Dataset '%s' has no column '%s'"
+                  .formatted(dataset.input().getLabel(), column.text()),
               Suggestions.suggestOneOf(column.text(), names, "columns"));
     }
     ValueType type =
@@ -75,7 +76,8 @@ final class RecordLowering {
     }
     return createValue(
         call,
-        new RecordExpression.AsOf(requireInput(call, operands), operand.expression(), maxAge),
+        new RecordExpression.AsOf(
+            requirePerKey(call, requireInput(call, operands)), operand.expression(), maxAge),
         null,
         operands);
   }
@@ -84,12 +86,29 @@ final class RecordLowering {
     Value.Records value = call.getOperands().getFirst().requireRecords();
     Optional<Value.Records> where = call.findArgument("where").map(Argument::requireRecords);
     Options options = call.getOptions();
-    return builder.createAggregate(
-        requireInput(call, Stream.concat(Stream.of(value), where.stream()).toList()),
-        operator,
-        value.expression(),
-        where.map(Value.Records::expression).orElse(null),
-        options.contains("max_age") ? options.getDuration("max_age") : 0);
+    Input input = requireInput(call, Stream.concat(Stream.of(value), where.stream()).toList());
+    RecordExpression condition = where.map(Value.Records::expression).orElse(null);
+    long maxAge = options.contains("max_age") ? options.getDuration("max_age") : 0;
+    if (input.upstream() == null) {
+      return builder.createAggregate(input, operator, value.expression(), condition, maxAge);
+    }
+    call.getOperands().getFirst().requireNumber();
+    if (!operator.equals(call.getOperator())) {
+      requirePerKey(call, input);
+    }
+    return new UpstreamLowering(builder, input, input.upstream().getBinding().isSummary(), maxAge)
+        .lowerAggregate(operator, value.expression(), condition);
+  }
+
+  private static Input requirePerKey(BoundCall call, Input input) {
+    if (input.upstream() != null && input.upstream().getBinding().isSummary()) {
+      throw call.getPosition()
+          .createError(
+              "'%s' reads records by key, but '%s' is a summary flow"
+                  .formatted(call.getOperator(), input.getLabel()),
+              "Read its columns with an aggregate, such as last(...) or latest(...).");
+    }
+    return input;
   }
 
   private static Input requireInput(BoundCall call, List<Value.Records> operands) {
@@ -110,7 +129,8 @@ final class RecordLowering {
       throw call.getPosition()
           .createError(
               "'%s' combines the records of the datasets '%s' and '%s'"
-                  .formatted(call.getOperator(), inputs.get(0).name(), inputs.get(1).name()),
+                  .formatted(
+                      call.getOperator(), inputs.get(0).getLabel(), inputs.get(1).getLabel()),
               "Join one of them with asof(e, max_age), or aggregate each by itself.");
     }
     return inputs.isEmpty() ? null : inputs.getFirst();

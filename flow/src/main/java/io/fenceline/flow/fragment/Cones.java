@@ -17,6 +17,7 @@ final class Cones {
   final Plan plan;
   private final int[] retentions;
   private final BitSet[] cones;
+  private final BitSet upstreamReaders = new BitSet();
 
   Cones(Plan plan) {
     this.plan = plan;
@@ -27,6 +28,10 @@ final class Cones {
       cone.set(id);
       plan.getNodes().get(id).arguments().forEach(argument -> cone.or(cones[argument]));
       cones[id] = cone;
+      if (plan.getNodes().get(id) instanceof Node.Aggregate aggregate
+          && aggregate.streamInputs().anyMatch(input -> input.upstream() != null)) {
+        upstreamReaders.set(id);
+      }
     }
   }
 
@@ -50,7 +55,9 @@ final class Cones {
   boolean canCut(int id, int retention) {
     Typing typing = plan.getTyping(id);
     // A column's block has no value for the keys that it lacks, and no strings.
+    // It can also reach beyond a run, where an upstream flow need not be published.
     return !plan.getNodes().get(id).arguments().isEmpty()
+        && !cones[id].intersects(upstreamReaders)
         && typing.type() == ValueType.NUMBER
         && typing.keyBound() != typing.global()
         && (retention == 0 || plan.getRevisions(id) != Revisions.DENSE);

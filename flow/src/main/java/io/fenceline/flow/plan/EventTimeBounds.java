@@ -17,6 +17,10 @@ final class EventTimeBounds {
             aggregate.maxAge() == 0
                 ? schedule.getBarStart(bar)
                 : Schedule.subtractSaturating(schedule.getBarEnd(bar), aggregate.maxAge());
+        Upstream upstream = aggregate.input().upstream();
+        if (aggregate.maxAge() > 0 && upstream != null) {
+          start = Math.max(start, findNewestWindowBound(schedule, bar, upstream.getSchedule()));
+        }
         earliest =
             Math.min(earliest, findBound(aggregate.value(), aggregate.input(), input, start));
         if (aggregate.where() != null) {
@@ -26,6 +30,18 @@ final class EventTimeBounds {
       }
     }
     return earliest;
+  }
+
+  /**
+   * On a flow, {@code latest} reads nothing before the newest window at the bar's first release.
+   */
+  private static long findNewestWindowBound(Schedule reader, long bar, Schedule upstream) {
+    long barEnd = reader.getBarEnd(bar);
+    long window =
+        Math.min(
+            upstream.findWindowAtOrBefore(barEnd),
+            upstream.findLastSealedWindow(barEnd + reader.getDelay()));
+    return window < upstream.getFirstWindow() ? Long.MIN_VALUE : upstream.getWindowEnd(window) - 1;
   }
 
   /**

@@ -5,9 +5,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A dataset that a flow reads. A flow reads each dataset through one input.
+ * A dataset or another flow that a flow reads. A flow reads each through one input.
  *
- * @param name the dataset's name in the catalog
- * @param keys the sorted, distinct keys to which the dataset is narrowed, or null for all keys
+ * @param name the dataset's name in the catalog, or the upstream flow's id
+ * @param datasetId the dataset's identity, or the upstream flow's id
+ * @param keys the sorted, distinct keys to which the input is narrowed, or null for all keys
+ * @param upstream null for a dataset
  */
-public record Input(String name, ContentHash datasetId, @Nullable List<String> keys) {}
+public record Input(
+    String name, ContentHash datasetId, @Nullable List<String> keys, @Nullable Upstream upstream) {
+
+  public Input(String name, ContentHash datasetId, @Nullable List<String> keys) {
+    this(name, datasetId, keys, null);
+  }
+
+  /** Returns the name by which users know it. */
+  public String getLabel() {
+    return upstream == null ? name : upstream.getBinding().reference();
+  }
+}

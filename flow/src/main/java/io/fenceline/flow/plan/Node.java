@@ -58,6 +58,14 @@ public sealed interface Node {
     public ValueType getResultType() {
       return operator.getResultType(value.type());
     }
+
+    /** Streams its own input and those that it joins, with repeats. */
+    public Stream<Input> streamInputs() {
+      return Stream.concat(
+          Stream.of(input),
+          Stream.concat(Stream.of(value), Stream.ofNullable(where))
+              .flatMap(RecordExpression::streamJoinedInputs));
+    }
   }
 
   /** In a fragment, an expression that another fragment computes. It is read like an aggregate. */

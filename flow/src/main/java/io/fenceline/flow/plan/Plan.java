@@ -152,6 +152,11 @@ public final class Plan {
     return header.inputs();
   }
 
+  /** Returns whether an input is another flow. */
+  public boolean hasUpstream() {
+    return getInputs().stream().anyMatch(input -> input.upstream() != null);
+  }
+
   /** Returns the value of every {@code param} after overrides, in declaration order. */
   public Map<String, Double> getParameters() {
     return header.parameters();

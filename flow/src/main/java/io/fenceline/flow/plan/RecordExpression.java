@@ -3,6 +3,7 @@ package io.fenceline.flow.plan;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.ValueType;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An expression over one record of the enclosing aggregate's or {@link AsOf}'s input. The compiler
@@ -11,6 +12,17 @@ import java.util.List;
 public sealed interface RecordExpression {
   default ValueType type() {
     return ValueType.NUMBER;
+  }
+
+  /** Streams the inputs of the {@link AsOf} joins in this expression. */
+  default Stream<Input> streamJoinedInputs() {
+    return switch (this) {
+      case Elementwise call ->
+          call.arguments().stream().flatMap(RecordExpression::streamJoinedInputs);
+      case Previous join -> join.value().streamJoinedInputs();
+      case AsOf join -> Stream.concat(Stream.of(join.input()), join.value().streamJoinedInputs());
+      default -> Stream.empty();
+    };
   }
 
   /** A number; NaN is null. */

@@ -97,8 +97,7 @@ public final class DatasetGuard implements RouteFilter {
     if (user.isAdmin()) {
       return;
     }
-    Set<String> names =
-        FlowDefinition.decode(getSpec.get().flow().definition()).datasets().keySet();
+    Set<String> names = FlowDefinition.decode(getSpec.get().flow().definition()).listSourceNames();
     names.forEach(createReadCheck(user));
     call.addAccessCheck(() ->
         names.forEach(

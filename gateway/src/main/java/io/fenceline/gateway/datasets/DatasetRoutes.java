@@ -38,10 +38,16 @@ public final class DatasetRoutes implements RouteGroup {
   private final DatasetGuard guard;
   private final AuditLog audit;
   private final Consumer<String> userCheck;
+  private final Consumer<Snapshot> onSeal;
 
   /** {@code userCheck} throws for the name of a user who does not exist. */
   public DatasetRoutes(
-      CatalogClient catalog, DatasetGuard guard, AuditLog audit, Consumer<String> userCheck) {
+      CatalogClient catalog,
+      DatasetGuard guard,
+      AuditLog audit,
+      Consumer<String> userCheck,
+      Consumer<Snapshot> onSeal) {
+    this.onSeal = onSeal;
     this.catalog = catalog;
     this.guard = guard;
     this.audit = audit;
@@ -62,7 +68,11 @@ public final class DatasetRoutes implements RouteGroup {
     router.add(DatasetApi.CHANGE_ACCESS, this::changeAccess);
     router.add(
         SnapshotApi.SEAL_SNAPSHOT,
-        (call, request) -> describeSnapshot(sealSnapshot(call, request), Set.of()));
+        (call, request) -> {
+          Snapshot snapshot = sealSnapshot(call, request);
+          onSeal.accept(snapshot);
+          return describeSnapshot(snapshot, Set.of());
+        });
     router.add(
         SnapshotApi.GET_SNAPSHOT,
         (call, request) ->

@@ -49,8 +49,8 @@ public final class LiveStreams {
 
   private boolean readsDataset(RunStatus run, String dataset) {
     return FlowDefinition.decode(gate.getRunSpec(run.runId()).flow().definition())
-        .datasets()
-        .containsKey(dataset);
+        .listSourceNames()
+        .contains(dataset);
   }
 
   private static String describeStreams(List<RunStatus> streams) {

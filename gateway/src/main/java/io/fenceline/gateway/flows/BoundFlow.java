@@ -22,11 +22,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * A compiled flow with the state of its inputs, from which its cost is estimated.
  *
- * @param datasets the datasets against which it was compiled, by name
+ * @param datasets its inputs, by name
  * @param keyCount an estimate of the number of keys that it evaluates
+ * @param sources the datasets that it reads, directly or through other flows
+ * @param upstreams at least the flows that it reads, directly or through others
  */
 public record BoundFlow(
-    FlowDefinition definition, Plan plan, Map<String, DatasetInfo> datasets, long keyCount) {
+    FlowDefinition definition,
+    Plan plan,
+    Map<String, DatasetInfo> datasets,
+    long keyCount,
+    List<DatasetInfo> sources,
+    List<BoundFlow> upstreams) {
+  /** The generation by which a {@link DatasetInfo} describes an upstream flow. */
+  public static final int FLOW_GENERATION = 0;
+
   private static final long BATCH_NANOS_PER_RECORD = 15;
   private static final long REPLAY_NANOS_PER_RECORD = 300;
   private static final long REPLAY_LOOKBACK_NANOS_PER_RECORD = 100;
@@ -99,7 +109,16 @@ public record BoundFlow(
     return ContentHash.of(datasetIds + " " + schedule.getBarDuration() + " " + getCalendarName());
   }
 
+  /** Returns the time up to which all inputs are complete. */
+  public long getFrontier() {
+    return listInputDatasets().stream().mapToLong(DatasetInfo::frontier).min().orElseThrow();
+  }
+
   public @Nullable String getCalendarName() {
+    return getCalendarName(definition, plan);
+  }
+
+  static @Nullable String getCalendarName(FlowDefinition definition, Plan plan) {
     return plan.getSchedule().getCalendar() == null
         ? null
         : definition.calendars().keySet().stream().findFirst().orElse(BuiltInCalendars.XNYS);

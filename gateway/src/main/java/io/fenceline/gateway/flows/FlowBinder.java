@@ -1,13 +1,14 @@
 package io.fenceline.gateway.flows;
 
 import io.fenceline.client.flows.FlowFiles;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.FlowSource;
-import io.fenceline.flow.plan.Input;
 import io.fenceline.gateway.extensions.ModelFeatures;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.rpc.catalog.DatasetInfo;
@@ -27,16 +28,23 @@ public final class FlowBinder {
   private final NodeUses nodeUses = new NodeUses();
   private final Function<String, Optional<byte[]>> pluginFinder;
   private final ModelFeatures modelFeatures;
+  private final StoredFlows storedFlows;
 
   /** {@code pluginFinder} returns the content of the operator jar with a given name. */
   public FlowBinder(
       CalendarRegistry calendars,
       Function<String, Optional<byte[]>> pluginFinder,
-      ModelFeatures modelFeatures) {
+      ModelFeatures modelFeatures,
+      StoredFlows storedFlows) {
+    this.storedFlows = storedFlows;
 
     this.calendars = calendars;
     this.pluginFinder = pluginFinder;
     this.modelFeatures = modelFeatures;
+  }
+
+  public StoredFlows getStoredFlows() {
+    return storedFlows;
   }
 
   public NodeUses getNodeUses() {
@@ -44,12 +52,14 @@ public final class FlowBinder {
   }
 
   /**
-   * Compiles a flow whose inputs are among {@code datasets}.
+   * Compiles a flow whose inputs are other flows, or among {@code datasets}.
    *
+   * @param user owns the input flows that name no owner
    * @param readCheck throws for a dataset that the flow's user may not read
    * @param onMissingDataset can throw a better error than the compiler's for a name not among them
    */
   public BoundFlow compileFlow(
+      String user,
       FlowFiles files,
       Map<String, Double> params,
       List<DatasetInfo> datasets,
@@ -64,6 +74,16 @@ public final class FlowBinder {
         new FlowEnvironment() {
           @Override
           public Optional<DatasetBinding> findDataset(String name) {
+            Optional<DatasetBinding> flow = findFlow(name, user, datasetsByName.containsKey(name));
+            if (flow.isPresent()) {
+              for (var source : Objects.requireNonNull(flow.get().upstream()).datasets()) {
+                readCheck.accept(source.name());
+                if (!datasetsByName.containsKey(source.name())) {
+                  onMissingDataset.accept(source.name());
+                }
+              }
+              return flow;
+            }
             readCheck.accept(name);
             DatasetInfo dataset = datasetsByName.get(name);
             if (dataset == null) {
@@ -98,16 +118,18 @@ public final class FlowBinder {
         new FlowSource(
             Objects.requireNonNullElse(files.fileName(), "flow"), files.text(), files.includes());
     CompiledFlow compiled = FlowCompiler.compile(source, params, environment);
-    long keyCount = 1;
-    for (Input input : compiled.plan().getInputs()) {
-      DatasetInfo dataset = Objects.requireNonNull(datasetsByName.get(input.name()));
-      keyCount =
-          Math.max(
-              keyCount,
-              input.keys() == null
-                  ? dataset.statistics().maxSegmentKeyCount()
-                  : input.keys().size());
+    return storedFlows.bindInputs(compiled.definition(), compiled.plan(), datasets);
+  }
+
+  /** A flow takes precedence, so that nobody can shadow it by creating a dataset of its name. */
+  private Optional<DatasetBinding> findFlow(String name, String user, boolean isDatasetName) {
+    try {
+      return FlowReference.parse(name, user).map(storedFlows::bindReference);
+    } catch (FencelineException e) {
+      if (isDatasetName && e.getErrorCode() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
     }
-    return new BoundFlow(compiled.definition(), compiled.plan(), datasetsByName, keyCount);
   }
 }

@@ -71,6 +71,22 @@ public final class FlowRegistry {
         .toList();
   }
 
+  /** Resolves a version's number, or {@code latest}. */
+  public FlowVersion getVersion(FlowReference reference) {
+    NamedFlow flow = reference.flow();
+    if (reference.selector().equals("latest")) {
+      return listVersions(flow, Long.MAX_VALUE, 1).getFirst();
+    }
+    long version = Long.parseLong(reference.selector());
+    return listVersions(flow, version + 1, 1).stream()
+        .filter(found -> found.version() == version)
+        .findFirst()
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.NOT_FOUND,
+                "Flow %s:%s has no version %d".formatted(flow.owner(), flow.name(), version)));
+  }
+
   /** Returns the newest {@code limit} versions below {@code beforeVersion}, newest first. */
   public List<FlowVersion> listVersions(NamedFlow flow, long beforeVersion, int limit) {
     History history = histories.get(flow);

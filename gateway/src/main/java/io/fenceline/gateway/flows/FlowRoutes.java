@@ -43,6 +43,7 @@ public final class FlowRoutes implements RouteGroup {
   private FlowApi.FlowSummary checkFlow(Principal user, FlowApi.CheckRequest request) {
     BoundFlow flow =
         binder.compileFlow(
+            user.name(),
             request.flow(),
             request.params(),
             catalog.call(new CatalogQuery.ListDatasets()),
@@ -54,7 +55,7 @@ public final class FlowRoutes implements RouteGroup {
     return new FlowApi.FlowSummary(
         plan.getName(),
         plan.getFlowId(),
-        plan.getInputs().stream().map(Input::name).toList(),
+        plan.getInputs().stream().map(Input::getLabel).toList(),
         plan.getParameters(),
         plan.getOutputNames(),
         Duration.ofNanos(schedule.getBarDuration()),

@@ -18,6 +18,7 @@ import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.http.Arguments;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.gate.RunSpec;
 import java.util.HashMap;
@@ -43,6 +44,9 @@ final class HindsightEvaluator {
   HindsightEvaluator(ClusterClients cluster, RunSpec run, long firstWindow) {
     checkLimit("bytes of memory", run.flow().cost().memoryBytes(), MAX_MEMORY_BYTES);
     Plan publishedPlan = FlowCompiler.compile(FlowDefinition.decode(run.flow().definition()));
+    Arguments.checkArgument(
+        !publishedPlan.hasUpstream(),
+        "The flow reads other flows, whose windows are never revised; measure the drift of those");
     long newestKnownTime = publishedPlan.getSchedule().getAsOfTime(firstWindow);
     for (Input input : publishedPlan.getInputs()) {
       Manifest manifest = cluster.catalog().getManifest(input.datasetId());

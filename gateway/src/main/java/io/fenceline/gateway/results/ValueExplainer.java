@@ -11,27 +11,34 @@ import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.segment.query.RecordQuery;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Upstream;
 import io.fenceline.gateway.ClusterClients;
-import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.runs.RunRoutes;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.gate.Provenance;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.PublicationReader;
+import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.RunStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +55,13 @@ final class ValueExplainer {
   }
 
   Explanation explainValue(ResultSource source, ResultApi.ExplainRequest request)
+      throws IOException {
+    return explainValue(source, request, new HashSet<>());
+  }
+
+  /** {@code followedIds} has the upstream flows that are explained already. */
+  private Explanation explainValue(
+      ResultSource source, ResultApi.ExplainRequest request, Set<ContentHash> followedIds)
       throws IOException {
     int limit = Arguments.resolveLimit(request.limit());
     Publication publication = getPublication(source, request.windowEnd());
@@ -76,6 +90,14 @@ final class ValueExplainer {
         new PublicationReader(cluster.gate(), cluster.blobs())
             .readProvenance(publication)
             .getFirst();
+    var inputs = new ArrayList<Explanation.InputUsage>();
+    for (Input input : plan.getInputs()) {
+      Upstream upstream = input.upstream();
+      inputs.add(
+          upstream != null
+              ? describeUpstream(plan, input, upstream, window, key, limit, followedIds)
+              : describeInput(plan, input, window, key, limit));
+    }
     RunApi.RunFlow flow = RunRoutes.describeFlow(spec);
     return new Explanation(
         request.windowEnd(),
@@ -96,10 +118,9 @@ final class ValueExplainer {
             .anyMatch(node ->
                 node instanceof Node.CrossSection
                     || node instanceof Node.Panel
-                    || node instanceof Node.AtKey),
-        plan.getInputs().stream()
-            .map(input -> describeInput(plan, input, window, key, limit))
-            .toList());
+                    || (node instanceof Node.AtKey atKey
+                        && !atKey.key().equals(Upstream.WINDOW_KEY))),
+        inputs);
   }
 
   private Publication getPublication(ResultSource source, Instant windowEnd) {
@@ -113,7 +134,7 @@ final class ValueExplainer {
                     .formatted(source.reference(), windowEnd)));
   }
 
-  private static Map<String, @Nullable Double> getValues(
+  static Map<String, @Nullable Double> getValues(
       WindowResult row, List<String> columns, @Nullable String selectedColumn) {
     Arguments.checkArgument(
         selectedColumn == null || columns.contains(selectedColumn),
@@ -139,7 +160,46 @@ final class ValueExplainer {
       scanner.readVersions(
           dataset, new RecordQuery(List.of(key), from, to, Long.MAX_VALUE), versions::addBatch);
     }
+    Long knownDelay = dataset.assumedKnownDelayNanos();
     return versions.buildUsage(
-        DatasetRoutes.describeDataset(dataset), Times.toInstant(from), Times.toInstant(to));
+        dataset.name(), knownDelay == null ? null : Duration.ofNanos(knownDelay), from, to, null);
+  }
+
+  private Explanation.InputUsage describeUpstream(
+      Plan plan,
+      Input input,
+      Upstream upstream,
+      long window,
+      String rowKey,
+      int limit,
+      Set<ContentHash> followedIds)
+      throws IOException {
+    UpstreamBinding binding = upstream.getBinding();
+    RunStatus run = cluster.gate().getRun(RunId.parse(binding.runId()));
+    List<String> columns = RunMetadata.decode(run.metadata()).columns();
+    var source = new ResultSource(binding.reference(), run, true, upstream.getSchedule(), columns);
+    String key = binding.isSummary() ? Upstream.WINDOW_KEY : rowKey;
+    long from = plan.getEarliestEventTime(input, window);
+    long to = plan.getSchedule().getWindowEnd(window);
+    var versions = new VersionCollector(plan.getSchedule().getAsOfTime(window), limit);
+    if (input.keys() != null && !input.keys().contains(key)) {
+      return versions.buildUsage(input.getLabel(), null, from, to, null);
+    }
+    var selector = new KeySelector(List.of(key));
+    reader.readWindows(
+        upstream.getFlowId(),
+        reader.streamPublications(source, Times.toInstant(from), Times.toInstant(to)),
+        RowSelection.ofKeys(List.of(key)),
+        (blob, index) -> versions.addWindow(selector.selectRows(blob.readWindow(index))));
+    long newestWindow = upstream.findLastReadWindow(plan.getSchedule(), window);
+    Explanation explanation = null;
+    if (newestWindow >= upstream.findFirstReadWindow(plan, input, window)
+        && followedIds.add(upstream.getFlowId())) {
+      var request =
+          new ResultApi.ExplainRequest(
+              binding.reference(), source.getWindowEnd(newestWindow), key, null, limit);
+      explanation = explainValue(source, request, followedIds);
+    }
+    return versions.buildUsage(input.getLabel(), null, from, to, explanation);
   }
 }

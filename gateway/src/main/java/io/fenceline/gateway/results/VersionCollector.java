@@ -1,12 +1,12 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.client.datasets.Dataset;
 import io.fenceline.client.results.Explanation;
 import io.fenceline.client.results.Explanation.InputVersion;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
-import java.time.Instant;
+import io.fenceline.core.result.WindowResult;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -66,17 +66,37 @@ final class VersionCollector {
     }
   }
 
-  Explanation.InputUsage buildUsage(Dataset dataset, Instant from, Instant to) {
+  /** Adds the key's row in a window of an upstream flow, if it has one. */
+  void addWindow(WindowResult row) {
+    if (row.getRowCount() > 0) {
+      var version =
+          new InputVersion(
+              Times.toInstant(row.windowEnd()),
+              0,
+              Times.toInstant(row.asOfTime()),
+              false,
+              new LinkedHashMap<>(ValueExplainer.getValues(row, row.columnNames(), null)));
+      (row.asOfTime() <= asOfTime ? visibleVersions : laterVersions).addVersion(version);
+    }
+  }
+
+  Explanation.InputUsage buildUsage(
+      String name,
+      @Nullable Duration assumedKnownDelay,
+      long from,
+      long to,
+      @Nullable Explanation upstream) {
     finishRecord();
     return new Explanation.InputUsage(
-        dataset.name(),
-        dataset.assumedKnownDelay(),
-        from,
-        to,
+        name,
+        assumedKnownDelay,
+        Times.toInstant(from),
+        Times.toInstant(to),
         visibleVersions.count,
         List.copyOf(visibleVersions.versions),
         laterVersions.count,
-        List.copyOf(laterVersions.versions));
+        List.copyOf(laterVersions.versions),
+        upstream);
   }
 
   private void finishRecord() {

@@ -9,7 +9,9 @@ import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.syntax.SourceExpander;
 import io.fenceline.flow.syntax.Statement;
 import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.gateway.runs.SegmentTimes.Sample;
+import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +25,9 @@ import java.util.stream.Collectors;
 /** Compares a flow's delay with the times at which its inputs' records became known. */
 final class DelayChecker {
   private static final int MAX_LISTED_BAR_COUNT = 5;
+
+  /** The first records of a feed say little about those to come. */
+  private static final int MIN_FEED_ROW_COUNT = 1_000;
 
   private final BoundFlow flow;
   private final Schedule schedule;
@@ -44,6 +49,10 @@ final class DelayChecker {
     var names = new ArrayList<String>();
     long requiredDelay = 0;
     for (Input input : reads.listCurrentBarInputs()) {
+      DatasetInfo dataset = flow.getDataset(input);
+      if (dataset.isLive() && dataset.statistics().rowCount() < MIN_FEED_ROW_COUNT) {
+        continue;
+      }
       long[] lateness = measureLateness(input);
       var nearMisses = new LongSummaryStatistics();
       for (long nanos : lateness) {
@@ -150,14 +159,8 @@ final class DelayChecker {
                 && timing.keyword().text().equals("delay"));
   }
 
-  /** Rounds up to a duration literal, in the greatest unit that adds at most 5%. */
-  static String formatDelay(long nanos) {
-    long[] units = {Times.DAY, Times.HOUR, Times.MINUTE, Times.SECOND, Times.MILLISECOND};
-    String[] suffixes = {"d", "h", "m", "s", "ms"};
-    int index = 0;
-    while (index < units.length - 1 && Math.floorMod(-nanos, units[index]) > nanos / 20) {
-      index++;
-    }
-    return Math.ceilDiv(nanos, units[index]) + suffixes[index];
+  /** Rounds up by at most 5%. */
+  private static String formatDelay(long nanos) {
+    return Times.formatDuration(nanos, nanos / 20);
   }
 }

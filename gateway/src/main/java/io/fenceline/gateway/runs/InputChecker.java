@@ -2,13 +2,16 @@ package io.fenceline.gateway.runs;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.gate.WindowRange;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * and collects notes on what the run leaves out. Not thread-safe.
  */
 final class InputChecker {
+  private final BoundFlow flow;
+  private final InputTimes inputTimes;
   private final Schedule schedule;
   private final List<DatasetInfo> inputs;
   private final InputReads reads;
@@ -25,6 +30,8 @@ final class InputChecker {
   private final Set<String> notes = new LinkedHashSet<>();
 
   InputChecker(BoundFlow flow, InputTimes inputTimes) {
+    this.flow = flow;
+    this.inputTimes = inputTimes;
     schedule = flow.plan().getSchedule();
     inputs = flow.listInputDatasets();
     reads = new InputReads(flow);
@@ -37,19 +44,23 @@ final class InputChecker {
   }
 
   WindowRange resolveLiveWindows(@Nullable Instant from, long now) {
-    WindowRange windows = WindowResolver.resolveLiveWindows(schedule, inputs, from, now);
+    WindowRange windows = WindowResolver.resolveLiveWindows(schedule, from, now);
     runCheck(delays::checkDefaultDelay);
     return windows;
   }
 
   WindowRange resolveSealedWindows(
       SealedInputs sealed, @Nullable Instant from, @Nullable Instant to) {
+    checkGenerations(sealed, to).ifPresent(notes::add);
     WindowRange windows =
         WindowResolver.resolveSealedWindows(schedule, inputs, reads.listRangeDatasets(), from, to);
     runCheck(delays::checkDefaultDelay);
     if (to == null) {
-      WindowRange requested = WindowResolver.selectWindows(schedule, from, null);
-      runCheck(() -> ranges.checkDefaultEnd(requested, sealed.listSparseNames()));
+      for (BoundFlow upstream : flow.upstreams()) {
+        var checker = new RangeChecker(upstream, new InputReads(upstream), inputTimes);
+        runCheck(() -> checker.checkDefaultEnd(from, sealed.listSparseNames()));
+      }
+      runCheck(() -> ranges.checkDefaultEnd(from, sealed.listSparseNames()));
     }
     if (from == null) {
       runCheck(() -> ranges.checkDefaultStart(windows).ifPresent(notes::add));
@@ -57,8 +68,37 @@ final class InputChecker {
     }
     WindowResolver.checkSealedWindows(windows, inputs, from, to);
     runCheck(() -> notes.addAll(delays.describeLateBars(windows)));
-    notes.addAll(sealed.describeUnsealedRows(inputs, to == null));
+    notes.addAll(sealed.describeUnsealedRows(flow.sources(), to == null));
     return windows;
+  }
+
+  /** Refuses a run beyond the end of a generation that an upstream flow reads, if it has ended. */
+  private Optional<String> checkGenerations(SealedInputs sealed, @Nullable Instant to) {
+    Optional<String> problem = Optional.empty();
+    for (DatasetInfo source : flow.sources()) {
+      DatasetInfo newest = sealed.getDataset(source.name());
+      if (newest.generation() < source.generation()) {
+        throw new FencelineException(
+            ErrorCode.INVALID_STATE,
+            "An input flow reads a later generation of dataset '%s' than the snapshot holds; choose a later snapshot, or seal one"
+                .formatted(source.name()));
+      }
+      if (newest.generation() > source.generation()) {
+        problem = Optional.of(describeSuperseded(source));
+        long lastWindow = schedule.findLastSealedWindow(flow.getFrontier());
+        if (to == null
+            ? newest.frontier() > source.frontier()
+            : schedule.findWindowAtOrBefore(Times.toNanos(to)) > lastWindow) {
+          throw new FencelineException(ErrorCode.BEYOND_FRONTIER, problem.get());
+        }
+      }
+    }
+    return problem;
+  }
+
+  static String describeSuperseded(DatasetInfo source) {
+    return "An input flow reads a generation of dataset '%s' that a backfill, revert or restore has superseded, and that ends at %s. Run the upstream flows again and read their new versions, or end the run with --to"
+        .formatted(source.name(), Times.format(source.frontier()));
   }
 
   /** A segment that no store can serve must not stop a run that may not need it. */

@@ -7,11 +7,15 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -21,8 +25,9 @@ import java.util.stream.Gatherers;
  * Caches summaries of datasets' times for the checks of a submission, so that only the first run
  * over new content reads segments. Thread-safe.
  */
-final class InputTimes {
+public final class InputTimes {
   private static final long CACHE_BYTE_COUNT = 32 << 20;
+  private static final int MAX_PREPARATION_SECONDS = 5;
   private static final int MAX_CONCURRENT_READ_COUNT = 4;
 
   /** Applies {@code reader} to a dataset's current segments. */
@@ -50,6 +55,20 @@ final class InputTimes {
   InputTimes(ManifestReader manifests, SegmentLoader loader) {
     this.manifests = manifests;
     this.loader = loader;
+  }
+
+  public InputTimes(RecordScanner scanner) {
+    this(scanner::readSegments, scanner::loadSegment);
+  }
+
+  /** Summarizes a new snapshot's datasets, so that its first run here waits for no store. */
+  public void prepareSnapshot(Snapshot snapshot) {
+    Runnable preparation = () -> snapshot.datasets().forEach(this::getTimes);
+    // A run repeats whatever fails, and joins whatever is unfinished.
+    CompletableFuture.runAsync(preparation, Thread::startVirtualThread)
+        .exceptionally(_ -> null)
+        .completeOnTimeout(null, MAX_PREPARATION_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 
   DatasetTimes getTimes(DatasetInfo dataset) {

@@ -5,12 +5,15 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.gate.WindowRange;
+import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that the default start and end of a run fit its inputs' records. */
 final class RangeChecker {
@@ -32,7 +35,8 @@ final class RangeChecker {
   }
 
   /** Refuses a default end that drops more than one window with records of a dense input. */
-  void checkDefaultEnd(WindowRange requested, Set<String> sparseNames) {
+  void checkDefaultEnd(@Nullable Instant from, Set<String> sparseNames) {
+    WindowRange requested = WindowResolver.selectWindows(schedule, from, null);
     DatasetInfo limiting = WindowResolver.findLimitingInput(flow.listInputDatasets());
     long end = Math.max(requested.start(), schedule.findLastSealedWindow(limiting.frontier()) + 1);
     for (DatasetInfo other : rangeDatasets) {
@@ -72,6 +76,7 @@ final class RangeChecker {
   Optional<String> checkDefaultStart(WindowRange windows) {
     long windowCount = windows.end() - windows.start();
     if (windowCount < MIN_NOTED_WINDOW_COUNT
+        || flow.plan().hasUpstream()
         || rangeDatasets.stream()
             .map(inputTimes::getEarliestEventTimeBound)
             .anyMatch(time -> getFractionBefore(windows, time) < NOTED_EMPTY_FRACTION)) {
@@ -126,6 +131,9 @@ final class RangeChecker {
             findWindow(dataset.statistics().maxEventTime()));
     if (last <= first) {
       return false;
+    }
+    if (dataset.generation() == BoundFlow.FLOW_GENERATION) {
+      return true;
     }
     NavigableMap<Long, Long> knownTimes = inputTimes.getTimes(dataset).firstKnownTimes();
     if (knownTimes == null) {

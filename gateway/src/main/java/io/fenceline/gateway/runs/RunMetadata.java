@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestHash identifies the request before its defaults were resolved, to recognize a
  *     repeat
  * @param notes null in a run of release 0.3.0 or earlier
+ * @param links null, or empty, for a run that depends on nothing
  */
 public record RunMetadata(
     String flowName,
@@ -29,9 +30,11 @@ public record RunMetadata(
     long delay,
     ContentHash requestHash,
     boolean hasWholeSessionDays,
-    @Nullable List<String> notes) {
+    @Nullable List<String> notes,
+    @Nullable RunLinks links) {
 
-  static RunMetadata of(BoundFlow flow, ContentHash requestHash, List<String> notes) {
+  static RunMetadata of(
+      BoundFlow flow, ContentHash requestHash, List<String> notes, RunLinks links) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     return new RunMetadata(
@@ -44,7 +47,23 @@ public record RunMetadata(
         schedule.getDelay(),
         requestHash,
         schedule.hasWholeSessionDays(),
-        notes);
+        notes,
+        links);
+  }
+
+  RunMetadata withLinks(RunLinks newLinks) {
+    return new RunMetadata(
+        flowName,
+        params,
+        columns,
+        calendarName,
+        barDuration,
+        windowDuration,
+        delay,
+        requestHash,
+        hasWholeSessionDays,
+        List.of(),
+        newLinks);
   }
 
   public static RunMetadata decode(byte[] bytes) {

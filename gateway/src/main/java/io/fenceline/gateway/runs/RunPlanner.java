@@ -13,13 +13,14 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
-import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.FlowBinder;
+import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogQuery;
@@ -49,12 +50,13 @@ final class RunPlanner {
   private final ClusterClients cluster;
   private final FlowBinder binder;
   private final InputTimes inputTimes;
+  private final DatasetHolds holds;
 
-  RunPlanner(ClusterClients cluster, FlowBinder binder) {
+  RunPlanner(ClusterClients cluster, FlowBinder binder, InputTimes inputTimes, DatasetHolds holds) {
     this.cluster = cluster;
     this.binder = binder;
-    var scanner = new RecordScanner(cluster);
-    inputTimes = new InputTimes(scanner::readSegments, scanner::loadSegment);
+    this.inputTimes = inputTimes;
+    this.holds = holds;
   }
 
   /**
@@ -81,6 +83,7 @@ final class RunPlanner {
     for (Map<String, Double> params : combinations) {
       BoundFlow flow =
           binder.compileFlow(
+              owner,
               request.flow(),
               params,
               datasets,
@@ -121,6 +124,7 @@ final class RunPlanner {
     checkArgument(
         !flow.plan().getInputs().isEmpty(),
         "A flow needs an input, whose frontier decides which windows can run");
+    List<String> heldDatasets = sealed == null ? holds.selectImportedDatasets(flow) : List.of();
     var checker = new InputChecker(flow, inputTimes);
     WindowRange windows =
         sealed == null
@@ -148,17 +152,24 @@ final class RunPlanner {
         sharesColumns(request)
             ? binder.getNodeUses().chooseSharedNodes(flow, windows.getWindowCount())
             : List.of();
+    var links =
+        new RunLinks(
+            heldDatasets,
+            RunLinks.listUpstreams(flow.plan(), windows, mode),
+            request.recompute(),
+            null);
     return new RunSpec(
         runId,
         owner,
         flow.createDescriptor(mode, request.recompute(), sharedNodeIds),
-        sealed == null ? null : sealed.resolveSnapshot(flow.listInputDatasets()),
+        sealed == null ? null : sealed.resolveSnapshot(flow.sources()),
         mode,
         windows,
         request.recompute(),
         Objects.requireNonNullElse(request.speed(), 0.0),
-        VersionedRecords.encode(RunMetadata.of(flow, requestHash, checker.getNotes())),
-        null);
+        VersionedRecords.encode(RunMetadata.of(flow, requestHash, checker.getNotes(), links)),
+        null,
+        links.getSupervision(mode));
   }
 
   /** Plans a batch run that recomputes those of {@code windows} that {@code run} has finished. */
@@ -166,8 +177,9 @@ final class RunPlanner {
       String owner, RunStatus run, WindowRange windows, String idempotencyKey) {
     RunSpec original = cluster.gate().getRunSpec(run.runId());
     ContentHash snapshotId = original.snapshotId();
+    StoredFlows.StoredFlow flow = binder.getStoredFlows().getFlow(run.runId().text());
     if (snapshotId == null) {
-      snapshotId = sealLiveInputs(FlowDefinition.decode(original.flow().definition())).snapshotId();
+      snapshotId = sealLiveInputs(flow.definition()).snapshotId();
     }
     RunId runId =
         cluster
@@ -178,6 +190,12 @@ final class RunPlanner {
                 String.join("/", idempotencyKey, run.runId().text(), windows.toString()));
     WindowRange finishedWindows =
         new WindowRange(run.windows().start(), run.cursor()).intersect(windows);
+    var links =
+        new RunLinks(
+            List.of(),
+            RunLinks.listUpstreams(flow.plan(), finishedWindows, RunMode.BATCH),
+            true,
+            null);
     return new RunSpec(
         runId,
         owner,
@@ -187,8 +205,9 @@ final class RunPlanner {
         finishedWindows,
         true,
         0,
-        original.metadata(),
-        null);
+        VersionedRecords.encode(RunMetadata.decode(original.metadata()).withLinks(links)),
+        null,
+        links.getSupervision(RunMode.BATCH));
   }
 
   /** A verification shares no columns, so it can need more memory than the run did. */
@@ -214,25 +233,22 @@ final class RunPlanner {
         new ColumnChoice(keyCount, List.of()));
   }
 
-  /** Sealing a live dataset leaves its frontier as it is; sealing any other could move it. */
+  /** Seals the datasets of a live run without moving a frontier. */
   private Snapshot sealLiveInputs(FlowDefinition definition) {
-    definition
-        .datasets()
-        .forEach((name, binding) -> {
-          if (!cluster
-              .catalog()
-              .call(new CatalogQuery.GetDataset(name))
-              .datasetId()
-              .equals(binding.datasetId())) {
-            throw new FencelineException(
-                ErrorCode.INVALID_STATE,
-                "A backfill or restore has replaced the generation of dataset '%s' that the live run read"
-                    .formatted(name));
-          }
-        });
+    for (UpstreamBinding.SourceDataset source : definition.listSourceDatasets()) {
+      DatasetInfo current = cluster.catalog().call(new CatalogQuery.GetDataset(source.name()));
+      if (!current.datasetId().equals(source.datasetId())) {
+        throw new FencelineException(
+            ErrorCode.INVALID_STATE,
+            "A backfill or restore has replaced the generation of dataset '%s' that the live run read"
+                .formatted(source.name()));
+      }
+    }
     return cluster
         .catalog()
-        .call(new CatalogCommand.SealSnapshot(List.copyOf(definition.datasets().keySet()), null));
+        .call(
+            new CatalogCommand.SealSnapshot(
+                List.copyOf(definition.listSourceNames()), DatasetInfo.NO_FRONTIER));
   }
 
   private static void checkOptions(RunRequest request) {

@@ -50,19 +50,22 @@ public final class RunRoutes implements RouteGroup {
   private final DatasetGuard guard;
   private final RunPlanner planner;
   private final RunSubmitter submitter;
+  private final RunSupervisor supervisor;
 
   public RunRoutes(
       ClusterClients cluster,
       FlowBinder binder,
       CalendarRegistry calendars,
       FlowRegistry flowRegistry,
-      DatasetGuard guard) {
+      DatasetGuard guard,
+      InputTimes inputTimes) {
     this.guard = guard;
     this.cluster = cluster;
     this.calendars = calendars;
     this.flowRegistry = flowRegistry;
     gate = cluster.gate();
-    planner = new RunPlanner(cluster, binder);
+    supervisor = new RunSupervisor(cluster, binder.getStoredFlows());
+    planner = new RunPlanner(cluster, binder, inputTimes, supervisor.getHolds());
     submitter = new RunSubmitter(gate);
   }
 
@@ -103,6 +106,11 @@ public final class RunRoutes implements RouteGroup {
     router.add(RunApi.VERIFY_RUN, (call, request) -> describeRun(verifyRun(call, request)));
   }
 
+  @Override
+  public void close() {
+    supervisor.close();
+  }
+
   public static RunApi.RunFlow describeFlow(RunSpec spec) {
     FlowDefinition definition = FlowDefinition.decode(spec.flow().definition());
     FlowSource source = definition.source();
@@ -140,8 +148,12 @@ public final class RunRoutes implements RouteGroup {
     List<RunSpec> specs = planner.planRuns(user.name(), guard.createReadCheck(user), request, grid);
     submitter.checkAdmission(user, specs, Futures.await(load));
     return specs.stream()
-        .gather(Gatherers.mapConcurrent(SUBMISSION_CONCURRENCY, submitter::submitRun))
+        .gather(Gatherers.mapConcurrent(SUBMISSION_CONCURRENCY, this::submitRun))
         .toList();
+  }
+
+  private RunStatus submitRun(RunSpec spec) {
+    return supervisor.startRun(spec, () -> submitter.submitRun(spec));
   }
 
   private void registerVersion(RunStatus run) {
@@ -150,8 +162,9 @@ public final class RunRoutes implements RouteGroup {
   }
 
   private RunStatus retryRun(Principal user, RunId runId) {
-    submitter.checkAdmission(user, List.of(gate.getRunSpec(runId)), gate.getClusterLoad());
-    return gate.retryRun(runId);
+    RunSpec spec = gate.getRunSpec(runId);
+    submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
+    return supervisor.startRun(spec, () -> gate.retryRun(runId));
   }
 
   private RunStatus verifyRun(HttpCall call, RunApi.VerifyRequest request) {
@@ -164,7 +177,7 @@ public final class RunRoutes implements RouteGroup {
         planner.planVerification(
             user.name(), run, windows, IdempotencyKeys.getOrGenerate(request.idempotencyKey()));
     submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
-    return submitter.submitRun(spec);
+    return submitRun(spec);
   }
 
   private List<RunStatus> listRuns(RunApi.ListRunsRequest request) {
@@ -237,7 +250,10 @@ public final class RunRoutes implements RouteGroup {
         run.stopTime() == null ? null : Times.toInstant(run.stopTime()),
         run.stoppedBy(),
         failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()),
-        Objects.requireNonNullElse(metadata.notes(), List.of()));
+        Objects.requireNonNullElse(metadata.notes(), List.of()),
+        run.state() == RunState.RUNNING
+            ? supervisor.getUpstreamRuns().findAwaitedInput(run, schedule)
+            : null);
   }
 
   private @Nullable Long measureLagMillis(RunStatus run, Schedule schedule) {

@@ -52,8 +52,19 @@ final class SealedInputs {
     }
   }
 
+  /** Returns one of {@link #listDatasets}. */
+  DatasetInfo getDataset(String name) {
+    return snapshot != null
+        ? snapshot.findDataset(name).orElseThrow()
+        : Objects.requireNonNull(getSeal(name).sealed());
+  }
+
   /** Returns a snapshot that holds {@code inputs}, which is created if they were sealed apart. */
   ContentHash resolveSnapshot(List<DatasetInfo> inputs) {
+    if (!inputs.stream().allMatch(input -> input.equals(getDataset(input.name())))) {
+      // No snapshot need hold a superseded generation; the id still tells what was read.
+      return Snapshot.computeId(inputs);
+    }
     if (snapshot != null) {
       return snapshot.snapshotId();
     }
@@ -77,11 +88,13 @@ final class SealedInputs {
     var notes = new ArrayList<String>();
     for (DatasetInfo sealed : snapshot == null ? inputs : List.<DatasetInfo>of()) {
       DatasetInfo current = getSeal(sealed.name()).current();
-      if (!current.datasetId().equals(sealed.datasetId())) {
+      if (!current.datasetId().equals(getDataset(sealed.name()).datasetId())) {
         notes.add(
             "Dataset '%s' has a backfill or another new generation that is not sealed, so the run reads the earlier one. Seal it with 'fenceline snapshot seal'"
                 .formatted(sealed.name()));
-      } else if (hasDefaultEnd && current.statistics().maxKnownTime() > sealed.frontier()) {
+      } else if (hasDefaultEnd
+          && current.datasetId().equals(sealed.datasetId())
+          && current.statistics().maxKnownTime() > sealed.frontier()) {
         notes.add(
             "Dataset '%s' has unsealed rows, known up to %s, but the run ends at its frontier %s. Seal them with 'fenceline snapshot seal'"
                 .formatted(

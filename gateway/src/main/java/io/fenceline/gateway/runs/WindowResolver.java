@@ -86,16 +86,7 @@ public final class WindowResolver {
   }
 
   /** Returns the windows of a live run. By default it starts with the first that ends after now. */
-  static WindowRange resolveLiveWindows(
-      Schedule schedule, List<DatasetInfo> inputs, @Nullable Instant from, long now) {
-    for (DatasetInfo input : inputs) {
-      if (!input.isLive()) {
-        throw new FencelineException(
-            ErrorCode.DATASET_NOT_LIVE,
-            "Input '%s' is not live; make it live with 'fenceline dataset open %s'"
-                .formatted(input.name(), input.name()));
-      }
-    }
+  static WindowRange resolveLiveWindows(Schedule schedule, @Nullable Instant from, long now) {
     requireCovered(schedule, "from", from);
     schedule.requireCovered("now", now);
     long start = schedule.findWindowAtOrBefore(Arguments.toNanos(from, now)) + 1;
@@ -121,7 +112,8 @@ public final class WindowResolver {
         : Times.toInstant(schedule.getWindowEnd(window));
   }
 
-  private static long findFirstWindow(Schedule schedule, List<DatasetInfo> inputs) {
+  /** Returns the window of the earliest record of {@code inputs}. */
+  public static long findFirstWindow(Schedule schedule, List<DatasetInfo> inputs) {
     return findWindowOf(
         schedule,
         inputs.stream()

@@ -16,6 +16,7 @@ import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.DatasetStatistics;
 import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -59,7 +60,13 @@ class LookbackLimitTest {
     var source = FlowSource.of("input trades %s\nbar 1s\noutput x = %s".formatted(keys, output));
     var compiled = FlowCompiler.compile(source, Map.of(), new TradesEnvironment());
     LookbackLimit.checkLookback(
-        new BoundFlow(compiled.definition(), compiled.plan(), Map.of("trades", TRADES), 100),
+        new BoundFlow(
+            compiled.definition(),
+            compiled.plan(),
+            Map.of("trades", TRADES),
+            100,
+            List.of(TRADES),
+            List.of()),
         LAST_WINDOW,
         () -> new ClusterLoad(1, 1, 0, 0, 0, 1L << 30, Map.of()));
   }

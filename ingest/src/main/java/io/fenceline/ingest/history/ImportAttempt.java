@@ -21,6 +21,7 @@ import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.ImportDetails;
 import io.fenceline.rpc.catalog.ImportedFile;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +44,7 @@ import org.slf4j.LoggerFactory;
 final class ImportAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportAttempt.class);
   private static final int MAX_COMMIT_COUNT = 100;
+  private static final int MAX_MARGIN_DOUBLING_COUNT = 12;
   private static final int SEGMENT_ROW_COUNT = 1 << 20;
 
   private final IngestContext context;
@@ -50,6 +52,7 @@ final class ImportAttempt {
   private final ImportAuthority authority;
   private final ImportRules rules;
   private final Optional<DatasetInfo> dataset;
+  private final Deferral deferral;
   private final List<Upload> newUploads = new ArrayList<>();
   private final List<String> skippedFileNames = new ArrayList<>();
   private final Set<String> notes = new LinkedHashSet<>();
@@ -59,12 +62,22 @@ final class ImportAttempt {
       IngestContext context,
       ImportRequest request,
       ImportAuthority authority,
-      TimeContext timeContext) {
+      TimeContext timeContext,
+      int attemptCount) {
     this.authority = authority;
     this.context = context;
     this.request = request;
     rules = ImportRules.of(request, timeContext);
     dataset = context.findDataset(request.dataset());
+    Duration margin =
+        Duration.ofSeconds(1L << Math.min(attemptCount - 1, MAX_MARGIN_DOUBLING_COUNT));
+    deferral =
+        dataset
+            .filter(_ -> !request.backfill())
+            .map(info ->
+                Deferral.create(
+                    info, context.catalog().call(new CatalogQuery.ListLiveHolds()), margin))
+            .orElse(Deferral.NONE);
   }
 
   ImportResult importFiles(List<Upload> uploads, ScratchSpace uploadSpace) {
@@ -106,7 +119,8 @@ final class ImportAttempt {
             RepeatPolicy.select(rules, meaning, sources.hasRecordIds()),
             request,
             sources,
-            new StoredRecords(datasetSchema, frontier, storedSegments, context::loadSegment));
+            new StoredRecords(
+                datasetSchema, frontier, storedSegments, context::loadSegment, deferral));
     Workspace workspace = context.workspace();
     try (var sorter =
         new ImportSorter(sources, workspace.createScratchSpace(), workspace.createTaskGroup())) {
@@ -125,6 +139,7 @@ final class ImportAttempt {
           readRowCount,
           (readNanos - startNanos) / Times.MILLISECOND,
           (System.nanoTime() - readNanos) / Times.MILLISECOND);
+      deferral.describeDeferral().ifPresent(notes::add);
       long rowCount = readRowCount - repeats.getSkippedRowCount();
       context.addToCounter("imported_row_count", rowCount);
       return createResult(rowCount, repeats.getSkippedRowCount(), sources.getSchema());
@@ -238,6 +253,10 @@ final class ImportAttempt {
     try {
       commitImport(session, schema, expectedRowCount, false);
     } catch (FencelineException e) {
+      if (e.getErrorCode() == ErrorCode.BEHIND_FRONTIER && deferral.isActive()) {
+        throw new FencelineException(
+            ErrorCode.SEQUENCE_CONFLICT, "The frontier passed the rows during the import", e);
+      }
       if (e.getErrorCode() != ErrorCode.BEHIND_FRONTIER || !request.backfill()) {
         throw e;
       }

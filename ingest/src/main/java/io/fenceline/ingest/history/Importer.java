@@ -70,7 +70,7 @@ public final class Importer {
     int faultCount = 0;
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return new ImportAttempt(context, request, authority, timeContext)
+        return new ImportAttempt(context, request, authority, timeContext, attemptCount)
             .importFiles(uploads, uploadSpace);
       } catch (FencelineException e) {
         // A damaged upload is not the user's error, and only sending it again can help.

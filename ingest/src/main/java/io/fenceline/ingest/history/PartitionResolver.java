@@ -89,7 +89,9 @@ final class PartitionResolver implements RepeatRules.Outcomes {
           () ->
               "is a deletion, but with --repeats records no record id says which record it cancels");
     }
-    if (partition.knownTimes()[row] <= frontier && !skipped.get(row)) {
+    if (partition.knownTimes()[row] <= frontier
+        && !skipped.get(row)
+        && !rules.deferral().covers(partition.knownTimes()[row])) {
       refuseRow(
           row,
           ErrorCode.BEHIND_FRONTIER,

@@ -28,4 +28,8 @@ enum RepeatPolicy {
   boolean comparesRecordIds() {
     return this != NUMBER_AS_RECORD && this != REFUSE_AS_AMBIGUOUS;
   }
+
+  boolean acceptsRevisions() {
+    return this == REVISE || this == REVISE_BY_RECORD_ID;
+  }
 }

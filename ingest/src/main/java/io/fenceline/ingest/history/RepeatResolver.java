@@ -39,7 +39,7 @@ final class RepeatResolver {
         storedRecords.schema().columns().stream()
             .filter(column -> imported.indexOf(column.name()) < 0);
     var schema = new Schema(Stream.concat(imported.columns().stream(), omitted).toList());
-    rules = new RepeatRules(policy, request, sources, schema);
+    rules = new RepeatRules(policy, request, sources, schema, storedRecords.deferral());
     this.storedRecords = storedRecords;
   }
 
@@ -63,6 +63,7 @@ final class RepeatResolver {
       return Optional.empty();
     }
     hasNewRows = true;
+    rules.deferral().deferRows(rows);
     return needsSecondPass() ? Optional.empty() : Optional.of(rows);
   }
 
@@ -71,8 +72,7 @@ final class RepeatResolver {
   }
 
   boolean acceptsRevisions() {
-    return rules.policy() == RepeatPolicy.REVISE
-        || rules.policy() == RepeatPolicy.REVISE_BY_RECORD_ID;
+    return rules.policy().acceptsRevisions();
   }
 
   boolean needsSecondPass() {

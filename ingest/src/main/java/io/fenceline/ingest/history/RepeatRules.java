@@ -1,7 +1,5 @@
 package io.fenceline.ingest.history;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.MissingColumns;
 import io.fenceline.client.ingest.ImportApi.Overlap;
@@ -27,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * @param schema the import's columns, followed by the dataset's other columns
  */
 record RepeatRules(
-    RepeatPolicy policy, ImportRequest request, ImportSources sources, Schema schema) {
+    RepeatPolicy policy,
+    ImportRequest request,
+    ImportSources sources,
+    Schema schema,
+    Deferral deferral) {
   /** Receives the rows that are not stored as they are. */
   interface Outcomes {
     void skipRow(RowVersion version);
@@ -185,14 +187,17 @@ record RepeatRules(
         return true;
       }
       // After a new version of this file with the same known time, the row is needed to hide it.
-      RowVersion last = requireNonNull(lastByKnownTime.get(version.getKnownTime()));
-      return last.isStored() || last.getOrdinal() < fileStart;
+      RowVersion last = lastByKnownTime.get(version.getKnownTime());
+      return last == null || last.isStored() || last.getOrdinal() < fileStart;
     }
 
     private Content getContent(RowVersion version) {
       List<@Nullable Object> values = new ArrayList<>(version.values());
       ignoredColumns.forEach(index -> values.set(index, null));
-      return new Content(version.getKnownTime(), version.isDeleted(), values);
+      // A deferred row has lost its known time. Repeated revisions are stored again, in order.
+      boolean ignoresTime = !policy.acceptsRevisions() && deferral.covers(version.getKnownTime());
+      return new Content(
+          ignoresTime ? Long.MAX_VALUE : version.getKnownTime(), version.isDeleted(), values);
     }
 
     private void checkRepeat(RowVersion version, Outcomes outcomes) {

@@ -15,9 +15,19 @@ import java.util.Map;
  * The rows of a dataset that an import's rows can repeat. Thread-safe.
  *
  * @param frontier the time after which the import's new rows must be known
+ * @param deferral moves new rows behind {@code frontier} past it
  */
 record StoredRecords(
-    Schema schema, long frontier, List<SegmentRef> segments, SegmentLoader loader) {
+    Schema schema,
+    long frontier,
+    List<SegmentRef> segments,
+    SegmentLoader loader,
+    Deferral deferral) {
+
+  StoredRecords(Schema schema, long frontier, List<SegmentRef> segments, SegmentLoader loader) {
+    this(schema, frontier, segments, loader, Deferral.NONE);
+  }
+
   /** Keeps the segments that can have an event time in {@code range}. */
   StoredRecords selectRange(LongRange range) {
     return new StoredRecords(
@@ -27,7 +37,8 @@ record StoredRecords(
             .filter(
                 segment -> segment.statistics().overlapsEventTimes(range.min() - 1, range.max()))
             .toList(),
-        loader);
+        loader,
+        deferral);
   }
 
   /**

@@ -272,4 +272,13 @@ public sealed interface CatalogCommand {
   @TypeTag(23)
   record FinishAuditEntry(long requestId, @Nullable String outcome)
       implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /** Makes a dataset live until {@link ReleaseLive}, unless it is live for good. */
+  @TypeTag(32)
+  record HoldLive(String datasetName) implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /** Ends a hold, unless it was asked for again after {@code holdTime}. */
+  @TypeTag(33)
+  record ReleaseLive(String datasetName, long holdTime)
+      implements CatalogCommand, CatalogRequest<Ack> {}
 }

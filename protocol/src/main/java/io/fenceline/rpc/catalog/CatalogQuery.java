@@ -20,6 +20,9 @@ public sealed interface CatalogQuery {
   /** Lists the newest snapshots, newest first. */
   record ListSnapshots(int maxCount) implements CatalogQuery, CatalogRequest<List<Snapshot>> {}
 
+  /** Lists the imported datasets that live streams read or have read. */
+  record ListLiveHolds() implements CatalogQuery, CatalogRequest<List<LiveHold>> {}
+
   /** Lists each dataset with its newest seal, by name. */
   record ListSeals() implements CatalogQuery, CatalogRequest<List<DatasetSeal>> {}
 

@@ -90,6 +90,15 @@ public sealed interface GateCommand {
     }
   }
 
+  /** Lets a {@link Supervision#HELD} run get tasks, unless it was retried since it was listed. */
+  @TypeTag(30)
+  record ReleaseRun(RunId runId, int retryCount) implements GateCommand, RunRequest<RunStatus> {}
+
+  /** Fails a running run, unless it was retried since it was listed. */
+  @TypeTag(31)
+  record FailRun(RunId runId, int retryCount, RunFailure failure)
+      implements GateCommand, RunRequest<RunStatus> {}
+
   /** The merged result and provenance of the publications that exactly cover {@code windows}. */
   record RollUp(
       WindowRange windows,

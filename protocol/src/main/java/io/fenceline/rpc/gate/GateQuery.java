@@ -59,6 +59,31 @@ public sealed interface GateQuery {
       RunState state,
       @Nullable RunFailure failure) {}
 
+  /**
+   * Lists a flow's contiguous publications from the start of {@code windows}, clipped to them. If
+   * that window is not published, waits for it for up to {@code waitMillis}.
+   */
+  record ReadFlow(GroupId groupId, ContentHash flowId, WindowRange windows, long waitMillis)
+      implements GateQuery, GroupRequest<List<Publication>> {
+    @Override
+    public Duration getTimeout() {
+      return GroupRequest.super.getTimeout().plusMillis(waitMillis);
+    }
+  }
+
+  /** Returns which of a flow's {@code windows} are not published, and who is publishing any. */
+  record GetFlowState(GroupId groupId, ContentHash flowId, WindowRange windows)
+      implements GateQuery, GroupRequest<FlowState> {}
+
+  /** {@code gaps} ascend, and {@code runs} are the flow's running runs. */
+  record FlowState(List<WindowRange> gaps, List<RunningRun> runs) {}
+
+  /** Lists the running runs that have a {@link Supervision}. */
+  record ListSupervisedRuns(GroupId groupId) implements GateQuery, GroupRequest<List<RunningRun>> {}
+
+  /** {@code isHeld} tells that the run gets no tasks yet. */
+  record RunningRun(RunStatus status, boolean isHeld, int retryCount) {}
+
   /** Lists the retained events after {@code afterSequence}, oldest first, of one run or of all. */
   record ListEvents(GroupId groupId, @Nullable RunId runId, long afterSequence, int limit)
       implements GateQuery, GroupRequest<List<AttemptEvent>> {}

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param metadata opaque to the gate, and returned with every status; at most {@link
  *     #MAX_OPAQUE_BYTE_COUNT} bytes together with the flow's definition
  * @param group null for a run that is evaluated alone
+ * @param supervision null for a run that needs no gateway
  */
 public record RunSpec(
     RunId runId,
@@ -24,12 +25,23 @@ public record RunSpec(
     boolean recompute,
     double replaySpeed,
     byte[] metadata,
-    @Nullable RunGroup group) {
+    @Nullable RunGroup group,
+    @Nullable Supervision supervision) {
   public static final int MAX_OPAQUE_BYTE_COUNT = 4 << 20;
 
   public RunSpec withGroup(@Nullable RunGroup newGroup) {
     return new RunSpec(
-        runId, owner, flow, snapshotId, mode, windows, recompute, replaySpeed, metadata, newGroup);
+        runId,
+        owner,
+        flow,
+        snapshotId,
+        mode,
+        windows,
+        recompute,
+        replaySpeed,
+        metadata,
+        newGroup,
+        supervision);
   }
 
   /** Returns whether a clock paces the run, so that it is one long task that takes no slot. */

@@ -24,11 +24,15 @@ final class ReferenceRecords {
 
   private final Schedule schedule;
   private final Map<Series, List<RecordVersion>> versions = new HashMap<>();
+  private final Map<String, Schedule> flowSchedules = new HashMap<>();
   private final Map<String, Integer> stringCodes = new HashMap<>();
 
   ReferenceRecords(List<TestDataset> datasets, Schedule schedule) {
     this.schedule = schedule;
     for (TestDataset dataset : datasets) {
+      if (dataset.flowSchedule() != null) {
+        flowSchedules.put(dataset.name(), dataset.flowSchedule());
+      }
       for (RecordVersion version : dataset.versions()) {
         versions
             .computeIfAbsent(new Series(dataset.name(), version.key()), _ -> new ArrayList<>())
@@ -58,6 +62,11 @@ final class ReferenceRecords {
       String name = aggregate.operator().getName();
       long end = schedule.getBarEnd(bar);
       long start = name.startsWith("latest") ? end - aggregate.maxAge() : schedule.getBarStart(bar);
+      Schedule flow = flowSchedules.get(aggregate.input().name());
+      if (flow != null && name.startsWith("latest")) {
+        long newestWindow = flow.findWindowAtOrBefore(Math.min(end, asOfTime - flow.getDelay()));
+        start = Math.max(start, flow.getWindowEnd(newestWindow) - 1);
+      }
       List<Observation> observations = listObservations(aggregate, key, start, end);
       if (observations.isEmpty()) {
         return Double.NaN;

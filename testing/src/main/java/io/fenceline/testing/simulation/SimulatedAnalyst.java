@@ -107,6 +107,7 @@ final class SimulatedAnalyst {
         recompute,
         replaySpeed,
         new byte[0],
+        null,
         null);
   }
 

@@ -21,7 +21,8 @@ class LauncherIT {
       Path directory = cluster.getDirectory().path();
       Path ticks =
           cluster.writeFile(
-              "ticks.csv", "symbol,event_time,known_time,price\nA,2024-01-02,2024-01-02,7\n");
+              "ticks.csv",
+              "symbol,event_time,known_time,price\nA,2024-01-02T00:00,2024-01-02T00:00,7\n");
       Path flow =
           cluster.writeFile(
               "a.flow", "flow a\ninput ticks\nbar 1d\noutput x = last(ticks.price) / 2\n");

@@ -10,7 +10,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.WindowRange;
-import io.fenceline.worker.input.ManifestCache;
+import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.task.TaskContext;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -27,16 +27,16 @@ public final class BarLoader {
   public record LoadedBars(Plan plan, BarSource source, long lastWindow) {}
 
   private final BlockService service;
-  private final ManifestCache manifests;
+  private final InputServices inputs;
   private final long maxByteCount;
 
   /**
    * {@code maxByteCount} limits the bars, and the columns, that a task holds beyond those that it
    * must have.
    */
-  public BarLoader(BlockService service, ManifestCache manifests, long maxByteCount) {
+  public BarLoader(BlockService service, InputServices inputs, long maxByteCount) {
     this.service = service;
-    this.manifests = manifests;
+    this.inputs = inputs;
     this.maxByteCount = maxByteCount;
   }
 
@@ -87,8 +87,8 @@ public final class BarLoader {
     FragmentLoader.LoadedSource loaded =
         new FragmentLoader(
                 fetcher,
-                manifests.getSegments(plan, asOfTime),
-                manifests.getFrontier(plan, asOfTime))
+                inputs.getSegments(task.getPlan(), runWindows, asOfTime),
+                inputs.manifests().getFrontier(plan, asOfTime))
             .loadPrefix(
                 fragment,
                 firstWindow,

@@ -85,7 +85,7 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
     task.getOutput().setLiveInputs(task.await(inputState));
   }
 
-  private static void checkCalendar(TaskContext task) {
+  static void checkCalendar(TaskContext task) {
     if (task.getOutput().getNextWindow() > task.getPlan().getSchedule().getLastWindow()) {
       task.getOutput().commitWindows();
       throw new FencelineException(

@@ -21,15 +21,23 @@ import java.util.Map;
 public record ReplayDriver(InputServices inputs, ViewMemory memory) implements Driver {
   @Override
   public void computeWindows(TaskContext task) {
+    long lastAsOfTime = task.getPlan().getSchedule().getAsOfTime(task.getOutput().getLastWindow());
+    Map<String, List<SegmentRef>> segments =
+        inputs.getSegments(task.getPlan(), task.getRun().windows(), lastAsOfTime);
+    computeWindows(task, () -> segments);
+  }
+
+  void computeWindows(TaskContext task, StepInputs stepInputs) {
     Schedule schedule = task.getPlan().getSchedule();
     TaskOutput output = task.getOutput();
     double speed = task.getRun().replaySpeed();
     try (Arena arena = Arena.ofConfined()) {
-      StepEvaluator evaluator = createEvaluator(task, arena);
+      StepEvaluator evaluator = createEvaluator(task, stepInputs, arena);
       long firstAsOfTime = schedule.getAsOfTime(output.getNextWindow());
       output.appendWindow(evaluator.evaluateWindow(output.getNextWindow()));
       long startNanos = System.nanoTime();
       while (!output.isComplete()) {
+        LiveDriver.checkCalendar(task);
         if (speed > 0) {
           long recordedNanos = schedule.getAsOfTime(output.getNextWindow()) - firstAsOfTime;
           awaitDeadline(task, startNanos + (long) (recordedNanos / speed));
@@ -46,12 +54,13 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
     }
   }
 
-  private StepEvaluator createEvaluator(TaskContext task, Arena arena) {
+  private StepEvaluator createEvaluator(TaskContext task, StepInputs stepInputs, Arena arena) {
     Plan plan = task.getPlan();
     Schedule schedule = plan.getSchedule();
     long firstWindow = task.getOutput().getNextWindow();
-    long lastAsOfTime = schedule.getAsOfTime(task.getOutput().getLastWindow());
-    Map<String, List<SegmentRef>> segments = inputs.manifests().getSegments(plan, lastAsOfTime);
+    long lastAsOfTime =
+        schedule.getAsOfTime(Math.min(task.getOutput().getLastWindow(), schedule.getLastWindow()));
+    Map<String, List<SegmentRef>> segments = stepInputs.getSegments();
     var aggregator =
         new LiveAggregator(
             LiveAggregator.findStartTime(schedule, firstWindow),
@@ -63,7 +72,9 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
         plan,
         source,
         step -> {
-          aggregator.advanceTo(schedule.getBarEnd(step) + schedule.getDelay());
+          long asOfTime = schedule.getBarEnd(step) + schedule.getDelay();
+          stepInputs.awaitSegments(asOfTime, aggregator::append);
+          aggregator.advanceTo(asOfTime);
           task.addProgress(1);
         });
   }

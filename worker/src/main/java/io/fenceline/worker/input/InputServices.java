@@ -1,8 +1,40 @@
 package io.fenceline.worker.input;
 
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Upstream;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.List;
+import java.util.Map;
 
 /** A worker's access to datasets, which all its tasks share. */
 public record InputServices(
-    CatalogClient catalog, BlobClient blobs, ManifestCache manifests, SegmentCache segments) {}
+    CatalogClient catalog,
+    BlobClient blobs,
+    ManifestCache manifests,
+    SegmentCache segments,
+    FlowSegments flowSegments) {
+
+  /**
+   * Returns, by input name, all that datasets had by {@code asOfTime}, and the windows of upstream
+   * flows that {@code runWindows} read. The gate holds a run until those are published.
+   */
+  public Map<String, List<SegmentRef>> getSegments(
+      Plan plan, WindowRange runWindows, long asOfTime) {
+    Map<String, List<SegmentRef>> result = manifests.getSegments(plan, asOfTime);
+    for (Input input : plan.getInputs()) {
+      Upstream upstream = input.upstream();
+      if (upstream != null) {
+        long start = upstream.findFirstReadWindow(plan, input, runWindows.start());
+        long end = upstream.findLastReadWindow(plan.getSchedule(), runWindows.end() - 1) + 1;
+        result.put(
+            input.name(),
+            flowSegments.getSegments(upstream, new WindowRange(start, Math.max(start, end))));
+      }
+    }
+    return result;
+  }
+}

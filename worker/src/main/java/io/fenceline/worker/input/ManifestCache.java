@@ -41,15 +41,17 @@ public final class ManifestCache {
   /** Returns, by dataset name, segments that hold all that was known by {@code asOfTime}. */
   public Map<String, List<SegmentRef>> getSegments(Plan plan, long asOfTime) {
     Map<String, List<SegmentRef>> segments = new HashMap<>();
-    for (Input input : plan.getInputs()) {
+    for (Input input : listDatasets(plan)) {
       segments.put(input.name(), getManifest(input.datasetId(), asOfTime).segments());
     }
     return segments;
   }
 
-  /** Returns a time, at or after {@code asOfTime}, up to which all the plan's inputs are sealed. */
+  /**
+   * Returns a time, at or after {@code asOfTime}, up to which all the plan's datasets are sealed.
+   */
   public long getFrontier(Plan plan, long asOfTime) {
-    return plan.getInputs().stream()
+    return listDatasets(plan).stream()
         .mapToLong(input -> getManifest(input.datasetId(), asOfTime).dataset().frontier())
         .min()
         .orElse(asOfTime);
@@ -65,6 +67,10 @@ public final class ManifestCache {
     return plan.getInputs().stream()
         .map(input -> getManifest(input.datasetId(), Long.MIN_VALUE))
         .toList();
+  }
+
+  private static List<Input> listDatasets(Plan plan) {
+    return plan.getInputs().stream().filter(input -> input.upstream() == null).toList();
   }
 
   private Manifest getManifest(ContentHash datasetId, long minFrontier) {

@@ -101,11 +101,11 @@ public final class SegmentCache implements SegmentLoader {
     return blob.byteCount() < MIN_MAPPED_BYTE_COUNT
         ? heapSegments
             .getValue(blob)
-            .thenApply(memory -> Segment.open(memory, segment.statistics()))
+            .thenApply(memory -> FlowSegments.openSegment(memory, segment, () -> {}))
         : mappedSegments
             .getValue(blob)
             .thenApply(copy ->
-                Segment.open(copy.getMemory(), segment.statistics(), () -> verifyCopy(blob, copy)));
+                FlowSegments.openSegment(copy.getMemory(), segment, () -> verifyCopy(blob, copy)));
   }
 
   public long getDownloadCount() {

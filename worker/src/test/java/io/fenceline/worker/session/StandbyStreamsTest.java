@@ -31,7 +31,7 @@ class StandbyStreamsTest {
     WindowRange windows = WindowRange.startingAt(0);
     var run =
         new RunSpec(
-            RUN_ID, "alice", null, null, RunMode.LIVE, windows, false, 0, new byte[0], null);
+            RUN_ID, "alice", null, null, RunMode.LIVE, windows, false, 0, new byte[0], null, null);
     standbys.startStandby(new Assignment(null, TaskKind.STREAM, run, windows, false, 0));
   }
 

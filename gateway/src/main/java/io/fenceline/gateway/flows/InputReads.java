@@ -1,24 +1,22 @@
-package io.fenceline.gateway.runs;
+package io.fenceline.gateway.flows;
 
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.flow.plan.RecordExpression;
-import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** How a flow reads each of its inputs, other than models. Immutable. */
-final class InputReads {
+public final class InputReads {
   private final BoundFlow flow;
   private final List<Input> dataInputs;
   private final Set<Input> aggregated = new HashSet<>();
   private final Set<Input> readAtCurrentBar = new HashSet<>();
 
-  InputReads(BoundFlow flow) {
+  public InputReads(BoundFlow flow) {
     this.flow = flow;
     Plan plan = flow.plan();
     dataInputs =
@@ -38,28 +36,26 @@ final class InputReads {
           aggregated.add(aggregate.input());
         }
         if (isCurrent[id]) {
-          readAtCurrentBar.add(aggregate.input());
-          addJoinedInputs(aggregate.value());
-          if (aggregate.where() != null) {
-            addJoinedInputs(aggregate.where());
-          }
+          aggregate.streamInputs().forEach(readAtCurrentBar::add);
         }
       }
     }
   }
 
-  /** Lists the inputs of which a window reads the records of its last bar. */
-  List<Input> listCurrentBarInputs() {
-    return dataInputs.stream().filter(readAtCurrentBar::contains).toList();
+  /** Lists the datasets of which a window reads the records of its last bar. */
+  public List<Input> listCurrentBarInputs() {
+    return dataInputs.stream()
+        .filter(input -> input.upstream() == null && readAtCurrentBar.contains(input))
+        .toList();
   }
 
   /** Returns whether an aggregate folds the input bar by bar, unlike {@code latest} and joins. */
-  boolean isAggregated(Input input) {
+  public boolean isAggregated(Input input) {
     return aggregated.contains(input);
   }
 
   /** Lists the datasets that set a default range: the aggregated ones, or all if there is none. */
-  List<DatasetInfo> listRangeDatasets() {
+  public List<DatasetInfo> listRangeDatasets() {
     return dataInputs.stream()
         .filter(input -> aggregated.isEmpty() || isAggregated(input))
         .map(flow::getDataset)
@@ -71,17 +67,5 @@ final class InputReads {
     return node instanceof Node.TimeSeries call
         && call.operator().getName().equals("lag")
         && call.options().getInt("n") > 0;
-  }
-
-  private void addJoinedInputs(RecordExpression expression) {
-    switch (expression) {
-      case RecordExpression.Elementwise call -> call.arguments().forEach(this::addJoinedInputs);
-      case RecordExpression.Previous join -> addJoinedInputs(join.value());
-      case RecordExpression.AsOf join -> {
-        readAtCurrentBar.add(join.input());
-        addJoinedInputs(join.value());
-      }
-      default -> {}
-    }
   }
 }

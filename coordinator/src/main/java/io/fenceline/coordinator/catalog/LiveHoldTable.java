@@ -1,0 +1,89 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.rpc.catalog.LiveHold;
+import io.fenceline.rpc.catalog.Snapshot;
+import io.fenceline.rpc.transport.Ack;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Lets the frontier of an imported dataset follow the clock while streams read it.
+ *
+ * <p>Invariant: a dataset that is live for good has no entry. Confined to its state machine.
+ */
+final class LiveHoldTable {
+  private final RecordStore records;
+  private final DatasetTable datasets;
+
+  LiveHoldTable(RecordStore records, DatasetTable datasets) {
+    this.records = records;
+    this.datasets = datasets;
+  }
+
+  List<LiveHold> listHolds() {
+    return records.listPrefix(CatalogKeys.LIVE_HOLDS, LiveHold.class);
+  }
+
+  Ack holdDataset(String name) {
+    Dataset dataset = datasets.getDataset(name);
+    long now = datasets.getTime();
+    Optional<LiveHold> previous = findHold(name);
+    if (dataset.isLive() && previous.isEmpty()) {
+      return Ack.INSTANCE;
+    }
+    long historyFrontier =
+        previous
+            .filter(hold -> hold.explainsFrontier(dataset.sealedFrontier()))
+            .map(LiveHold::historyFrontier)
+            .orElse(
+                Math.clamp(
+                    dataset.content().statistics().maxKnownTime(), dataset.sealedFrontier(), now));
+    putHold(name, historyFrontier);
+    datasets.saveDataset(dataset.withFrontier(now, true));
+    return Ack.INSTANCE;
+  }
+
+  Ack releaseDataset(String name, long holdTime) {
+    long now = datasets.getTime();
+    findHold(name)
+        .filter(hold -> Objects.equals(hold.holdTime(), holdTime))
+        .ifPresent(hold -> {
+          records.put(createKey(name), new LiveHold(name, hold.historyFrontier(), null, now));
+          datasets.saveDataset(datasets.getDataset(name).withFrontier(now, false));
+        });
+    return Ack.INSTANCE;
+  }
+
+  /** A revert restores whether the dataset was live, which it can have been only by a hold. */
+  Snapshot followRevert(String name, Snapshot result) {
+    if (!datasets.getDataset(name).isLive()) {
+      return forgetHold(name, result);
+    }
+    findHold(name).ifPresent(hold -> putHold(name, hold.historyFrontier()));
+    return result;
+  }
+
+  /** Passes on the {@code result} of a command that has made a dataset live for good. */
+  <R> R forgetHold(String name, R result) {
+    if (findHold(name).isPresent()) {
+      records.delete(createKey(name));
+    }
+    return result;
+  }
+
+  private void putHold(String name, long historyFrontier) {
+    long now = datasets.getTime();
+    records.put(createKey(name), new LiveHold(name, historyFrontier, now, now));
+  }
+
+  private Optional<LiveHold> findHold(String name) {
+    return records.find(createKey(name), LiveHold.class);
+  }
+
+  private static Key createKey(String name) {
+    return CatalogKeys.LIVE_HOLDS.add(name);
+  }
+}

@@ -1,0 +1,47 @@
+package io.fenceline.flow;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.BuiltInCalendars;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.Schedule;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The flow version to which the name of an input resolved.
+ *
+ * @param reference {@code OWNER:NAME@VERSION}
+ * @param runId a run that holds its definition
+ * @param calendar null without a calendar, or for a built-in one
+ * @param windowByteCount an estimate of the uncompressed values of one window
+ * @param level 1 for a flow that reads only datasets, else one more than its highest input
+ * @param datasets those that it reads, directly or through other flows
+ */
+public record UpstreamBinding(
+    String reference,
+    String runId,
+    @Nullable String calendarName,
+    @Nullable Calendar calendar,
+    long barDuration,
+    long windowDuration,
+    long delay,
+    boolean hasWholeSessionDays,
+    boolean isSummary,
+    long windowByteCount,
+    int level,
+    List<SourceDataset> datasets) {
+
+  /** One generation of a dataset. */
+  public record SourceDataset(String name, ContentHash datasetId) {}
+
+  public Schedule createSchedule() {
+    return new Schedule(
+        calendar != null || calendarName == null
+            ? calendar
+            : BuiltInCalendars.find(calendarName).orElseThrow(),
+        barDuration,
+        windowDuration,
+        delay,
+        hasWholeSessionDays);
+  }
+}

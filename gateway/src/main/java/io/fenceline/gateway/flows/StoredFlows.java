@@ -1,0 +1,170 @@
+package io.fenceline.gateway.flows;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.client.flows.FlowApi;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.DatasetBinding;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.UpstreamBinding;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Upstream;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.runs.WindowResolver;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.DatasetStatistics;
+import io.fenceline.rpc.catalog.ReadManifest;
+import io.fenceline.rpc.gate.ColumnChoice;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunSpec;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Loads the flows that earlier runs define, and describes them as inputs. Thread-safe. */
+public final class StoredFlows {
+  private static final long CACHE_BYTE_COUNT = 64 << 20;
+  private static final int BYTES_PER_NODE = 1_000;
+
+  public record StoredFlow(FlowDefinition definition, Plan plan, long keyCount) {}
+
+  private final ClusterClients cluster;
+  private final FlowRegistry registry;
+  private final Cache<String, StoredFlow> flowsByRunId =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHE_BYTE_COUNT)
+          .weigher((String _, StoredFlow flow) ->
+              flow.definition().encode().length + BYTES_PER_NODE * flow.plan().getNodes().size())
+          .build();
+
+  public StoredFlows(ClusterClients cluster, FlowRegistry registry) {
+    this.cluster = cluster;
+    this.registry = registry;
+  }
+
+  public StoredFlow getFlow(String runId) {
+    StoredFlow flow = flowsByRunId.getIfPresent(runId);
+    if (flow == null) {
+      RunSpec spec = cluster.gate().getRunSpec(RunId.parse(runId));
+      FlowDefinition definition = FlowDefinition.decode(spec.flow().definition());
+      ColumnChoice columns = spec.flow().columns();
+      flow =
+          new StoredFlow(
+              definition,
+              FlowCompiler.compile(definition),
+              columns == null ? 1 : columns.keyCount());
+      flowsByRunId.put(runId, flow);
+    }
+    return flow;
+  }
+
+  /** Resolves a reference to what the compiler needs, or fails with {@code NOT_FOUND}. */
+  DatasetBinding bindReference(FlowReference reference) {
+    FlowApi.FlowVersion version = registry.getVersion(reference);
+    StoredFlow flow = getFlow(version.runId());
+    Plan plan = flow.plan();
+    Schedule schedule = plan.getSchedule();
+    String calendarName = BoundFlow.getCalendarName(flow.definition(), plan);
+    int inputLevel =
+        plan.getInputs().stream()
+            .map(Input::upstream)
+            .mapToInt(upstream -> upstream == null ? 0 : upstream.getBinding().level())
+            .max()
+            .orElse(0);
+    return new DatasetBinding(
+        plan.getFlowId(),
+        Upstream.createSchema(plan.getOutputNames()),
+        new UpstreamBinding(
+            reference.withVersion(version.version()).toString(),
+            version.runId(),
+            calendarName,
+            calendarName == null ? null : flow.definition().calendars().get(calendarName),
+            schedule.getBarDuration(),
+            schedule.getWindowDuration(),
+            schedule.getDelay(),
+            schedule.hasWholeSessionDays(),
+            plan.isSummary(),
+            (plan.isSummary() ? 1 : flow.keyCount()) * plan.getOutputs().size() * Double.BYTES,
+            inputLevel + 1,
+            flow.definition().listSourceDatasets()));
+  }
+
+  /** Adds the state of a flow's inputs, of which {@code datasets} has the preferred states. */
+  public BoundFlow bindInputs(FlowDefinition definition, Plan plan, List<DatasetInfo> datasets) {
+    Map<ContentHash, DatasetInfo> infosById = new HashMap<>();
+    datasets.forEach(dataset -> infosById.put(dataset.datasetId(), dataset));
+    return bindInputs(definition, plan, infosById, new LinkedHashMap<>());
+  }
+
+  private BoundFlow bindInputs(
+      FlowDefinition definition,
+      Plan plan,
+      Map<ContentHash, DatasetInfo> infosById,
+      Map<ContentHash, BoundFlow> upstreamsById) {
+    Map<String, DatasetInfo> infosByName = new HashMap<>();
+    long keyCount = 1;
+    for (Input input : plan.getInputs()) {
+      Upstream upstream = input.upstream();
+      if (upstream != null && !infosById.containsKey(input.datasetId())) {
+        StoredFlow stored = getFlow(upstream.getBinding().runId());
+        BoundFlow bound = bindInputs(stored.definition(), stored.plan(), infosById, upstreamsById);
+        upstreamsById.put(input.datasetId(), bound);
+        infosById.put(input.datasetId(), describeResults(input.getLabel(), bound));
+      }
+      DatasetInfo info = infosById.computeIfAbsent(input.datasetId(), this::getGeneration);
+      infosByName.put(input.name(), info);
+      keyCount =
+          Math.max(
+              keyCount,
+              input.keys() == null ? info.statistics().maxSegmentKeyCount() : input.keys().size());
+    }
+    List<DatasetInfo> sources =
+        definition.listSourceDatasets().stream()
+            .map(source -> Objects.requireNonNull(infosById.get(source.datasetId())))
+            .toList();
+    return new BoundFlow(
+        definition, plan, infosByName, keyCount, sources, List.copyOf(upstreamsById.values()));
+  }
+
+  private DatasetInfo getGeneration(ContentHash datasetId) {
+    return cluster
+        .catalog()
+        .call(new ReadManifest(datasetId, Long.MAX_VALUE, DatasetInfo.NO_FRONTIER, false, 0))
+        .dataset();
+  }
+
+  /** Describes the windows that a flow's inputs allow, published or not, as a dataset. */
+  private static DatasetInfo describeResults(String reference, BoundFlow flow) {
+    Schedule schedule = flow.plan().getSchedule();
+    long inputFrontier = flow.getFrontier();
+    long firstWindow =
+        WindowResolver.findFirstWindow(schedule, new InputReads(flow).listRangeDatasets());
+    long lastWindow = schedule.findLastSealedWindow(inputFrontier);
+    int keyCount = flow.plan().isSummary() ? 1 : Math.toIntExact(flow.keyCount());
+    return new DatasetInfo(
+        reference,
+        flow.plan().getFlowId(),
+        BoundFlow.FLOW_GENERATION,
+        Upstream.createSchema(flow.plan().getOutputNames()),
+        lastWindow >= schedule.getLastWindow() || inputFrontier == DatasetInfo.NO_FRONTIER
+            ? inputFrontier
+            : schedule.getAsOfTime(lastWindow + 1) - 1,
+        false,
+        ContentHash.ZERO,
+        firstWindow > lastWindow
+            ? DatasetStatistics.EMPTY
+            : new DatasetStatistics(
+                (long) ((lastWindow - firstWindow + 1.0) * keyCount),
+                schedule.getWindowEnd(firstWindow),
+                schedule.getWindowEnd(lastWindow),
+                schedule.getAsOfTime(firstWindow),
+                schedule.getAsOfTime(lastWindow),
+                keyCount),
+        null);
+  }
+}

@@ -1,0 +1,83 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.LiveHold;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Keeps imported datasets live for as long as streams read them. Thread-safe. */
+final class DatasetHolds {
+  /** A hold precedes its stream's submission, so a new one may have no stream yet. */
+  private static final long MIN_HOLD_NANOS = 5 * Times.SECOND;
+
+  private final ClusterClients cluster;
+
+  DatasetHolds(ClusterClients cluster) {
+    this.cluster = cluster;
+  }
+
+  List<LiveHold> listHolds() {
+    return cluster.catalog().call(new CatalogQuery.ListLiveHolds());
+  }
+
+  /** Returns the imported datasets of a live run, and refuses a run without a feed. */
+  List<String> selectImportedDatasets(BoundFlow flow) {
+    List<DatasetInfo> sources = flow.sources();
+    for (DatasetInfo source : flow.upstreams().isEmpty() ? List.<DatasetInfo>of() : sources) {
+      DatasetInfo current = cluster.catalog().call(new CatalogQuery.GetDataset(source.name()));
+      if (!current.datasetId().equals(source.datasetId())) {
+        throw new FencelineException(
+            ErrorCode.DATASET_NOT_LIVE, InputChecker.describeSuperseded(source));
+      }
+    }
+    Set<String> heldNames = listHeldNames(listHolds());
+    List<DatasetInfo> imported =
+        sources.stream()
+            .filter(dataset -> !dataset.isLive() || heldNames.contains(dataset.name()))
+            .toList();
+    if (imported.size() == sources.size()) {
+      String name = sources.getFirst().name();
+      throw new FencelineException(
+          ErrorCode.DATASET_NOT_LIVE,
+          "No input is live; make one live with 'fenceline dataset open %s'".formatted(name));
+    }
+    return imported.stream().map(DatasetInfo::name).toList();
+  }
+
+  void holdDatasets(Collection<String> names) {
+    names.forEach(name -> cluster.catalog().call(new CatalogCommand.HoldLive(name)));
+  }
+
+  /** Reconciles {@code holds}, which were listed before {@code neededNames} were. */
+  void updateHolds(List<LiveHold> holds, Set<String> neededNames) {
+    for (LiveHold hold : holds) {
+      Long holdTime = hold.holdTime();
+      if (holdTime != null
+          && !neededNames.contains(hold.datasetName())
+          && cluster.getWallNanos() - holdTime > MIN_HOLD_NANOS) {
+        cluster.catalog().call(new CatalogCommand.ReleaseLive(hold.datasetName(), holdTime));
+      }
+    }
+    holdDatasets(
+        holds.stream()
+            .filter(hold -> hold.holdTime() == null && neededNames.contains(hold.datasetName()))
+            .map(LiveHold::datasetName)
+            .toList());
+  }
+
+  private static Set<String> listHeldNames(List<LiveHold> holds) {
+    return holds.stream()
+        .filter(hold -> hold.holdTime() != null)
+        .map(LiveHold::datasetName)
+        .collect(Collectors.toSet());
+  }
+}

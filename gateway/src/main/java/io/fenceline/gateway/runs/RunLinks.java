@@ -1,0 +1,94 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Upstream;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.Supervision;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@link RunSupervisor} must know about a run.
+ *
+ * @param heldDatasets the imported datasets that follow the clock while this live run lasts
+ * @param upstreams the flows that it reads
+ * @param recomputesUpstreams whether their windows are computed again even if they are published
+ * @param origin null for a run that a user submitted
+ */
+public record RunLinks(
+    List<String> heldDatasets,
+    List<UpstreamLink> upstreams,
+    boolean recomputesUpstreams,
+    @Nullable Origin origin) {
+  static final RunLinks NONE = new RunLinks(List.of(), List.of(), false, null);
+
+  /**
+   * The windows of a flow that a run reads, which for a live run have no end.
+   *
+   * @param sourceRunId a run that holds the flow's definition
+   */
+  public record UpstreamLink(
+      String reference, String sourceRunId, ContentHash flowId, WindowRange windows) {}
+
+  /**
+   * The user's run for which the cluster started this one.
+   *
+   * @param key differs between the retries of that run, so that each starts new runs
+   */
+  public record Origin(RunId runId, String key) {}
+
+  /** Lists what the {@code windows} of {@code plan} read of other flows. */
+  static List<UpstreamLink> listUpstreams(Plan plan, WindowRange windows, RunMode mode) {
+    var links = new ArrayList<UpstreamLink>();
+    for (Input input : plan.getInputs()) {
+      Upstream upstream = input.upstream();
+      if (upstream != null && !windows.isEmpty()) {
+        long start = upstream.findFirstReadWindow(plan, input, windows.start());
+        long lastWindow = mode == RunMode.LIVE ? windows.start() : windows.end() - 1;
+        long end = Math.max(start, upstream.findLastReadWindow(plan.getSchedule(), lastWindow) + 1);
+        if (end - start > WindowResolver.MAX_WINDOW_COUNT) {
+          throw new FencelineException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "The run reads %d windows of '%s'; the limit is %d. Narrow it, or shorten its lookback"
+                  .formatted(end - start, input.getLabel(), WindowResolver.MAX_WINDOW_COUNT));
+        }
+        links.add(
+            new UpstreamLink(
+                input.getLabel(),
+                upstream.getBinding().runId(),
+                upstream.getFlowId(),
+                mode == RunMode.LIVE
+                    ? WindowRange.startingAt(start)
+                    : new WindowRange(start, end)));
+      }
+    }
+    return links;
+  }
+
+  static RunLinks of(RunStatus run) {
+    return decode(run.metadata());
+  }
+
+  static RunLinks decode(byte[] metadata) {
+    return Objects.requireNonNullElse(RunMetadata.decode(metadata).links(), NONE);
+  }
+
+  /** A live run waits for its upstream windows by itself, step by step. */
+  @Nullable Supervision getSupervision(RunMode mode) {
+    if (mode != RunMode.LIVE && !upstreams.isEmpty()) {
+      return Supervision.HELD;
+    }
+    return heldDatasets.isEmpty() && upstreams.isEmpty() && origin == null
+        ? null
+        : Supervision.WATCHED;
+  }
+}

@@ -1,0 +1,218 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.flows.StoredFlows;
+import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
+import io.fenceline.rpc.catalog.LiveHold;
+import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.rpc.gate.FlowClient;
+import io.fenceline.rpc.gate.GateQuery.RunningRun;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.RunState;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives supervised runs what they depend on, and ends what no run needs any more.
+ *
+ * <p>Every gateway does this for every run. Each step follows from the gate's state and is safe to
+ * repeat, so the loss of a gateway costs one interval. Thread-safe.
+ */
+final class RunSupervisor implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunSupervisor.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  /** The shards are not listed at one instant, so a listing can have a run and lack its reader. */
+  private static final long MIN_UNREAD_AGE_NANOS = 3 * Times.SECOND;
+
+  private final ClusterClients cluster;
+  private final FlowClient flows;
+  private final UpstreamRuns upstreams;
+  private final DatasetHolds holds;
+  private final Set<RunId> activeRunIds = ConcurrentHashMap.newKeySet();
+  private final PeriodicTask scans;
+
+  /** Confined to the thread of {@link #scans}. */
+  private Map<RunId, Long> lastCursors = Map.of();
+
+  RunSupervisor(ClusterClients cluster, StoredFlows storedFlows) {
+    this.cluster = cluster;
+    flows = new FlowClient(cluster.node());
+    upstreams = new UpstreamRuns(cluster, flows, storedFlows, this::superviseRun);
+    holds = new DatasetHolds(cluster);
+    scans = PeriodicTask.start("run-supervisor", INTERVAL, this::scanRuns);
+  }
+
+  UpstreamRuns getUpstreamRuns() {
+    return upstreams;
+  }
+
+  DatasetHolds getHolds() {
+    return holds;
+  }
+
+  /** Surrounds the submission or retry of {@code spec} with what the run needs at once. */
+  RunStatus startRun(RunSpec spec, Supplier<RunStatus> starter) {
+    if (spec.supervision() == null) {
+      return starter.get();
+    }
+    holds.holdDatasets(RunLinks.decode(spec.metadata()).heldDatasets());
+    RunStatus run = starter.get();
+    superviseRun(run);
+    return run;
+  }
+
+  private void superviseRun(RunStatus run) {
+    if (run.state() == RunState.RUNNING && !RunLinks.of(run).upstreams().isEmpty()) {
+      startThread(run.runId(), () -> findRunningRun(run).ifPresent(this::advanceRun));
+    }
+  }
+
+  @Override
+  public void close() {
+    scans.close();
+  }
+
+  private void scanRuns() {
+    List<LiveHold> currentHolds = holds.listHolds();
+    List<RunningRun> runs = flows.listSupervisedRuns();
+    var cursors = new HashMap<RunId, Long>();
+    var streamedFlowIds = new HashSet<ContentHash>();
+    var heldNames = new HashSet<String>();
+    for (RunningRun run : runs) {
+      cursors.put(run.status().runId(), run.status().cursor());
+      if (run.status().mode() == RunMode.LIVE) {
+        RunLinks links = RunLinks.of(run.status());
+        links.upstreams().forEach(link -> streamedFlowIds.add(link.flowId()));
+        heldNames.addAll(links.heldDatasets());
+      }
+    }
+    for (RunningRun run : runs) {
+      RunStatus status = run.status();
+      boolean isAdvancing =
+          status.mode() == RunMode.LIVE
+              && lastCursors.getOrDefault(status.runId(), status.cursor()) < status.cursor();
+      startThread(
+          status.runId(),
+          () -> {
+            if (!endIfUnneeded(status, cursors.keySet(), streamedFlowIds) && !isAdvancing) {
+              advanceRun(run);
+            }
+          });
+    }
+    lastCursors = cursors;
+    holds.updateHolds(currentHolds, heldNames);
+  }
+
+  /** Ends a run that the cluster started for others, if they no longer need it. */
+  private boolean endIfUnneeded(
+      RunStatus run, Set<RunId> runningIds, Set<ContentHash> streamedIds) {
+    RunLinks.Origin origin = RunLinks.of(run).origin();
+    if (origin == null) {
+      return false;
+    }
+    if (run.mode() != RunMode.LIVE) {
+      boolean isUnneeded = !runningIds.contains(origin.runId()) && !isRunning(origin.runId());
+      if (isUnneeded) {
+        cluster.gate().cancelRun(run.runId());
+      }
+      return isUnneeded;
+    }
+    boolean isUnneeded =
+        streamedIds.contains(run.flowId())
+            ? upstreams.isRedundant(run)
+            : cluster.getWallNanos() - run.submitTime() > MIN_UNREAD_AGE_NANOS;
+    if (isUnneeded) {
+      cluster.gate().stopStream(run.runId(), run.owner());
+    }
+    return isUnneeded;
+  }
+
+  private void advanceRun(RunningRun first) {
+    RunLinks.Origin origin = RunLinks.of(first.status()).origin();
+    for (RunningRun run = first; run != null; run = findRunningRun(run.status()).orElse(null)) {
+      List<RunId> awaitedIds;
+      try {
+        awaitedIds = provideInputs(run);
+      } catch (FencelineException e) {
+        var failure = new RunFailure(e.getErrorCode(), Objects.requireNonNull(e.getMessage()));
+        if (!(e instanceof UpstreamRuns.UpstreamException) && !failure.isPermanent()) {
+          throw e;
+        }
+        flows.failRun(run, failure);
+        return;
+      }
+      if (awaitedIds.isEmpty()) {
+        return;
+      }
+      cluster.gate().awaitRun(awaitedIds.getFirst(), INTERVAL);
+      if (origin != null && !isRunning(origin.runId())) {
+        return;
+      }
+    }
+  }
+
+  private boolean isRunning(RunId runId) {
+    return cluster.gate().getRun(runId).state() == RunState.RUNNING;
+  }
+
+  /** Returns the runs after whose end {@code run} needs attention again. */
+  private List<RunId> provideInputs(RunningRun run) {
+    RunStatus status = run.status();
+    List<UpstreamLink> links = RunLinks.of(status).upstreams();
+    if (status.mode() == RunMode.LIVE) {
+      links.forEach(link -> upstreams.shareOrStartStream(run, link));
+      return List.of();
+    }
+    if (!run.isHeld()) {
+      return List.of();
+    }
+    List<RunId> awaitedIds =
+        links.stream()
+            .flatMap(link -> upstreams.publishWindows(run, link, status.snapshotId()).stream())
+            .toList();
+    if (awaitedIds.isEmpty()) {
+      flows.releaseRun(run);
+    }
+    return awaitedIds;
+  }
+
+  private Optional<RunningRun> findRunningRun(RunStatus run) {
+    return flows.getFlowState(run.flowId(), new WindowRange(0, 0)).runs().stream()
+        .filter(each -> each.status().runId().equals(run.runId()))
+        .findFirst();
+  }
+
+  /** Does nothing if this gateway is attending to the run already. */
+  private void startThread(RunId runId, Runnable action) {
+    if (activeRunIds.add(runId)) {
+      Thread.startVirtualThread(() -> {
+        try {
+          action.run();
+        } catch (FencelineException e) {
+          LOGGER.warn("The supervision of run {} will be repeated: {}", runId, e.getMessage());
+        } finally {
+          activeRunIds.remove(runId);
+        }
+      });
+    }
+  }
+}

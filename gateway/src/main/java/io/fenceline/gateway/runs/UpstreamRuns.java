@@ -1,0 +1,217 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.flows.StoredFlows;
+import io.fenceline.gateway.flows.StoredFlows.StoredFlow;
+import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.gate.FlowClient;
+import io.fenceline.rpc.gate.GateQuery.FlowState;
+import io.fenceline.rpc.gate.GateQuery.RunningRun;
+import io.fenceline.rpc.gate.RunFailure;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.RunState;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts the runs that publish what another run reads. Their ids follow from their purpose, so
+ * gateways that do so at once start the same run. Thread-safe.
+ */
+final class UpstreamRuns {
+  private final ClusterClients cluster;
+  private final FlowClient flows;
+  private final StoredFlows storedFlows;
+  private final Consumer<RunStatus> onStart;
+
+  /** The failure of a run that another needs, which is that other run's failure too. */
+  static final class UpstreamException extends FencelineException {
+    private static final long serialVersionUID = 1;
+
+    UpstreamException(ErrorCode errorCode, String message) {
+      super(errorCode, message);
+    }
+  }
+
+  UpstreamRuns(
+      ClusterClients cluster,
+      FlowClient flows,
+      StoredFlows storedFlows,
+      Consumer<RunStatus> onStart) {
+    this.cluster = cluster;
+    this.flows = flows;
+    this.storedFlows = storedFlows;
+    this.onStart = onStart;
+  }
+
+  /** Returns the batch run to wait for, or nothing once the link's windows are ready. */
+  Optional<RunId> publishWindows(
+      RunningRun reader, UpstreamLink link, @Nullable ContentHash snapshotId) {
+    if (!RunLinks.of(reader.status()).recomputesUpstreams()) {
+      FlowState state = flows.getFlowState(link.flowId(), link.windows());
+      if (state.gaps().isEmpty()) {
+        return Optional.empty();
+      }
+      var missing = new WindowRange(state.gaps().getFirst().start(), state.gaps().getLast().end());
+      for (RunningRun other : state.runs()) {
+        RunStatus run = other.status();
+        if (run.mode() == RunMode.BATCH && !isUnbounded(run) && run.windows().contains(missing)) {
+          return Optional.of(run.runId());
+        }
+      }
+    }
+    RunStatus run = startRun(reader, link, link.windows(), snapshotId, "");
+    return run.state() == RunState.SUCCEEDED ? Optional.empty() : Optional.of(run.runId());
+  }
+
+  /** Makes sure that a stream is publishing the first missing window of {@code link}. */
+  void shareOrStartStream(RunningRun reader, UpstreamLink link) {
+    FlowState state = flows.getFlowState(link.flowId(), link.windows());
+    long firstMissing = state.gaps().getFirst().start();
+    long end = WindowRange.UNBOUNDED_END;
+    for (RunningRun other : state.runs()) {
+      RunStatus run = other.status();
+      if (run.mode() == RunMode.LIVE && run.windows().contains(firstMissing)) {
+        return;
+      }
+      if (run.mode() == RunMode.LIVE && run.windows().start() > firstMissing) {
+        end = Math.min(end, run.windows().start());
+      }
+    }
+    var windows = new WindowRange(firstMissing, end);
+    RunStatus run = startRun(reader, link, windows, null, "");
+    // It was stopped before its first window.
+    while (run.state() == RunState.SUCCEEDED && run.cursor() == firstMissing) {
+      run = startRun(reader, link, windows, null, run.runId().text());
+    }
+  }
+
+  /** Returns whether another stream does the work of {@code stream}, which the cluster started. */
+  boolean isRedundant(RunStatus stream) {
+    return flows.getFlowState(stream.flowId(), new WindowRange(0, 0)).runs().stream()
+        .map(RunningRun::status)
+        .anyMatch(other ->
+            other.mode() == RunMode.LIVE
+                && isUnbounded(other)
+                && other.windows().start() <= stream.cursor()
+                && (RunLinks.of(other).origin() == null
+                    || other.submitTime() < stream.submitTime()));
+  }
+
+  /** Returns the first input of a running run that lacks a window which the run needs now. */
+  @Nullable String findAwaitedInput(RunStatus run, Schedule schedule) {
+    for (UpstreamLink link : RunLinks.of(run).upstreams()) {
+      WindowRange windows = link.windows();
+      if (run.mode() == RunMode.LIVE) {
+        long time =
+            Math.min(
+                cluster.getWallNanos(),
+                schedule.getAsOfTime(Math.min(run.cursor(), schedule.getLastWindow())));
+        Schedule upstream = storedFlows.getFlow(link.sourceRunId()).plan().getSchedule();
+        windows =
+            new WindowRange(
+                windows.start(),
+                Math.max(windows.start(), upstream.findLastSealedWindow(time) + 1));
+      }
+      if (!flows.getFlowState(link.flowId(), windows).gaps().isEmpty()) {
+        return link.reference();
+      }
+    }
+    return null;
+  }
+
+  private static boolean isUnbounded(RunStatus run) {
+    return run.windows().end() == WindowRange.UNBOUNDED_END;
+  }
+
+  /** Starts a run, live without {@code snapshotId}, unless it exists. Throws if it has failed. */
+  private RunStatus startRun(
+      RunningRun reader,
+      UpstreamLink link,
+      WindowRange windows,
+      @Nullable ContentHash snapshotId,
+      String predecessor) {
+    RunStatus status = reader.status();
+    RunLinks.Origin origin =
+        Objects.requireNonNullElse(
+            RunLinks.of(status).origin(),
+            new RunLinks.Origin(status.runId(), status.runId().text()));
+    if (reader.retryCount() > 0) {
+      origin = new RunLinks.Origin(origin.runId(), origin.key() + "/" + reader.retryCount());
+    }
+    RunId runId =
+        cluster
+            .gate()
+            .createRunId(link.flowId(), status.owner(), origin.key() + windows + predecessor);
+    RunStatus run = flows.findRun(runId).orElse(null);
+    if (run == null) {
+      run = cluster.gate().submitRun(createSpec(runId, status, origin, link, windows, snapshotId));
+      onStart.accept(run);
+    }
+    RunFailure failure = run.failure();
+    if (failure != null || run.state() == RunState.CANCELLED) {
+      throw new UpstreamException(
+          failure == null ? ErrorCode.RUN_FAILED : failure.errorCode(),
+          "Run %s of '%s' %s"
+              .formatted(
+                  runId,
+                  link.reference(),
+                  failure == null ? "was cancelled" : "failed: " + failure.message()));
+    }
+    return run;
+  }
+
+  private RunSpec createSpec(
+      RunId runId,
+      RunStatus reader,
+      RunLinks.Origin origin,
+      UpstreamLink link,
+      WindowRange windows,
+      @Nullable ContentHash snapshotId) {
+    RunMode mode = snapshotId == null ? RunMode.LIVE : RunMode.BATCH;
+    RunLinks readerLinks = RunLinks.of(reader);
+    boolean recomputes = readerLinks.recomputesUpstreams();
+    StoredFlow stored = storedFlows.getFlow(link.sourceRunId());
+    BoundFlow flow =
+        storedFlows.bindInputs(
+            stored.definition(),
+            stored.plan(),
+            cluster.catalog().call(new CatalogQuery.ListDatasets()));
+    var links =
+        new RunLinks(
+            flow.sources().stream()
+                .map(DatasetInfo::name)
+                .filter(readerLinks.heldDatasets()::contains)
+                .toList(),
+            RunLinks.listUpstreams(flow.plan(), windows, mode),
+            recomputes,
+            origin);
+    String note = "The cluster started this run for run " + origin.runId();
+    return new RunSpec(
+        runId,
+        reader.owner(),
+        flow.createDescriptor(mode, recomputes, List.of()),
+        snapshotId,
+        mode,
+        windows,
+        recomputes,
+        0,
+        VersionedRecords.encode(RunMetadata.of(flow, ContentHash.ZERO, List.of(note), links)),
+        null,
+        links.getSupervision(mode));
+  }
+}

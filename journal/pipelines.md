@@ -1,0 +1,33 @@
+# Flows as inputs, and imported datasets in live flows
+
+## Problem
+
+One flow could not read another, and a live flow could read only datasets that were live for good. The options below were compared on paper; only the chosen ones were built.
+
+## Where an upstream flow attaches
+
+| option | why not, or why |
+|---|---|
+| Copy published windows into a real dataset | The engine would need no change, but a dataset is complete from its beginning. A 1-second flow over a year of data would have to publish 31 million windows before anyone read its last minute. It also stores every row twice, and adds a commit to each live level |
+| A new leaf node in the evaluator | It needs a second implementation of every aggregate, in batch and live mode, and cannot serve `asof` |
+| **Segments that exist only in workers' caches** | Chosen. A reference names a range of windows, and the cache converts result blobs when it is loaded. Bar blocks hash their segments, so a partial manifest cannot poison the cache |
+
+The compiler lowers the rest. Each window has a marker record, and `latest(x)` becomes "the value, if its age equals the marker's". So `latest(x, 3650d)` needs one upstream window, not ten years of them.
+
+Shared columns are named without their segments and reach beyond a run, where the upstream flow may be unpublished. A node that depends on a flow is therefore never cut into a column. For the same reason a live reader has an aggregator of its own.
+
+## Who waits
+
+A task that waited for upstream windows would hold a slot that the upstream run may need, which deadlocks a full cluster. Instead the gate holds the run, and gateways release it. They keep no state: the id of an upstream run follows from its reader, retry count and range, so any number of gateways start the same one.
+
+## Imported datasets
+
+A published window fixes view(T), so the frontier has to pass T, and a late delivery cannot keep an earlier known time in the same generation.
+
+| option | why not, or why |
+|---|---|
+| Freeze the dataset at the stream's start, and put deliveries into a new generation | Streams never see a delivery, and each one changes every flow id |
+| A lease that workers renew | A coordinator outage longer than the lease would end the streams for good |
+| **A hold that gateways release, and deliveries known at their arrival** | Chosen. It is what a feed does. The cost is that a deferred row loses its stated known time |
+
+A first idea was to skip a repeated revision if an equal deferred one is stored. That loses the last step of A, B, A, so repeated revisions are stored again, in order.

@@ -1,0 +1,20 @@
+# Checking a run's defaults against its data
+
+## Problem
+
+A daily flow without a delay published no rows, and one stray record started a run in 1970. Telling these from valid runs needs the records' times, but segment statistics hold only bounds, and a submission must take a few milliseconds.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Statistics only | They cannot tell which bar a record misses |
+| A profile stored at import | It is missing for all existing data, and for feeds |
+| A scan for each dataset and schedule | It reads billions of ticks to learn nothing |
+| **A cached summary that serves every schedule** | Chosen. It samples 3 to 64 segments, and reads all of them only if the sample looks like a daily table |
+
+## What failed
+
+The first version read the sample at the first submission. A fault test that submits while all stores are paused then failed, and the first run paid for the reads. The gateway that seals now prepares the summary.
+
+A feed of one record that arrived 39 ms after its 100 ms bar was refused for "most records". Live datasets of under 1,000 rows are now spared.

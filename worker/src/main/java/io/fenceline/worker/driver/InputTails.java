@@ -1,0 +1,173 @@
+package io.fenceline.worker.driver;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Upstream;
+import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.rpc.gate.FlowClient;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.worker.input.InputServices;
+import io.fenceline.worker.live.LiveInputs;
+import io.fenceline.worker.task.TaskContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the datasets and upstream flows of one live stream. Confined to the task's thread, which
+ * lends each tail to another thread for one poll at a time.
+ */
+final class InputTails implements StepInputs {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final TaskContext task;
+  private final InputServices inputs;
+  private final FlowClient flows;
+  private final Map<String, Tail> tails = new HashMap<>();
+  private final Map<String, List<SegmentRef>> initialSegments = new HashMap<>();
+
+  private interface Tail {
+    boolean isComplete(long asOfTime);
+
+    /** Returns the next segments, after a wait of up to {@link #POLL_TIMEOUT}. */
+    List<SegmentRef> pollSegments(long asOfTime);
+
+    default @Nullable Manifest getManifest() {
+      return null;
+    }
+  }
+
+  /** Waits until the inputs are complete up to {@code startTime}. */
+  InputTails(TaskContext task, InputServices inputs, FlowClient flows, long startTime) {
+    this.task = task;
+    this.inputs = inputs;
+    this.flows = flows;
+    Plan plan = task.getPlan();
+    long window = task.getOutput().getNextWindow();
+    for (Input input : plan.getInputs()) {
+      Upstream upstream = input.upstream();
+      initialSegments.put(input.name(), new ArrayList<>());
+      tails.put(
+          input.name(),
+          upstream != null
+              ? new FlowTail(upstream, upstream.findFirstReadWindow(plan, input, window))
+              : new DatasetTail(input));
+    }
+    pollTails(
+        startTime,
+        (name, segment) -> Objects.requireNonNull(initialSegments.get(name)).add(segment));
+  }
+
+  @Override
+  public Map<String, List<SegmentRef>> getSegments() {
+    return initialSegments;
+  }
+
+  @Override
+  public void awaitSegments(long asOfTime, BiConsumer<String, SegmentRef> appender) {
+    pollTails(
+        asOfTime,
+        (name, segment) -> {
+          if (segment.statistics().minKnownTime() <= asOfTime) {
+            inputs.segments().loadAsync(segment);
+          }
+          appender.accept(name, segment);
+        });
+  }
+
+  private void pollTails(long asOfTime, BiConsumer<String, SegmentRef> appender) {
+    while (!tails.values().stream().allMatch(tail -> tail.isComplete(asOfTime))) {
+      Map<String, CompletableFuture<List<SegmentRef>>> polls = new HashMap<>();
+      tails.forEach((name, tail) -> {
+        if (!tail.isComplete(asOfTime)) {
+          polls.put(
+              name,
+              CompletableFuture.supplyAsync(
+                  () -> tail.pollSegments(asOfTime), Thread::startVirtualThread));
+        }
+      });
+      task.idleUntil(CompletableFuture.allOf(polls.values().toArray(CompletableFuture<?>[]::new)));
+      polls.forEach(
+          (name, poll) -> Futures.await(poll).forEach(segment -> appender.accept(name, segment)));
+    }
+    List<Manifest> manifests =
+        tails.values().stream().map(Tail::getManifest).filter(Objects::nonNull).toList();
+    task.getOutput().setLiveInputs(LiveInputs.describeInputs(manifests));
+  }
+
+  private final class DatasetTail implements Tail {
+    private final Input input;
+    private @Nullable Manifest manifest;
+
+    DatasetTail(Input input) {
+      this.input = input;
+    }
+
+    @Override
+    public boolean isComplete(long asOfTime) {
+      return manifest != null && manifest.dataset().frontier() >= asOfTime;
+    }
+
+    /** Takes no segment before it is needed, because compaction may retire it meanwhile. */
+    @Override
+    public List<SegmentRef> pollSegments(long asOfTime) {
+      long nextOrdinal = manifest == null ? 0 : manifest.dataset().statistics().rowCount();
+      Manifest next =
+          inputs
+              .catalog()
+              .tailManifest(input.datasetId(), nextOrdinal, asOfTime, false, POLL_TIMEOUT);
+      if (next.dataset().frontier() >= asOfTime) {
+        manifest = next;
+        return next.segments();
+      }
+      if (!next.dataset().isLive()) {
+        throw new FencelineException(
+            ErrorCode.DATASET_NOT_LIVE,
+            "A backfill or restore has replaced generation %d of dataset '%s': start the stream again"
+                .formatted(next.dataset().generation(), input.name()));
+      }
+      return List.of();
+    }
+
+    @Override
+    public @Nullable Manifest getManifest() {
+      return manifest;
+    }
+  }
+
+  private final class FlowTail implements Tail {
+    private final Upstream upstream;
+    private long nextWindow;
+
+    FlowTail(Upstream upstream, long firstWindow) {
+      this.upstream = upstream;
+      nextWindow = firstWindow;
+    }
+
+    @Override
+    public boolean isComplete(long asOfTime) {
+      return nextWindow > upstream.getSchedule().findLastSealedWindow(asOfTime);
+    }
+
+    @Override
+    public List<SegmentRef> pollSegments(long asOfTime) {
+      List<Publication> publications =
+          Futures.await(
+              flows.readFlow(
+                  upstream.getFlowId(), WindowRange.startingAt(nextWindow), POLL_TIMEOUT));
+      nextWindow = publications.isEmpty() ? nextWindow : publications.getLast().windows().end();
+      return inputs.flowSegments().createSegments(upstream, publications);
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package io.fenceline.worker.driver;
+
+import io.fenceline.core.segment.SegmentRef;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** The segments that a task feeds through an aggregator of its own, by input name. */
+interface StepInputs {
+  /** Returns at least the segments that are known at the aggregator's start. */
+  Map<String, List<SegmentRef>> getSegments();
+
+  /** Waits until every input is complete up to {@code asOfTime}, and passes on its new segments. */
+  default void awaitSegments(long asOfTime, BiConsumer<String, SegmentRef> appender) {}
+}
