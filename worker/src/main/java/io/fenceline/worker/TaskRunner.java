@@ -3,9 +3,11 @@ package io.fenceline.worker;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.worker.driver.Driver;
 import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskOutput;
@@ -14,7 +16,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs attempts to their end, resuming a driver after the failures that new manifests cure. */
-record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Driver> drivers) {
+record TaskRunner(
+    PlanCache plans,
+    ManifestCache manifests,
+    MemoryPool memory,
+    Function<RunMode, Driver> drivers) {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
   private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 4;
 
@@ -22,7 +28,16 @@ record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Dr
 
   void runAttempt(TaskAttempt attempt) {
     try {
-      var task = new TaskContext(attempt, plans.getPlan(attempt.getAssignment().run().flow()));
+      RunSpec run = attempt.getAssignment().run();
+      MemoryPool.Use use =
+          switch (run.mode()) {
+            case BATCH -> MemoryPool.Use.TASK;
+            case REPLAY -> MemoryPool.Use.REPLAY;
+            case LIVE -> MemoryPool.Use.LIVE;
+          };
+      var task =
+          new TaskContext(
+              attempt, plans.getPlan(run.flow()), memory.openReservation(use, "The flow's state"));
       runDriver(drivers.apply(task.getRun().mode()), task);
       task.getOutput().commitWindows();
     } catch (RuntimeException | Error e) {
@@ -36,7 +51,7 @@ record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Dr
     while (!output.isComplete()) {
       long firstWindow = output.getNextWindow();
       try {
-        driver.computeWindows(task);
+        computeWindows(driver, task);
       } catch (FencelineException e) {
         failureCount = output.getNextWindow() > firstWindow ? 1 : failureCount + 1;
         manifests.invalidateManifests(task.getPlan());
@@ -46,6 +61,14 @@ record TaskRunner(PlanCache plans, ManifestCache manifests, Function<RunMode, Dr
         LOGGER.info("Resuming run {}: {}", task.getRun().runId(), e.getMessage());
         task.sleepUntil(System.nanoTime() + (failureCount - 1) * BACKOFF_NANOS);
       }
+    }
+  }
+
+  private static void computeWindows(Driver driver, TaskContext task) {
+    try {
+      driver.computeWindows(task);
+    } finally {
+      task.releaseState();
     }
   }
 

@@ -23,6 +23,8 @@ import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.live.ViewMemory;
+import io.fenceline.worker.memory.DiskCache;
+import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.session.WorkerSession;
 import io.fenceline.worker.task.BatchThreads;
@@ -36,12 +38,9 @@ import java.util.function.Function;
  * its own. All its state is a cache, so losing it costs only time.
  */
 public final class WorkerNode implements AutoCloseable {
-  // The rest of the heap is for blocks in use, downloads, staged parts and the garbage collector.
+
   private static final long HEAP_BYTE_COUNT = Runtime.getRuntime().maxMemory();
-  private static final long TASK_STATE_BYTE_COUNT = HEAP_BYTE_COUNT * 40 / 100;
-  private static final long BAR_CACHE_BYTE_COUNT = HEAP_BYTE_COUNT * 22 / 100;
   private static final long SMALL_SEGMENT_BYTE_COUNT = HEAP_BYTE_COUNT * 8 / 100;
-  private static final long READ_AHEAD_BYTE_COUNT = HEAP_BYTE_COUNT * 16 / 100;
 
   /** Unlike replays' views, these count toward the JVM's limit on direct buffers. */
   private static final long LIVE_VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 60 / 100;
@@ -52,6 +51,7 @@ public final class WorkerNode implements AutoCloseable {
       Executors.newCachedThreadPool(BatchThreads.createFactory("task-"));
   private final ExecutorService streamThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
+  private final WorkerMemory memory;
   private final BlockService blockService;
   private final TaskRunner runner;
   private final WorkerSession session;
@@ -59,18 +59,19 @@ public final class WorkerNode implements AutoCloseable {
   private WorkerNode(NodeContext context, WorkerOptions options) {
     var plans = new PlanCache();
     var scratchMemory = new ScratchMemory(context.getDataDirectory());
-    long diskByteLimit =
-        options.computeDiskByteLimit(context.getDataDirectory().toFile().getUsableSpace());
-    InputServices inputs = createInputServices(context, scratchMemory, diskByteLimit);
-    blockService = new BlockService(context, plans, inputs, BAR_CACHE_BYTE_COUNT);
+    memory = new WorkerMemory(context, options);
+    long diskByteLimit = memory.getDiskCache().adjustLimit();
+    InputServices inputs = createInputServices(context, memory.getDiskCache());
+    blockService = new BlockService(context, plans, inputs, memory);
     var barLoader =
-        new BarLoader(blockService, inputs, READ_AHEAD_BYTE_COUNT / options.slotCount());
+        new BarLoader(blockService, inputs, memory.getBlockByteLimit() / 2 / options.slotCount());
     long maxViewByteCount = Math.max(diskByteLimit, HEAP_BYTE_COUNT);
     var batchDriver = new BatchDriver(barLoader);
     runner =
         new TaskRunner(
             plans,
             inputs.manifests(),
+            memory.getPool(),
             createDrivers(
                 inputs, new FlowClient(context), batchDriver, scratchMemory, maxViewByteCount));
     session =
@@ -78,7 +79,7 @@ public final class WorkerNode implements AutoCloseable {
             context,
             new WorkerCapacity(
                 options.slotCount(),
-                TASK_STATE_BYTE_COUNT,
+                memory.getPool().getLimit(),
                 Set.of(Plan.KERNEL_VERSION),
                 maxViewByteCount),
             this::startAttempt);
@@ -99,6 +100,7 @@ public final class WorkerNode implements AutoCloseable {
     taskThreads.shutdown();
     streamThreads.shutdown();
     blockService.close();
+    memory.close();
   }
 
   private void startAttempt(TaskAttempt attempt) {
@@ -106,8 +108,7 @@ public final class WorkerNode implements AutoCloseable {
     (isStream ? streamThreads : taskThreads).execute(() -> runner.runAttempt(attempt));
   }
 
-  private static InputServices createInputServices(
-      NodeContext context, ScratchMemory scratchMemory, long diskByteLimit) {
+  private static InputServices createInputServices(NodeContext context, DiskCache disk) {
     var catalog = new CatalogClient(context);
     var blobs = new BlobClient(context);
     var flowSegments = new FlowSegments(new GateClient(context), blobs);
@@ -115,11 +116,7 @@ public final class WorkerNode implements AutoCloseable {
         catalog,
         blobs,
         new ManifestCache(catalog::getManifest),
-        new SegmentCache(
-            flowSegments::readBlob,
-            scratchMemory::mapCopy,
-            diskByteLimit,
-            SMALL_SEGMENT_BYTE_COUNT),
+        new SegmentCache(flowSegments::readBlob, disk, SMALL_SEGMENT_BYTE_COUNT),
         flowSegments);
   }
 

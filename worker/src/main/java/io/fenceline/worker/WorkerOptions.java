@@ -1,17 +1,21 @@
 package io.fenceline.worker;
 
+import io.fenceline.worker.memory.DiskCache;
+
 /**
  * A worker's settings.
  *
  * @param slotCount the number of batch and replay tasks that it runs at once
- * @param segmentCacheByteCount the most disk space that its copies of input segments take
+ * @param blockByteCount the native memory for its cached blocks
+ * @param diskByteCount the most disk space that its cached segments and blocks take
  * @param hostWorkerCount the workers on its host, this one included
  */
-public record WorkerOptions(int slotCount, long segmentCacheByteCount, int hostWorkerCount) {
-  public static final long DEFAULT_SEGMENT_CACHE_BYTE_COUNT = 16L << 30;
+public record WorkerOptions(
+    int slotCount, long blockByteCount, long diskByteCount, int hostWorkerCount) {
+  public static final long DEFAULT_DISK_BYTE_COUNT = 16L << 30;
 
   /** Shares a third of the disk among few workers, and leaves the rest to stores and gateways. */
-  long computeDiskByteLimit(long usableByteCount) {
-    return Math.min(segmentCacheByteCount, usableByteCount / Math.min(8, 3 * hostWorkerCount));
+  public DiskCache.Limit getDiskLimit() {
+    return new DiskCache.Limit(diskByteCount, Math.min(8, 3 * hostWorkerCount));
   }
 }

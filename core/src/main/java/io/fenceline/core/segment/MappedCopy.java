@@ -3,12 +3,11 @@ package io.fenceline.core.segment;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 
 /**
- * Unchanging bytes in a mapped file that no other process opens, and their checksum.
+ * Unchanging bytes in a mapped file, and their checksum.
  *
  * <p>The kernel can evict a page at any time, and a faulty disk can then return other bytes. So a
  * reader calls {@link #verifyContent} after reading and before using what it read. Thread-safe.
@@ -16,21 +15,21 @@ import java.util.zip.CRC32C;
 public final class MappedCopy {
   private final MemorySegment memory;
   private final long checksum;
-  private final LongSupplier majorFaultCounter;
-  private volatile long verifiedFaultCount;
+  private final LongSupplier changeCounter;
+  private volatile long verifiedChangeCount;
   private volatile boolean isDamaged;
 
   /** {@code memory} is a new mapping, not read yet, of a file that holds {@code content}. */
   public MappedCopy(MemorySegment memory, byte[] content) {
-    this(memory, content, PageFaults::countMajorFaults);
+    this(memory, computeChecksum(MemorySegment.ofArray(content)), PageFaults::countMajorFaults);
   }
 
-  /** {@code majorFaultCounter} changes whenever the process has read a mapped page from a disk. */
-  public MappedCopy(MemorySegment memory, byte[] content, LongSupplier majorFaultCounter) {
+  /** {@code changeCounter} changes whenever a page can have been read from a disk or written. */
+  public MappedCopy(MemorySegment memory, long checksum, LongSupplier changeCounter) {
     this.memory = memory;
-    this.majorFaultCounter = majorFaultCounter;
-    checksum = computeChecksum(ByteBuffer.wrap(content));
-    verifiedFaultCount = majorFaultCounter.getAsLong();
+    this.checksum = checksum;
+    this.changeCounter = changeCounter;
+    verifiedChangeCount = changeCounter.getAsLong();
   }
 
   public MemorySegment getMemory() {
@@ -42,16 +41,16 @@ public final class MappedCopy {
    * come from the disk since the last call.
    */
   public void verifyContent() {
-    long faultCount = majorFaultCounter.getAsLong();
-    if (faultCount != verifiedFaultCount || isDamaged) {
+    long changeCount = changeCounter.getAsLong();
+    if (changeCount != verifiedChangeCount || isDamaged) {
       verifyChecksum();
-      verifiedFaultCount = faultCount;
+      verifiedChangeCount = changeCount;
     }
   }
 
   /** As {@link #verifyContent}, but always computes the checksum. */
   public void verifyChecksum() {
-    if (isDamaged || computeChecksum(memory.asByteBuffer()) != checksum) {
+    if (isDamaged || computeChecksum(memory) != checksum) {
       isDamaged = true;
       throw new FencelineException(
           ErrorCode.BLOB_UNAVAILABLE,
@@ -59,9 +58,9 @@ public final class MappedCopy {
     }
   }
 
-  private static long computeChecksum(ByteBuffer bytes) {
+  public static long computeChecksum(MemorySegment bytes) {
     var crc = new CRC32C();
-    crc.update(bytes);
+    crc.update(bytes.asByteBuffer());
     return crc.getValue();
   }
 }

@@ -8,7 +8,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 
 /** Counts the process's major page faults, which read mapped pages from a disk. Thread-safe. */
-final class PageFaults {
+public final class PageFaults {
   private static final int RUSAGE_SELF = 0;
 
   // The layout of struct rusage on 64-bit Linux and macOS.
@@ -25,7 +25,7 @@ final class PageFaults {
 
   private PageFaults() {}
 
-  static long countMajorFaults() {
+  public static long countMajorFaults() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment usage = arena.allocate(USAGE_BYTE_COUNT, Long.BYTES);
       if ((int) GET_USAGE.invokeExact(RUSAGE_SELF, usage) == 0) {

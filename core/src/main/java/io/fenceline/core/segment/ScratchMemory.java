@@ -4,12 +4,13 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,9 +42,10 @@ public record ScratchMemory(Path directory) implements SegmentAllocator {
   /** Maps a new file that repeats {@code pattern} up to {@code byteCount}. */
   private MemorySegment mapFile(byte[] pattern, long byteCount) {
     try {
-      Path file = Files.createTempFile(Files.createDirectories(directory), "scratch", null);
+      checkSpace(DiskSpace.measure(Files.createDirectories(directory)), byteCount);
+      Path file = Files.createTempFile(directory, "scratch", null);
       try (FileChannel channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
-        fillFile(channel, pattern, byteCount);
+        fillFile(channel, MemorySegment.ofArray(pattern), byteCount);
         return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto());
       }
     } catch (IOException e) {
@@ -52,14 +54,26 @@ public record ScratchMemory(Path directory) implements SegmentAllocator {
     }
   }
 
-  /** Writing the file makes a full disk fail here, and not at a later memory access. */
-  private static void fillFile(FileChannel channel, byte[] pattern, long byteCount)
+  private void checkSpace(DiskSpace space, long byteCount) {
+    if (byteCount > space.getSpillAllowance()) {
+      throw new FencelineException(
+          ErrorCode.DISK_FULL,
+          "Cannot spill %d bytes to %s: its disk's last %d MiB are kept for durable data. Free some space"
+              .formatted(byteCount, directory, space.freeByteCount() >> 20));
+    }
+  }
+
+  /**
+   * Repeats {@code pattern} up to {@code byteCount}. Writing a file makes a full disk fail here,
+   * and not at a later access to its mapping.
+   */
+  public static void fillFile(FileChannel channel, MemorySegment pattern, long byteCount)
       throws IOException {
     for (long position = 0; position < byteCount; ) {
-      int offset = (int) (position % pattern.length);
+      long offset = position % pattern.byteSize();
       long length =
-          Math.min(byteCount - position, Math.min(pattern.length - offset, WRITE_BYTE_COUNT));
-      position += channel.write(ByteBuffer.wrap(pattern, offset, (int) length));
+          Math.min(byteCount - position, Math.min(pattern.byteSize() - offset, WRITE_BYTE_COUNT));
+      position += channel.write(pattern.asSlice(offset, length).asByteBuffer());
     }
   }
 }

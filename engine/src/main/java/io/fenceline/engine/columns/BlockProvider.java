@@ -1,5 +1,6 @@
 package io.fenceline.engine.columns;
 
+import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.flow.fragment.Column;
@@ -18,6 +19,6 @@ public interface BlockProvider {
   Supplier<BarBlock> requestColumnBlock(
       Column column, ColumnRange range, FragmentLoader.Bounds bounds);
 
-  /** Called after each window of a column that the loader computes itself. */
-  void reportProgress();
+  /** Computes a block on the calling thread, without caching it. */
+  BarBlock computeColumnBlock(Column column, ColumnRange range, BarSource source);
 }

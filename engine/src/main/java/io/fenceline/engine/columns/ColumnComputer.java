@@ -59,6 +59,19 @@ public final class ColumnComputer {
     return computer.builder.build();
   }
 
+  /** Estimates the heap of {@link #computeBlock}, which holds its block twice. */
+  public static long estimateMemoryBytes(Column column, ColumnRange range, int keyCount) {
+    Plan plan = column.fragment().plan();
+    long rowByteCount = Double.BYTES * (plan.isSummary() ? 1L : keyCount);
+    long blockByteCount =
+        Math.min(
+            rowByteCount * (range.lastWindow() - range.firstWindow() + 1),
+            ColumnBuilder.MAX_BYTE_COUNT);
+    return plan.estimateMemoryBytes(keyCount)
+        + rowByteCount * plan.getOutputRetention()
+        + 2 * blockByteCount;
+  }
+
   private void startAtStep(long step) {
     graph.advanceTo(step);
     for (int age = 0; age < reportedRows.length; age++) {

@@ -116,11 +116,8 @@ public final class FragmentLoader {
         var range = new ColumnRange(firstWindow, findWindow(schedule, lastBar), KeyBucket.ALL);
         return List.of(
             List.of(
-                ColumnComputer.computeBlock(
-                    column,
-                    range,
-                    loadColumnSource(column, range, bounds),
-                    provider::reportProgress)));
+                provider.computeColumnBlock(
+                    column, range, loadColumnSource(column, range, bounds))));
       };
     }
     long lastWindow =

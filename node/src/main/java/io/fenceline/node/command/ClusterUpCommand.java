@@ -40,7 +40,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      description = "Default: 1 per 4 cores, at least 2.")
+      description = "Default: 1 per 8 cores, at least 2.")
   private @Nullable Integer workerCount;
 
   @Option(names = "--stores", paramLabel = "N", description = "Default: 3.")
@@ -58,13 +58,13 @@ public final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--slots",
       paramLabel = "N",
-      description = "Concurrent tasks per worker. Default: " + Topology.DEFAULT_SLOT_COUNT + ".")
+      description = "Concurrent tasks per worker. Default: its share of the cores, at least 4.")
   private @Nullable Integer slotCount;
 
   @Option(
       names = "--worker-heap",
       paramLabel = "MIB",
-      description = "Heap per worker. Default: " + Topology.DEFAULT_WORKER_HEAP_MEGABYTES + ".")
+      description = "Heap per worker. Default: from the machine's memory, at least 950.")
   private @Nullable Integer workerHeapMegabytes;
 
   @Option(names = "--host", description = "This machine's name in a topology of several hosts.")

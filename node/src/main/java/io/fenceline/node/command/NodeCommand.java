@@ -15,6 +15,7 @@ import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.Limits;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
+import io.fenceline.node.config.WorkerSize;
 import io.fenceline.node.launcher.JvmOptions;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeRole;
@@ -75,13 +76,14 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--slots",
       paramLabel = "N",
-      description = "A worker's concurrent tasks. Default: the topology's slot_count.")
+      description =
+          "A worker's concurrent tasks. Default: the topology's slot_count, or its share of the cores.")
   private @Nullable Integer slotCount;
 
   @Option(
       names = "--capacity-bytes",
       paramLabel = "N",
-      description = "The disk limit of a store's blobs, or of a worker's segment cache.")
+      description = "The disk limit of a store's blobs, or of a worker's cache.")
   private @Nullable Long capacityByteCount;
 
   @Option(
@@ -188,9 +190,12 @@ public final class NodeCommand implements Callable<Integer> {
 
   private WorkerOptions createWorkerOptions(NodeSpec spec) {
     Topology topology = directoryOption.getDirectory().readTopology();
+    WorkerSize size =
+        JvmOptions.computeWorkerSize(spec, topology, Runtime.getRuntime().availableProcessors());
     return new WorkerOptions(
-        requireNonNullElse(slotCount, topology.slotCount()),
-        requireNonNullElse(capacityByteCount, WorkerOptions.DEFAULT_SEGMENT_CACHE_BYTE_COUNT),
+        requireNonNullElse(slotCount, size.slotCount()),
+        (long) size.blockMegabytes() << 20,
+        requireNonNullElse(capacityByteCount, WorkerOptions.DEFAULT_DISK_BYTE_COUNT),
         topology.countHostPeers(spec));
   }
 }

@@ -11,9 +11,9 @@ public record NodeCounts(int coordinators, int stores, int gateways, int workers
     Limits.checkRange("workers", workers, 0, 2_000);
   }
 
-  /** Returns a fault-tolerant cluster with one worker for every 4 cores of this machine. */
+  /** Returns a fault-tolerant cluster with one worker for every 8 cores of this machine. */
   public static NodeCounts getLocalDefault() {
-    return new NodeCounts(3, 3, 1, Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+    return new NodeCounts(3, 3, 1, Math.max(2, Runtime.getRuntime().availableProcessors() / 8));
   }
 
   public int getCount(NodeRole role) {

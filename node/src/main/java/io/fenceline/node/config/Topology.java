@@ -12,11 +12,15 @@ import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The content of {@code topology.json}: the nodes that the launcher starts, on all hosts. */
+/**
+ * The content of {@code topology.json}: the nodes that the launcher starts, on all hosts. A null
+ * setting of the workers follows each host's size: see {@link WorkerSize}.
+ */
 public record Topology(
-    int formatVersion, int slotCount, int workerHeapMegabytes, List<NodeSpec> nodes) {
-  public static final int DEFAULT_SLOT_COUNT = 4;
-  public static final int DEFAULT_WORKER_HEAP_MEGABYTES = 950;
+    int formatVersion,
+    @Nullable Integer slotCount,
+    @Nullable Integer workerHeapMegabytes,
+    List<NodeSpec> nodes) {
   private static final int FORMAT_VERSION = 1;
 
   public Topology {
@@ -41,16 +45,15 @@ public record Topology(
   }
 
   public static Topology createEmpty() {
-    return new Topology(
-        FORMAT_VERSION, DEFAULT_SLOT_COUNT, DEFAULT_WORKER_HEAP_MEGABYTES, List.of());
+    return new Topology(FORMAT_VERSION, null, null, List.of());
   }
 
   /** Replaces the workers' settings. A null argument keeps the current value. */
   public Topology withWorkerSettings(@Nullable Integer slots, @Nullable Integer heapMegabytes) {
     return new Topology(
         formatVersion,
-        Objects.requireNonNullElse(slots, slotCount),
-        Objects.requireNonNullElse(heapMegabytes, workerHeapMegabytes),
+        slots == null ? slotCount : slots,
+        heapMegabytes == null ? workerHeapMegabytes : heapMegabytes,
         nodes);
   }
 

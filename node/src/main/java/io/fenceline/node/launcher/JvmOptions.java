@@ -2,6 +2,7 @@ package io.fenceline.node.launcher;
 
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
+import io.fenceline.node.config.WorkerSize;
 import io.fenceline.rpc.cluster.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +83,12 @@ public final class JvmOptions {
     return options;
   }
 
+  /** Sizes a worker whose JVM has {@code processorCount}, which is twice its share of the host. */
+  public static WorkerSize computeWorkerSize(NodeSpec node, Topology topology, int processorCount) {
+    return WorkerSize.compute(
+        topology, node, processorCount / Math.min(2, topology.countHostPeers(node)));
+  }
+
   /** Returns the options in an environment variable, which whitespace separates. */
   public static List<String> readVariable(String name) {
     String text = System.getenv().getOrDefault(name, "").strip();
@@ -97,7 +104,10 @@ public final class JvmOptions {
           case COORDINATOR -> listServerOptions("1g", "256m", "4m");
           case STORE -> listServerOptions("1g", "64m", "4m");
           case GATEWAY -> listServerOptions("3g", "1g", "16m");
-          case WORKER -> listWorkerOptions(processorCount, topology.workerHeapMegabytes());
+          case WORKER ->
+              listWorkerOptions(
+                  processorCount,
+                  computeWorkerSize(node, topology, processorCount).heapMegabytes());
         });
     boolean usesQuickCompiler = usesQuickCompiler(node, topology);
     options.addAll(usesQuickCompiler ? QUICK_COMPILER_OPTIONS : TIERED_COMPILER_OPTIONS);
@@ -153,6 +163,7 @@ public final class JvmOptions {
             "-Xms16m",
             maxHeap,
             "-XX:GCTimeRatio=99",
+            "-XX:+ExplicitGCInvokesConcurrent",
             "-XX:G1HeapRegionSize="
                 + Math.clamp(Integer.highestOneBit(heapMegabytes / MIN_REGION_COUNT), 1, 16)
                 + "m",

@@ -9,7 +9,7 @@ import io.fenceline.node.command.OperatorContext;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.NodeSpec;
-import io.fenceline.node.config.Topology;
+import io.fenceline.node.config.WorkerSize;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.node.launcher.NodeProcess;
@@ -215,8 +215,8 @@ public final class TestCluster implements AutoCloseable {
     private int gatewayCount = 1;
     private int workerCount = 2;
     private int gateShardCount = 2;
-    private int slotCount = Topology.DEFAULT_SLOT_COUNT;
-    private int workerHeapMegabytes = Topology.DEFAULT_WORKER_HEAP_MEGABYTES;
+    private int slotCount = WorkerSize.MIN_DEFAULT_SLOT_COUNT;
+    private int workerHeapMegabytes = WorkerSize.MIN_DEFAULT_HEAP_MEGABYTES;
     private List<String> jvmOptions =
         List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
     private Function<NodeSpec, ExtraOptions> extraOptions = _ -> ExtraOptions.NONE;

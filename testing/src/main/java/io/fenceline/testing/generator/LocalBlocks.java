@@ -110,8 +110,8 @@ public final class LocalBlocks {
         columnHitCount += block == null ? 0 : 1;
         if (block == null) {
           block =
-              ColumnComputer.computeBlock(
-                  column, range, createLoader().loadColumnSource(column, range, bounds), () -> {});
+              computeColumnBlock(
+                  column, range, createLoader().loadColumnSource(column, range, bounds));
           blocks.put(range.getBlockId(column), block);
         }
         return block;
@@ -119,6 +119,8 @@ public final class LocalBlocks {
     }
 
     @Override
-    public void reportProgress() {}
+    public BarBlock computeColumnBlock(Column column, ColumnRange range, BarSource source) {
+      return ColumnComputer.computeBlock(column, range, source, () -> {});
+    }
   }
 }

@@ -3,7 +3,6 @@ package io.fenceline.worker.bars;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
-import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
@@ -60,7 +59,7 @@ record BarJob(FlowDescriptor flow, BarBlockGroup group, ScanPool batchScans, Sca
   }
 
   @Override
-  public List<BarBlock> computeBlocks(boolean isUrgent) {
+  public Result computeBlocks(boolean isUrgent) {
     return (isUrgent ? urgentScans : batchScans).computeBlocks(flow.flowId(), group);
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.BarSource;
@@ -12,7 +13,6 @@ import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.task.TaskContext;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,8 +23,19 @@ public final class BarLoader {
   /** A stream that is further behind shares its scans among the workers, as a batch run does. */
   private static final int MAX_URGENT_WINDOW_COUNT = 120;
 
-  /** What to evaluate for the windows up to {@code lastWindow}. */
-  public record LoadedBars(Plan plan, BarSource source, long lastWindow) {}
+  /** After a shortage of memory, a task assumes this many times the keys, in fewer windows. */
+  private static final int REPLAN_FACTOR = 8;
+
+  private static final int MAX_REPLAN_COUNT = 4;
+
+  /** What to evaluate for the windows up to {@code lastWindow}, and the memory to do it in. */
+  public record LoadedBars(Plan plan, BarSource source, long lastWindow, Runnable releaser)
+      implements AutoCloseable {
+    @Override
+    public void close() {
+      releaser.run();
+    }
+  }
 
   private final BlockService service;
   private final InputServices inputs;
@@ -50,7 +61,7 @@ public final class BarLoader {
     var sharingKey = new FragmentCache.Key(run.flow(), null);
     if (!run.recompute()) {
       try {
-        return loadFragment(task, sharingKey, maxLastWindow);
+        return loadWithinMemory(task, sharingKey, maxLastWindow);
       } catch (FencelineException e) {
         if (!BlockOwners.isDeterministic(e)
             || service.getFragment(sharingKey).columns().isEmpty()) {
@@ -59,23 +70,67 @@ public final class BarLoader {
         LOGGER.info("Run {} continues without shared columns: {}", run.runId(), e.getMessage());
       }
     }
-    return loadFragment(task, new FragmentCache.Key(run.flow(), run.runId().text()), maxLastWindow);
+    return loadWithinMemory(
+        task, new FragmentCache.Key(run.flow(), run.runId().text()), maxLastWindow);
   }
 
-  private LoadedBars loadFragment(TaskContext task, FragmentCache.Key key, long maxLastWindow) {
+  /**
+   * The gateway's key count is an estimate. If an evaluator does not fit, a higher one cuts the
+   * flow into smaller parts, and fewer windows have fewer keys.
+   */
+  private LoadedBars loadWithinMemory(
+      TaskContext task, FragmentCache.Key firstKey, long maxLastWindow) {
+    long firstWindow = task.getOutput().getNextWindow();
+    long lastWindow = maxLastWindow;
+    FragmentCache.Key key = firstKey;
+    for (int replanCount = 0; ; replanCount++) {
+      var fetcher =
+          new BlockFetcher(
+              service,
+              key,
+              choosePriority(task, maxLastWindow - firstWindow),
+              maxByteCount,
+              future -> task.awaitWork(future, service::getProgressCount),
+              task::addProgress);
+      long keyCount = REPLAN_FACTOR * key.getChoice().keyCount();
+      try {
+        FragmentLoader.LoadedSource loaded = loadFragment(task, key, fetcher, lastWindow);
+        Plan plan = service.getFragment(key).plan();
+        keyCount = Math.max(keyCount, Long.highestOneBit(2L * loaded.source().getKeyCount()));
+        task.reserveState(plan, loaded.source().getKeyCount());
+        return new LoadedBars(
+            plan,
+            loaded.source(),
+            loaded.lastWindow(),
+            () -> {
+              fetcher.close();
+              task.releaseState();
+            });
+      } catch (RuntimeException | Error e) {
+        fetcher.close();
+        if (replanCount == MAX_REPLAN_COUNT || !isShortage(e)) {
+          throw e;
+        }
+        LOGGER.info("Run {} is planned again: {}", task.getRun().runId(), e.getMessage());
+      }
+      key = key.withKeyCount(Math.min(keyCount, BarBlock.MAX_KEY_COUNT));
+      lastWindow =
+          replanCount == 0 ? lastWindow : firstWindow + (lastWindow - firstWindow) / REPLAN_FACTOR;
+    }
+  }
+
+  private static boolean isShortage(Throwable failure) {
+    ErrorCode code = FencelineException.from(failure).getErrorCode();
+    return code == ErrorCode.LIMIT_EXCEEDED || code == ErrorCode.OVERLOADED;
+  }
+
+  private FragmentLoader.LoadedSource loadFragment(
+      TaskContext task, FragmentCache.Key key, BlockFetcher fetcher, long maxLastWindow) {
     Fragment fragment = service.getFragment(key);
     Plan plan = fragment.plan();
     Schedule schedule = plan.getSchedule();
     long firstWindow = task.getOutput().getNextWindow();
     long asOfTime = schedule.getAsOfTime(maxLastWindow);
-    var fetcher =
-        new BlockFetcher(
-            service,
-            key,
-            choosePriority(task, maxLastWindow - firstWindow),
-            maxByteCount,
-            block -> awaitBlock(task, block),
-            () -> task.addProgress(1));
     WindowRange runWindows =
         task.getRun().isStream()
             ? new WindowRange(firstWindow, maxLastWindow + 1)
@@ -84,18 +139,15 @@ public final class BarLoader {
         new FragmentLoader.Bounds(
             schedule.getLastBarOfWindow(runWindows.start()),
             schedule.getLastBarOfWindow(runWindows.end() - 1));
-    FragmentLoader.LoadedSource loaded =
-        new FragmentLoader(
-                fetcher,
-                inputs.getSegments(task.getPlan(), runWindows, asOfTime),
-                inputs.manifests().getFrontier(plan, asOfTime))
-            .loadPrefix(
-                fragment,
-                firstWindow,
-                Math.min(
-                    maxLastWindow, firstWindow + fragment.countWindowsWithin(maxByteCount) - 1),
-                bounds);
-    return new LoadedBars(plan, loaded.source(), loaded.lastWindow());
+    return new FragmentLoader(
+            fetcher,
+            inputs.getSegments(task.getPlan(), runWindows, asOfTime),
+            inputs.manifests().getFrontier(plan, asOfTime))
+        .loadPrefix(
+            fragment,
+            firstWindow,
+            Math.min(maxLastWindow, firstWindow + fragment.countWindowsWithin(maxByteCount) - 1),
+            bounds);
   }
 
   private static BlockService.Priority choosePriority(TaskContext task, long windowCount) {
@@ -103,11 +155,5 @@ public final class BarLoader {
       return BlockService.Priority.LOCAL;
     }
     return task.isRecovering() ? BlockService.Priority.URGENT : BlockService.Priority.BATCH;
-  }
-
-  private BarBlock awaitBlock(TaskContext task, CompletableFuture<BarBlock> pendingBlock) {
-    BarBlock block = task.awaitWork(pendingBlock, service::getProgressCount);
-    task.addProgress(block.getByteCount());
-    return block;
   }
 }

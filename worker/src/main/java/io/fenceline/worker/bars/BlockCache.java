@@ -1,20 +1,30 @@
 package io.fenceline.worker.bars;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.ContentHash;
-import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.worker.bars.BlockMemory.Entry;
+import io.fenceline.worker.bars.BlockMemory.Pins;
+import io.fenceline.worker.memory.DiskCache;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
-/** A bounded cache of blocks, in which concurrent misses share their work. Thread-safe. */
-final class BlockCache {
+/**
+ * A cache of blocks in memory and on disk, in which concurrent misses share their work.
+ * Thread-safe.
+ */
+final class BlockCache implements AutoCloseable {
+  private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(4);
+
   /**
    * How a missing block is obtained. A computation never joins a fetch, because two workers that
    * each take the other for a block's owner would then wait for each other. An urgent load never
@@ -29,81 +39,143 @@ final class BlockCache {
 
   private record LoadKey(ContentHash blockId, Origin origin) {}
 
-  private record Claim(int index, LoadKey key, CompletableFuture<BarBlock> block) {}
+  private record Load(int index, LoadKey key, List<Pins> readers, CompletableFuture<Entry> entry) {}
 
-  private final Cache<ContentHash, BarBlock> blocks;
-  private final Map<LoadKey, CompletableFuture<BarBlock>> pendingBlocks = new HashMap<>();
+  private final BlockMemory memory;
+  private final BlockFiles files;
+  private final Map<LoadKey, Load> pendingLoads = new HashMap<>();
 
-  BlockCache(long maxByteCount) {
-    blocks =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(maxByteCount)
-            .weigher((ContentHash _, BarBlock block) -> block.getByteCount() + 512)
-            .build();
+  BlockCache(long maxByteCount, DiskCache disk, Duration writeDelay) {
+    memory =
+        new BlockMemory(
+            maxByteCount,
+            MAX_MEMORY_WAIT,
+            Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name("block-releaser").factory()));
+    files = new BlockFiles(disk, memory, writeDelay);
+  }
+
+  BlockMemory getMemory() {
+    return memory;
   }
 
   /**
-   * Returns a future for each block of {@code job}. {@code loader} runs on a virtual thread, for
-   * the blocks that are neither cached nor pending.
+   * Returns a future for each block of {@code job}, which is valid until {@code pins} is closed.
+   * {@code loader} runs on a virtual thread, for the blocks that are neither cached nor pending,
+   * and pins its results in its own argument.
    */
-  List<CompletableFuture<BarBlock>> getBlocks(
-      BlockJob job, Origin origin, Function<BlockJob, List<BarBlock>> loader) {
-    List<CompletableFuture<BarBlock>> results = new ArrayList<>();
-    List<Claim> claims = new ArrayList<>();
+  List<CompletableFuture<Entry>> getBlocks(
+      BlockJob job, Origin origin, Pins pins, BiFunction<BlockJob, Pins, List<Entry>> loader) {
+    List<CompletableFuture<Entry>> results = new ArrayList<>();
+    List<Load> loads = new ArrayList<>();
     for (ContentHash blockId : job.listBlockIds()) {
-      results.add(findOrClaimBlock(results.size(), new LoadKey(blockId, origin), claims));
+      results.add(findOrClaimBlock(results.size(), new LoadKey(blockId, origin), pins, loads));
     }
-    if (!claims.isEmpty()) {
-      BlockJob missing = job.selectBlocks(claims.stream().map(Claim::index).toList());
-      CompletableFuture<List<BarBlock>> load =
-          CompletableFuture.supplyAsync(() -> loader.apply(missing), Thread::startVirtualThread);
-      load.whenComplete((_, _) -> settleClaims(claims, load));
+    if (!loads.isEmpty()) {
+      Thread.startVirtualThread(() -> runLoads(job, loads, loader));
     }
     return results;
   }
 
-  /** Returns the blocks if all of them are cached. */
-  Optional<List<BarBlock>> findBlocks(List<ContentHash> blockIds) {
-    List<BarBlock> found =
-        blockIds.stream().map(blocks::getIfPresent).filter(Objects::nonNull).toList();
-    return found.size() == blockIds.size() ? Optional.of(found) : Optional.empty();
+  /** Returns the blocks if all of them are in memory or on disk, and otherwise none. */
+  List<Entry> findBlocks(List<ContentHash> blockIds, Pins pins) {
+    List<Entry> entries = new ArrayList<>();
+    for (ContentHash blockId : blockIds) {
+      Entry entry = pins.pinBlock(blockId);
+      entry = entry == null ? files.loadBlock(blockId, pins) : entry;
+      if (entry == null) {
+        return List.of();
+      }
+      entries.add(entry);
+    }
+    return entries;
   }
 
-  long getByteCount() {
-    return blocks.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  /** Copies in the blocks of {@code job} that this worker computed. */
+  List<Entry> addComputedBlocks(BlockJob job, BlockJob.Result result, Pins pins) {
+    long costNanos = result.cpuNanos() / result.blocks().size();
+    List<Entry> entries =
+        addBlocks(job, result.blocks().stream().map(b -> b.getMemory()).toList(), costNanos, pins);
+    entries.forEach(entry -> files.offerBlock(entry, costNanos));
+    return entries;
+  }
+
+  /** Copies in the blocks of {@code job}. Each costs {@code costNanos}, or its transfer. */
+  List<Entry> addBlocks(BlockJob job, List<MemorySegment> contents, long costNanos, Pins pins) {
+    List<ContentHash> blockIds = job.listBlockIds();
+    return IntStream.range(0, blockIds.size())
+        .mapToObj(index -> {
+          MemorySegment content = contents.get(index);
+          long byteCount = content.byteSize();
+          return memory.addBlock(
+              blockIds.get(index),
+              byteCount,
+              Math.max(costNanos, BlockFiles.estimateTransferNanos(byteCount)),
+              arena -> arena.allocateFrom(JAVA_BYTE, content, JAVA_BYTE, 0, byteCount),
+              pins);
+        })
+        .toList();
   }
 
   void clear() {
-    blocks.invalidateAll();
+    memory.clear();
+    files.clear();
   }
 
-  private synchronized CompletableFuture<BarBlock> findOrClaimBlock(
-      int index, LoadKey key, List<Claim> claims) {
-    BarBlock cached = blocks.getIfPresent(key.blockId());
+  @Override
+  public void close() {
+    files.close();
+  }
+
+  private synchronized CompletableFuture<Entry> findOrClaimBlock(
+      int index, LoadKey key, Pins pins, List<Load> newLoads) {
+    Entry cached = pins.pinBlock(key.blockId());
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
-    return pendingBlocks.computeIfAbsent(
-        key,
-        _ -> {
-          claims.add(new Claim(index, key, new CompletableFuture<>()));
-          return claims.getLast().block();
-        });
+    Load load =
+        pendingLoads.computeIfAbsent(
+            key,
+            _ -> {
+              newLoads.add(new Load(index, key, new ArrayList<>(), new CompletableFuture<>()));
+              return newLoads.getLast();
+            });
+    load.readers().add(pins);
+    return load.entry();
   }
 
-  private synchronized void settleClaims(
-      List<Claim> claims, CompletableFuture<List<BarBlock>> load) {
-    for (int index = 0; index < claims.size(); index++) {
-      Claim claim = claims.get(index);
-      pendingBlocks.remove(claim.key());
-      if (load.isCompletedExceptionally()) {
-        claim.block().completeExceptionally(load.exceptionNow());
-      } else {
-        BarBlock block = load.resultNow().get(index);
-        blocks.put(claim.key().blockId(), block);
-        claim.block().complete(block);
+  private void runLoads(
+      BlockJob job, List<Load> loads, BiFunction<BlockJob, Pins, List<Entry>> loader) {
+    try (Pins pins = memory.openPins()) {
+      List<Load> missing = new ArrayList<>();
+      for (Load load : loads) {
+        Entry entry = files.loadBlock(load.key().blockId(), pins);
+        if (entry == null) {
+          missing.add(load);
+        } else {
+          completeLoad(load, entry);
+        }
       }
+      if (!missing.isEmpty()) {
+        List<Entry> entries =
+            loader.apply(job.selectBlocks(missing.stream().map(Load::index).toList()), pins);
+        for (int index = 0; index < missing.size(); index++) {
+          completeLoad(missing.get(index), requireNonNull(entries.get(index)));
+        }
+      }
+    } catch (RuntimeException | Error e) {
+      loads.forEach(load -> failLoad(load, e));
     }
+  }
+
+  private synchronized void completeLoad(Load load, Entry entry) {
+    pendingLoads.remove(load.key(), load);
+    load.readers().forEach(reader -> reader.pinEntry(entry));
+    load.entry().complete(entry);
+  }
+
+  private synchronized void failLoad(Load load, Throwable cause) {
+    pendingLoads.remove(load.key(), load);
+    load.entry().completeExceptionally(cause);
   }
 }

@@ -1,34 +1,30 @@
 package io.fenceline.worker.bars;
 
 import io.fenceline.core.Times;
+import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.columns.BlockProvider;
+import io.fenceline.engine.columns.ColumnComputer;
 import io.fenceline.engine.columns.ColumnRange;
 import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.flow.fragment.Column;
+import io.fenceline.worker.bars.BlockMemory.Entry;
+import io.fenceline.worker.memory.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * Gets the blocks of one evaluation from the service, in bounded memory and time.
- *
- * @param maxByteCount limits the bar blocks beyond those that are required
- * @param waiter returns a block once it has arrived
+ * Gets the blocks of one evaluation from the service, in bounded memory and time. They are valid
+ * until it is closed. Confined to one thread.
  */
-record BlockFetcher(
-    BlockService service,
-    FragmentCache.Key key,
-    BlockService.Priority priority,
-    long maxByteCount,
-    Function<CompletableFuture<BarBlock>, BarBlock> waiter,
-    Runnable progressReporter)
-    implements BlockProvider {
+final class BlockFetcher implements BlockProvider, AutoCloseable {
   /** Bounds how long one task can keep others waiting for the scan threads. */
   private static final int MAX_PENDING_GROUP_COUNT = 32;
 
@@ -38,38 +34,67 @@ record BlockFetcher(
   /** When scans are slow, a task commits a prefix well before its recovery deadline. */
   private static final long MAX_LOAD_NANOS = 5 * Times.SECOND;
 
+  private final BlockService service;
+  private final FragmentCache.Key key;
+  private final BlockService.Priority priority;
+  private final long maxByteCount;
+  private final Consumer<CompletableFuture<?>> waiter;
+  private final LongConsumer progressReporter;
+  private final BlockMemory.Pins pins;
+
+  /** The blocks of a group, and the bytes of read-ahead that they are expected to take. */
+  private record PendingGroup(List<CompletableFuture<Entry>> entries, long assumedByteCount) {
+    boolean isDone() {
+      return entries.stream().allMatch(CompletableFuture::isDone);
+    }
+  }
+
+  /**
+   * {@code maxByteCount} limits the bar blocks that are neither required nor already in memory.
+   * {@code waiter} returns once a future has succeeded, and throws if it fails.
+   */
+  BlockFetcher(
+      BlockService service,
+      FragmentCache.Key key,
+      BlockService.Priority priority,
+      long maxByteCount,
+      Consumer<CompletableFuture<?>> waiter,
+      LongConsumer progressReporter) {
+    this.service = service;
+    this.key = key;
+    this.priority = priority;
+    this.maxByteCount = maxByteCount;
+    this.waiter = waiter;
+    this.progressReporter = progressReporter;
+    pins = service.openPins();
+  }
+
   @Override
   public List<List<BarBlock>> loadBarBlocks(List<BarBlockGroup> groups, long lastRequiredBar) {
     List<List<BarBlock>> blocks = new ArrayList<>();
-    Queue<List<CompletableFuture<BarBlock>>> pendingGroups = new ArrayDeque<>();
+    Queue<PendingGroup> pendingGroups = new ArrayDeque<>();
     long byteCount = 0;
     long startNanos = System.nanoTime();
     while (true) {
       int nextIndex = blocks.size() + pendingGroups.size();
       if (nextIndex < groups.size()
           && pendingGroups.size() < MAX_PENDING_GROUP_COUNT
-          && byteCount < maxByteCount) {
-        BarBlockGroup group = groups.get(nextIndex);
-        boolean isRequired = group.extent().firstBar() <= lastRequiredBar;
-        pendingGroups.add(
-            service.getBarBlocks(
-                key.flow(),
-                group,
-                isRequired || priority == BlockService.Priority.LOCAL
-                    ? priority
-                    : BlockService.Priority.BATCH));
-        byteCount += isRequired ? 0 : estimateByteCount(group);
+          && (groups.get(nextIndex).extent().firstBar() <= lastRequiredBar
+              || (byteCount < maxByteCount && pins.allowsReadAhead()))) {
+        PendingGroup pending = requestGroup(groups.get(nextIndex), lastRequiredBar);
+        pendingGroups.add(pending);
+        byteCount += pending.assumedByteCount;
       } else if (pendingGroups.isEmpty()
           || (System.nanoTime() - startNanos > MAX_LOAD_NANOS
               && groups.get(blocks.size()).extent().firstBar() > lastRequiredBar
-              && !pendingGroups.element().stream().allMatch(CompletableFuture::isDone))) {
+              && !pendingGroups.element().isDone())) {
         return blocks;
       } else {
-        BarBlockGroup group = groups.get(blocks.size());
-        blocks.add(pendingGroups.remove().stream().map(waiter).toList());
-        if (group.extent().firstBar() > lastRequiredBar) {
+        PendingGroup pending = pendingGroups.remove();
+        blocks.add(pending.entries.stream().map(this::awaitBlock).toList());
+        if (pending.assumedByteCount > 0) {
           byteCount += blocks.getLast().stream().mapToLong(BarBlock::getByteCount).sum();
-          byteCount -= estimateByteCount(group);
+          byteCount -= pending.assumedByteCount;
         }
       }
     }
@@ -78,15 +103,55 @@ record BlockFetcher(
   @Override
   public Supplier<BarBlock> requestColumnBlock(
       Column column, ColumnRange range, FragmentLoader.Bounds bounds) {
-    CompletableFuture<BarBlock> block =
+    CompletableFuture<Entry> entry =
         service.getColumnBlock(
-            column, new BlockRecipe.ColumnBlock(key, column.id(), range, bounds), priority);
-    return () -> waiter.apply(block);
+            column, new BlockRecipe.ColumnBlock(key, column.id(), range, bounds), priority, pins);
+    return () -> awaitBlock(entry);
   }
 
   @Override
-  public void reportProgress() {
-    progressReporter.run();
+  public BarBlock computeColumnBlock(Column column, ColumnRange range, BarSource source) {
+    var use =
+        priority == BlockService.Priority.BATCH ? MemoryPool.Use.COLUMN : MemoryPool.Use.URGENT;
+    try (MemoryPool.Reservation reservation =
+        service
+            .getMemoryPool()
+            .openReservation(
+                use, "A part of the flow with %d keys".formatted(source.getKeyCount()))) {
+      waiter.accept(
+          reservation.requestGrowth(
+              ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())));
+      return ColumnComputer.computeBlock(column, range, source, () -> progressReporter.accept(1));
+    }
+  }
+
+  @Override
+  public void close() {
+    pins.close();
+  }
+
+  private PendingGroup requestGroup(BarBlockGroup group, long lastRequiredBar) {
+    boolean isRequired = group.extent().firstBar() <= lastRequiredBar;
+    var pending =
+        new PendingGroup(
+            service.getBarBlocks(
+                key.flow(),
+                group,
+                isRequired || priority == BlockService.Priority.LOCAL
+                    ? priority
+                    : BlockService.Priority.BATCH,
+                pins),
+            0);
+    return isRequired || pending.isDone()
+        ? pending
+        : new PendingGroup(pending.entries, estimateByteCount(group));
+  }
+
+  private BarBlock awaitBlock(CompletableFuture<Entry> entry) {
+    waiter.accept(entry);
+    BarBlock block = entry.resultNow().block;
+    progressReporter.accept(block.getByteCount());
+    return block;
   }
 
   private static long estimateByteCount(BarBlockGroup group) {

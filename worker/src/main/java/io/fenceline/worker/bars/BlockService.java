@@ -3,7 +3,6 @@ package io.fenceline.worker.bars;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
-import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
@@ -14,11 +13,17 @@ import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.worker.WorkerProtocol.DropBarCache;
 import io.fenceline.worker.bars.BlockCache.Origin;
+import io.fenceline.worker.bars.BlockMemory.Entry;
+import io.fenceline.worker.bars.BlockMemory.Pins;
 import io.fenceline.worker.bars.GetBlocks.Reply;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
+import io.fenceline.worker.memory.MemoryPool;
+import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.BatchThreads;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +40,8 @@ public final class BlockService implements AutoCloseable {
   /** A scan holds its blocks twice while it builds them. */
   private static final long HEAP_BYTES_PER_SCAN_THREAD = 112 << 20;
 
+  private static final Duration DISK_WRITE_DELAY = Duration.ofSeconds(2);
+
   /** How soon a requester needs a block. */
   public enum Priority {
     BATCH,
@@ -49,6 +56,7 @@ public final class BlockService implements AutoCloseable {
   private final PlanCache plans;
   private final FragmentCache fragments;
   private final SegmentCache segments;
+  private final MemoryPool memoryPool;
   private final BlockCache cache;
   private final BlockOwners owners;
   private final ScanPool batchScans;
@@ -57,11 +65,12 @@ public final class BlockService implements AutoCloseable {
   private final LongAdder fetchedBlockCount;
 
   public BlockService(
-      NodeContext context, PlanCache plans, InputServices inputs, long maxByteCount) {
+      NodeContext context, PlanCache plans, InputServices inputs, WorkerMemory memory) {
     this.plans = plans;
     segments = inputs.segments();
     fragments = new FragmentCache(plans);
-    cache = new BlockCache(maxByteCount);
+    memoryPool = memory.getPool();
+    cache = new BlockCache(memory.getBlockByteLimit(), memory.getDiskCache(), DISK_WRITE_DELAY);
     owners =
         new BlockOwners(
             context.getNodeId(),
@@ -74,10 +83,17 @@ public final class BlockService implements AutoCloseable {
     LongAdder computedBlockCount = context.getMetrics().getCounter("computed_bar_block_count");
     batchScans =
         new ScanPool(
-            segments, threadCount, BatchThreads.createFactory("scan-"), computedBlockCount);
+            segments,
+            memoryPool,
+            MemoryPool.Use.SCAN,
+            threadCount,
+            BatchThreads.createFactory("scan-"),
+            computedBlockCount);
     urgentScans =
         new ScanPool(
             segments,
+            memoryPool,
+            MemoryPool.Use.URGENT,
             Math.ceilDiv(threadCount, 2),
             Thread.ofPlatform().daemon().name("urgent-scan-", 0).factory(),
             computedBlockCount);
@@ -87,7 +103,8 @@ public final class BlockService implements AutoCloseable {
             this,
             inputs.manifests(),
             context.getMetrics().getCounter("computed_column_block_count"));
-    context.getMetrics().registerGauge("bar_cache_bytes", cache::getByteCount);
+    context.getMetrics().registerGauge("bar_cache_bytes", cache.getMemory()::getByteCount);
+    context.getMetrics().registerGauge("pinned_block_bytes", cache.getMemory()::getPinnedByteCount);
     context.getRouter().register(GetBlocks.class, this::serveBlocks);
     context.getRouter().register(DropBarCache.class, _ -> dropCache());
   }
@@ -96,14 +113,22 @@ public final class BlockService implements AutoCloseable {
    * Returns a future for each of the group's blocks, whose aggregates {@code flow} has. Never
    * blocks.
    */
-  public List<CompletableFuture<BarBlock>> getBarBlocks(
-      FlowDescriptor flow, BarBlockGroup group, Priority priority) {
-    return getBlocks(new BarJob(flow, group, batchScans, urgentScans), priority);
+  List<CompletableFuture<Entry>> getBarBlocks(
+      FlowDescriptor flow, BarBlockGroup group, Priority priority, Pins pins) {
+    return getBlocks(new BarJob(flow, group, batchScans, urgentScans), priority, pins);
   }
 
-  CompletableFuture<BarBlock> getColumnBlock(
-      Column column, BlockRecipe.ColumnBlock recipe, Priority priority) {
-    return getBlocks(new ColumnJob(column, recipe, columns), priority).getFirst();
+  CompletableFuture<Entry> getColumnBlock(
+      Column column, BlockRecipe.ColumnBlock recipe, Priority priority, Pins pins) {
+    return getBlocks(new ColumnJob(column, recipe, columns), priority, pins).getFirst();
+  }
+
+  Pins openPins() {
+    return cache.getMemory().openPins();
+  }
+
+  MemoryPool getMemoryPool() {
+    return memoryPool;
   }
 
   Fragment getFragment(FragmentCache.Key key) {
@@ -116,6 +141,7 @@ public final class BlockService implements AutoCloseable {
    */
   public long getProgressCount() {
     return getScanProgressCount()
+        + memoryPool.getWaitMillis()
         + columns.getProgressCount()
         + fetchedBlockCount.sum()
         + owners.getProgressCount();
@@ -126,48 +152,58 @@ public final class BlockService implements AutoCloseable {
     batchScans.close();
     urgentScans.close();
     columns.close();
+    cache.close();
   }
 
-  private List<CompletableFuture<BarBlock>> getBlocks(BlockJob job, Priority priority) {
+  private List<CompletableFuture<Entry>> getBlocks(BlockJob job, Priority priority, Pins pins) {
     boolean isUrgent = priority != Priority.BATCH;
     return priority == Priority.LOCAL || job.findPlacementKey().isEmpty()
-        ? getLocalBlocks(job, isUrgent)
+        ? getLocalBlocks(job, isUrgent, pins)
         : cache.getBlocks(
             job,
             isUrgent ? Origin.URGENT_FETCH : Origin.FETCH,
-            missing -> fetchOrComputeBlocks(missing, isUrgent));
+            pins,
+            (missing, loadPins) -> fetchOrComputeBlocks(missing, isUrgent, loadPins));
   }
 
-  private List<CompletableFuture<BarBlock>> getLocalBlocks(BlockJob job, boolean isUrgent) {
+  private List<CompletableFuture<Entry>> getLocalBlocks(BlockJob job, boolean isUrgent, Pins pins) {
     return cache.getBlocks(
         job,
         isUrgent ? Origin.URGENT_COMPUTATION : Origin.COMPUTATION,
-        missing -> missing.computeBlocks(isUrgent));
+        pins,
+        (missing, loadPins) ->
+            cache.addComputedBlocks(missing, missing.computeBlocks(isUrgent), loadPins));
   }
 
   private long getScanProgressCount() {
     return batchScans.getCpuMillis() + urgentScans.getCpuMillis() + segments.getDownloadCount();
   }
 
-  private List<BarBlock> fetchOrComputeBlocks(BlockJob job, boolean isUrgent) {
+  private List<Entry> fetchOrComputeBlocks(BlockJob job, boolean isUrgent, Pins pins) {
     Optional<List<Payload>> payloads =
         owners.fetchBlocks(
             job.findPlacementKey().orElseThrow(),
             job.listBlockIds(),
             new GetBlocks.Definition(job.getRecipe(), isUrgent));
     if (payloads.isEmpty()) {
-      return getLocalBlocks(job, isUrgent).stream().map(Futures::await).toList();
+      return getLocalBlocks(job, isUrgent, pins).stream().map(Futures::await).toList();
     }
     fetchedBlockCount.add(payloads.get().size());
-    return payloads.get().stream().map(payload -> BarBlock.fromBytes(payload.getBytes())).toList();
+    return cache.addBlocks(
+        job,
+        payloads.get().stream().map(payload -> MemorySegment.ofArray(payload.getBytes())).toList(),
+        0,
+        pins);
   }
 
   private Reply serveBlocks(GetBlocks request) {
-    List<BarBlock> blocks =
-        cache.findBlocks(request.blockIds()).orElseGet(() -> pollLocalBlocks(request));
     GetBlocks.Definition definition = request.definition();
-    if (!blocks.isEmpty() || definition == null) {
-      return new Reply(blocks.stream().map(block -> Payload.of(block.toBytes())).toList(), 0);
+    try (Pins pins = openPins()) {
+      List<Entry> entries = cache.findBlocks(request.blockIds(), pins);
+      entries = entries.isEmpty() ? pollLocalBlocks(request, pins) : entries;
+      if (!entries.isEmpty() || definition == null) {
+        return BlockReplies.createReply(entries, cache.getMemory());
+      }
     }
     return new Reply(
         List.of(),
@@ -177,7 +213,7 @@ public final class BlockService implements AutoCloseable {
   }
 
   /** Returns no blocks if they are not ready in time. Their computation continues. */
-  private List<BarBlock> pollLocalBlocks(GetBlocks request) {
+  private List<Entry> pollLocalBlocks(GetBlocks request, Pins pins) {
     GetBlocks.Definition definition = request.definition();
     if (definition == null) {
       return List.of();
@@ -188,7 +224,7 @@ public final class BlockService implements AutoCloseable {
             .orElseThrow(() ->
                 new FencelineException(
                     ErrorCode.UNSUPPORTED_FORMAT, "This release defines other ids for the blocks"));
-    List<CompletableFuture<BarBlock>> blocks = getLocalBlocks(job, definition.isUrgent());
+    List<CompletableFuture<Entry>> blocks = getLocalBlocks(job, definition.isUrgent(), pins);
     return Futures.await(
         CompletableFuture.allOf(blocks.toArray(CompletableFuture<?>[]::new))
             .thenApply(_ -> blocks.stream().map(CompletableFuture::resultNow).toList())

@@ -1,7 +1,6 @@
 package io.fenceline.worker.bars;
 
 import io.fenceline.core.ContentHash;
-import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.flow.fragment.Column;
 import java.util.List;
 import java.util.OptionalLong;
@@ -30,7 +29,7 @@ record ColumnJob(Column column, BlockRecipe.ColumnBlock recipe, ColumnPool pool)
   }
 
   @Override
-  public List<BarBlock> computeBlocks(boolean isUrgent) {
-    return List.of(pool.computeBlock(column, recipe, isUrgent));
+  public Result computeBlocks(boolean isUrgent) {
+    return pool.computeBlock(column, recipe, isUrgent);
   }
 }

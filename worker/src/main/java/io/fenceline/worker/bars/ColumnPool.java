@@ -4,12 +4,12 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
-import io.fenceline.engine.columns.ColumnComputer;
 import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.task.BatchThreads;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -31,7 +31,7 @@ final class ColumnPool implements AutoCloseable {
   private final BlockService service;
   private final ManifestCache manifests;
   private final LongAdder computedBlockCount;
-  private final LongAdder windowCount = new LongAdder();
+  private final LongAdder progressCount = new LongAdder();
   private final Map<QueueKey, ScanQueue> queues = new ConcurrentHashMap<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(BatchThreads.createFactory("column-"));
@@ -42,13 +42,15 @@ final class ColumnPool implements AutoCloseable {
     this.computedBlockCount = computedBlockCount;
   }
 
-  BarBlock computeBlock(Column column, BlockRecipe.ColumnBlock recipe, boolean isUrgent) {
+  BlockJob.Result computeBlock(Column column, BlockRecipe.ColumnBlock recipe, boolean isUrgent) {
     ScanQueue queue =
         queues.computeIfAbsent(
             new QueueKey(column.fragment().height(), isUrgent), _ -> new ScanQueue(countPermits()));
     queue.acquirePermit(recipe.key().flow().flowId(), recipe.range().firstWindow()).join();
     try {
-      return Futures.await(threads.submit(() -> evaluateBlock(column, recipe, isUrgent)));
+      return Futures.await(
+          threads.submit(() ->
+              BlockJob.Result.measure(() -> List.of(evaluateBlock(column, recipe, isUrgent)))));
     } catch (FencelineException e) {
       // Compaction may have retired a segment.
       manifests.invalidateManifests(column.fragment().plan());
@@ -60,7 +62,7 @@ final class ColumnPool implements AutoCloseable {
 
   /** Returns a count that grows while any column is evaluated. */
   long getProgressCount() {
-    return windowCount.sum();
+    return progressCount.sum();
   }
 
   @Override
@@ -71,24 +73,24 @@ final class ColumnPool implements AutoCloseable {
   private BarBlock evaluateBlock(Column column, BlockRecipe.ColumnBlock recipe, boolean isUrgent) {
     Plan plan = column.fragment().plan();
     long asOfTime = plan.getSchedule().getAsOfTime(recipe.range().lastWindow());
-    var provider =
+    try (var fetcher =
         new BlockFetcher(
             service,
             recipe.key(),
             isUrgent ? BlockService.Priority.URGENT : BlockService.Priority.BATCH,
             Long.MAX_VALUE,
             Futures::await,
-            windowCount::increment);
-    BarSource source =
-        new FragmentLoader(
-                provider,
-                manifests.getSegments(plan, asOfTime),
-                manifests.getFrontier(plan, asOfTime))
-            .loadColumnSource(column, recipe.range(), recipe.bounds());
-    BarBlock block =
-        ColumnComputer.computeBlock(column, recipe.range(), source, windowCount::increment);
-    computedBlockCount.increment();
-    return block;
+            progressCount::add)) {
+      BarSource source =
+          new FragmentLoader(
+                  fetcher,
+                  manifests.getSegments(plan, asOfTime),
+                  manifests.getFrontier(plan, asOfTime))
+              .loadColumnSource(column, recipe.range(), recipe.bounds());
+      BarBlock block = fetcher.computeColumnBlock(column, recipe.range(), source);
+      computedBlockCount.increment();
+      return block;
+    }
   }
 
   private static int countPermits() {

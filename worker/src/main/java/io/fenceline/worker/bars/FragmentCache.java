@@ -24,7 +24,24 @@ final class FragmentCache {
    * A flow, and the {@code isolationKey} of {@link FragmentPlanner#planIsolatedFlow} if it shares
    * no columns.
    */
-  record Key(FlowDescriptor flow, @Nullable String isolationKey) {}
+  record Key(FlowDescriptor flow, @Nullable String isolationKey) {
+    ColumnChoice getChoice() {
+      return requireNonNullElse(flow.columns(), new ColumnChoice(1, List.of()));
+    }
+
+    /** Returns the key of the fragments that are planned for {@code keyCount} keys. */
+    Key withKeyCount(long keyCount) {
+      return new Key(
+          new FlowDescriptor(
+              flow.flowId(),
+              flow.definition(),
+              flow.kernelVersion(),
+              flow.inputKey(),
+              flow.cost(),
+              new ColumnChoice(keyCount, getChoice().sharedNodeIds())),
+          isolationKey);
+    }
+  }
 
   /** A flow's own fragment, and every column below it by id. */
   record Fragments(Fragment root, Map<ContentHash, Column> columns) {}
@@ -40,7 +57,7 @@ final class FragmentCache {
   }
 
   Fragments getFragments(Key key) {
-    ColumnChoice choice = requireNonNullElse(key.flow().columns(), new ColumnChoice(1, List.of()));
+    ColumnChoice choice = key.getChoice();
     Plan plan = plans.getPlan(key.flow());
     return fragments.get(
         new CacheKey(plan.getFlowId(), choice, key.isolationKey()),

@@ -3,11 +3,12 @@ package io.fenceline.worker.bars;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.segment.MappedCopy;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.transport.Request;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +50,7 @@ record GetBlocks(
 
     private static List<Long> computeChecksums(List<Payload> blocks) {
       return blocks.stream()
-          .map(block -> {
-            var checksum = new CRC32C();
-            checksum.update(block.getBytes());
-            return checksum.getValue();
-          })
+          .map(block -> MappedCopy.computeChecksum(MemorySegment.ofArray(block.getBytes())))
           .toList();
     }
   }

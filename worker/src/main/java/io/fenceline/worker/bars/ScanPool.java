@@ -9,6 +9,7 @@ import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.worker.input.SegmentCache;
+import io.fenceline.worker.memory.MemoryPool;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
@@ -17,10 +18,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 
 /** Computes bar blocks. Downloads run ahead of the scans, but not far. */
 final class ScanPool implements AutoCloseable {
+  /** The buffers of a scan whose keys have ordinary numbers of rows. */
+  private static final long BUFFER_BYTE_COUNT = 16 << 20;
+
   private final SegmentCache segments;
+  private final MemoryPool memory;
+  private final MemoryPool.Use use;
   private final ExecutorService threads;
   private final ScanQueue queue;
   private final List<Thread> startedThreads = new CopyOnWriteArrayList<>();
@@ -28,10 +35,14 @@ final class ScanPool implements AutoCloseable {
 
   ScanPool(
       SegmentCache segments,
+      MemoryPool memory,
+      MemoryPool.Use use,
       int threadCount,
       ThreadFactory threadFactory,
       LongAdder computedBlockCount) {
     this.segments = segments;
+    this.memory = memory;
+    this.use = use;
     this.computedBlockCount = computedBlockCount;
     threads =
         Executors.newFixedThreadPool(
@@ -44,16 +55,15 @@ final class ScanPool implements AutoCloseable {
     queue = new ScanQueue(2 * threadCount);
   }
 
-  List<BarBlock> computeBlocks(ContentHash flowId, BarBlockGroup group) {
+  BlockJob.Result computeBlocks(ContentHash flowId, BarBlockGroup group) {
     queue.acquirePermit(flowId, group.extent().firstBar()).join();
     try {
       SegmentLoader loader = segments.loadAll(listSegments(group));
-      List<BarBlock> blocks =
+      BlockJob.Result result =
           Futures.await(
-              threads.submit(() ->
-                  loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source))));
-      computedBlockCount.add(blocks.size());
-      return blocks;
+              threads.submit(() -> BlockJob.Result.measure(() -> scanSegments(group, loader))));
+      computedBlockCount.add(result.blocks().size());
+      return result;
     } finally {
       queue.releasePermit();
     }
@@ -75,5 +85,17 @@ final class ScanPool implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
+  }
+
+  /** A scan holds parts of its blocks twice. If only one copy fits the pool, it runs alone. */
+  private List<BarBlock> scanSegments(BarBlockGroup group, SegmentLoader loader) {
+    try (MemoryPool.Reservation reservation = memory.openReservation(use, "A scan of records")) {
+      LongConsumer reserver =
+          byteCount ->
+              reservation.growTo(
+                  Math.max(
+                      byteCount, Math.min(2 * byteCount + BUFFER_BYTE_COUNT, memory.getLimit())));
+      return loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source, reserver));
+    }
   }
 }

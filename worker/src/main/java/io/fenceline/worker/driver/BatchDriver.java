@@ -17,13 +17,13 @@ public record BatchDriver(BarLoader barLoader) implements Driver {
 
     while (output.getNextWindow() <= lastWindow) {
       long firstWindow = output.getNextWindow();
-      BarLoader.LoadedBars bars = barLoader.loadBars(task, lastWindow);
-      try (var evaluator = new Evaluator(bars.plan(), bars.source())) {
+      try (BarLoader.LoadedBars bars = barLoader.loadBars(task, lastWindow);
+          var evaluator = new Evaluator(bars.plan(), bars.source())) {
         for (long window = firstWindow; window <= bars.lastWindow(); window++) {
           output.appendWindow(evaluator.evaluateWindow(window));
         }
       }
-      if (bars.lastWindow() < lastWindow) {
+      if (output.getNextWindow() <= lastWindow) {
         output.commitWindows();
       }
     }

@@ -72,7 +72,7 @@ public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDrive
             task.getPlan(), subscription.getSource(), step -> awaitStep(task, subscription, step));
     while (!output.isComplete()) {
       checkCalendar(task);
-      output.appendWindow(evaluator.evaluateWindow(output.getNextWindow()));
+      output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
     }
   }
 

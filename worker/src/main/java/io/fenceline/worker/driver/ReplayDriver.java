@@ -34,7 +34,7 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
     try (Arena arena = Arena.ofConfined()) {
       StepEvaluator evaluator = createEvaluator(task, stepInputs, arena);
       long firstAsOfTime = schedule.getAsOfTime(output.getNextWindow());
-      output.appendWindow(evaluator.evaluateWindow(output.getNextWindow()));
+      output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
       long startNanos = System.nanoTime();
       while (!output.isComplete()) {
         LiveDriver.checkCalendar(task);
@@ -42,7 +42,7 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
           long recordedNanos = schedule.getAsOfTime(output.getNextWindow()) - firstAsOfTime;
           awaitDeadline(task, startNanos + (long) (recordedNanos / speed));
         }
-        output.appendWindow(evaluator.evaluateWindow(output.getNextWindow()));
+        output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
       }
     }
   }

@@ -3,7 +3,6 @@ package io.fenceline.worker.input;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Expiry;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -11,56 +10,47 @@ import io.fenceline.core.segment.MappedCopy;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
-import java.io.UncheckedIOException;
+import io.fenceline.worker.memory.CachedFile;
+import io.fenceline.worker.memory.DiskCache;
+import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.time.Duration;
+import java.lang.foreign.ValueLayout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Keeps verified copies of segments: small ones on the heap, and large ones in mapped files.
+ * Keeps verified copies of segments: small ones on the heap, and large ones in the disk cache.
  *
  * <p>The garbage collector unmaps a file once neither the cache nor a task refers to it. Concurrent
  * requests for a segment share one download. A copy that fails {@link Segment#verifyReads} is
  * downloaded again. Thread-safe.
  */
 public final class SegmentCache implements SegmentLoader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCache.class);
-  static final int MIN_MAPPED_BYTE_COUNT = 512 << 10;
 
-  /** Linux allows a process 65,530 mappings by default. */
-  private static final int MAX_MAPPING_COUNT = 30_000;
+  static final int MIN_MAPPED_BYTE_COUNT = 512 << 10;
 
   private static final int MAX_DOWNLOAD_COUNT = 32;
   private static final int MAX_DOWNLOAD_BYTE_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() / 12, 1, 256 << 20);
 
   private final Function<BlobRef, byte[]> blobReader;
-  private final Function<byte[], MappedCopy> fileMapper;
-  private final long diskByteLimit;
+  private final DiskCache disk;
   private final SingleFlightCache<BlobRef, MemorySegment> heapSegments;
   private final SingleFlightCache<BlobRef, MappedCopy> mappedSegments;
   private final Semaphore downloadBudget = new Semaphore(MAX_DOWNLOAD_BYTE_COUNT, true);
   private final Semaphore smallDownloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
   private final LongAdder downloadCount = new LongAdder();
-  private final AtomicLong evictedByteCount = new AtomicLong();
 
-  public SegmentCache(
-      Function<BlobRef, byte[]> blobReader,
-      Function<byte[], MappedCopy> fileMapper,
-      long diskByteLimit,
-      long heapByteLimit) {
+  public SegmentCache(Function<BlobRef, byte[]> blobReader, DiskCache disk, long heapByteLimit) {
     this.blobReader = blobReader;
-    this.fileMapper = fileMapper;
-    this.diskByteLimit = diskByteLimit;
+    this.disk = disk;
     heapSegments =
         new SingleFlightCache<>(
             Caffeine.newBuilder()
@@ -69,17 +59,10 @@ public final class SegmentCache implements SegmentLoader {
                 .weigher((BlobRef blob, MemorySegment _) -> blob.byteCount() + 512)
                 .build(),
             this::downloadToHeap);
-    int minWeight = (int) Math.min(diskByteLimit / MAX_MAPPING_COUNT, Integer.MAX_VALUE);
+    // The disk cache keeps the mappings, so that its eviction frees them.
     mappedSegments =
         new SingleFlightCache<>(
-            Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(diskByteLimit)
-                .weigher((BlobRef blob, MappedCopy _) -> Math.max(minWeight, blob.byteCount()))
-                .expireAfter(Expiry.accessing(SegmentCache::getIdleTimeout))
-                .removalListener((blob, _, _) -> recordEviction(requireNonNull(blob)))
-                .build(),
-            this::downloadToFile);
+            Caffeine.newBuilder().executor(Runnable::run).maximumSize(0).build(), this::loadFile);
   }
 
   @Override
@@ -102,8 +85,7 @@ public final class SegmentCache implements SegmentLoader {
         ? heapSegments
             .getValue(blob)
             .thenApply(memory -> FlowSegments.openSegment(memory, segment, () -> {}))
-        : mappedSegments
-            .getValue(blob)
+        : getMapping(blob)
             .thenApply(copy ->
                 FlowSegments.openSegment(copy.getMemory(), segment, () -> verifyCopy(blob, copy)));
   }
@@ -112,9 +94,17 @@ public final class SegmentCache implements SegmentLoader {
     return downloadCount.sum();
   }
 
-  /** A copy that is on the heap because the disk failed must not stay cached. */
-  private static Duration getIdleTimeout(BlobRef blob, MappedCopy copy) {
-    return copy.getMemory().isMapped() ? Duration.ofHours(6) : Duration.ZERO;
+  private CompletableFuture<MappedCopy> getMapping(BlobRef blob) {
+    return disk.findFile(createKey(blob))
+        .flatMap(CachedFile::findMapping)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> mappedSegments.getValue(blob));
+  }
+
+  private MappedCopy loadFile(BlobRef blob) {
+    return disk.findFile(createKey(blob))
+        .flatMap(this::mapFile)
+        .orElseGet(() -> downloadToFile(blob));
   }
 
   private MemorySegment downloadToHeap(BlobRef blob) {
@@ -131,7 +121,7 @@ public final class SegmentCache implements SegmentLoader {
         Math.clamp(blob.byteCount(), MAX_DOWNLOAD_BYTE_COUNT / 16, MAX_DOWNLOAD_BYTE_COUNT);
     downloadBudget.acquireUninterruptibly(permitCount);
     try {
-      return mapContent(readBlob(blob));
+      return saveContent(blob, readBlob(blob));
     } finally {
       downloadBudget.release(permitCount);
     }
@@ -143,12 +133,21 @@ public final class SegmentCache implements SegmentLoader {
     return content;
   }
 
-  private MappedCopy mapContent(byte[] content) {
+  /** Without room on the disk, the copy is in native memory for as long as it is in use. */
+  private MappedCopy saveContent(BlobRef blob, byte[] content) {
+    MemorySegment memory = MemorySegment.ofArray(content);
+    return disk.writeFile(createKey(blob), memory, MappedCopy.computeChecksum(memory))
+        .flatMap(this::mapFile)
+        .orElseGet(() ->
+            new MappedCopy(Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, content), content));
+  }
+
+  private Optional<MappedCopy> mapFile(CachedFile file) {
     try {
-      return fileMapper.apply(content);
-    } catch (UncheckedIOException e) {
-      LOGGER.warn("Cannot cache a segment on disk: {}", e.toString());
-      return new MappedCopy(MemorySegment.ofArray(content), content);
+      return Optional.of(file.mapContent());
+    } catch (IOException | FencelineException e) {
+      disk.discardFile(file, e);
+      return Optional.empty();
     }
   }
 
@@ -156,17 +155,12 @@ public final class SegmentCache implements SegmentLoader {
     try {
       copy.verifyContent();
     } catch (FencelineException e) {
-      LOGGER.error("Discarding segment {}: {}", blob.contentHash(), e.getMessage());
-      mappedSegments.invalidateKey(blob);
+      disk.findFile(createKey(blob)).ifPresent(file -> disk.discardFile(file, e));
       throw e;
     }
   }
 
-  /** Only a garbage collection frees an evicted file, and the heap may not need one for long. */
-  private void recordEviction(BlobRef blob) {
-    if (evictedByteCount.addAndGet(blob.byteCount()) > Math.max(diskByteLimit / 4, 256 << 20)) {
-      evictedByteCount.set(0);
-      System.gc();
-    }
+  private static DiskCache.Key createKey(BlobRef blob) {
+    return new DiskCache.Key(DiskCache.Kind.SEGMENT, blob.contentHash());
   }
 }

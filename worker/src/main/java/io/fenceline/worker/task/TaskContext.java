@@ -4,6 +4,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.session.TaskAttempt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -21,9 +22,13 @@ public final class TaskContext {
   private final Plan plan;
   private final TaskOutput output;
   private final long firstWindow;
+  private final MemoryPool.Reservation reservation;
   private final Thread thread = Thread.currentThread();
 
-  public TaskContext(TaskAttempt attempt, Plan plan) {
+  private int reservedKeyCount = -1;
+
+  public TaskContext(TaskAttempt attempt, Plan plan, MemoryPool.Reservation reservation) {
+    this.reservation = reservation;
     this.attempt = attempt;
     this.plan = plan;
     output = new TaskOutput(attempt);
@@ -50,6 +55,34 @@ public final class TaskContext {
 
   public void addProgress(long byteCount) {
     attempt.addProgress(byteCount);
+  }
+
+  /**
+   * Waits for the memory of an evaluator of {@code evaluatedPlan}. Call it again before each step
+   * that can have new keys, and {@link #releaseState} before evaluating another plan.
+   */
+  public void reserveState(Plan evaluatedPlan, int keyCount) {
+    if (keyCount > reservedKeyCount) {
+      // Rows that grow get an eighth more slots than there are keys.
+      int slotCount =
+          reservedKeyCount < 0
+              ? keyCount
+              : Math.max(keyCount, reservedKeyCount + reservedKeyCount / 8);
+      awaitWork(
+          reservation.requestGrowth(evaluatedPlan.estimateMemoryBytes(slotCount)),
+          () -> System.nanoTime() / Times.MILLISECOND);
+      reservedKeyCount = slotCount;
+    }
+  }
+
+  /** Waits for the memory of an evaluator of the task's whole plan. */
+  public void reserveState(int keyCount) {
+    reserveState(plan, keyCount);
+  }
+
+  public void releaseState() {
+    reservation.close();
+    reservedKeyCount = -1;
   }
 
   /** Commits a stream's windows, and tells the gate that it waits only for its next as-of time. */

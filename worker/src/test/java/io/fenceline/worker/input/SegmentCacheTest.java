@@ -10,21 +10,21 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.DiskSpace;
 import io.fenceline.core.segment.EncodedSegment;
-import io.fenceline.core.segment.MappedCopy;
-import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.worker.memory.DiskCache;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,46 +40,77 @@ class SegmentCacheTest {
           ENCODED.statistics());
 
   @TempDir Path directory;
-  private final AtomicLong majorFaultCount = new AtomicLong();
+  private DiskSpace space = new DiskSpace(1L << 40, 1L << 39);
 
   @Test
-  void failsReadOfDamagedFileAndDownloadsSegmentAgain() {
-    SegmentCache cache =
-        createCache(content ->
-            new MappedCopy(
-                new ScratchMemory(directory).mapCopy(content).getMemory(),
-                content,
-                majorFaultCount::get));
-    majorFaultCount.incrementAndGet();
+  void failsReadOfFileThatChangesAndDownloadsSegmentAgain() {
+    SegmentCache cache = createCache();
     assertThat(readContent(cache)).isEqualTo(ENCODED.bytes());
 
-    assertThatThrownBy(() -> cache.readVerified(loader -> damagePage(loader.load(SEGMENT))))
+    assertThatThrownBy(() ->
+            cache.readVerified(loader -> {
+              Segment segment = loader.load(SEGMENT);
+              flipBit();
+              return segment;
+            }))
         .hasMessageContaining("disk has damaged");
 
-    assertThat(readContent(cache)).isEqualTo(ENCODED.bytes());
-    majorFaultCount.incrementAndGet();
     assertThat(readContent(cache)).isEqualTo(ENCODED.bytes());
     assertThat(cache.getDownloadCount()).isEqualTo(2);
   }
 
   @Test
-  void servesSegmentFromHeapWhileDiskIsFull() {
-    SegmentCache cache =
-        createCache(_ -> {
-          throw new UncheckedIOException(new IOException("No space left on device"));
-        });
+  void downloadsSegmentAgainAfterTruncationOfItsMappedFile() throws IOException {
+    SegmentCache cache = createCache();
+    readContent(cache);
+
+    Files.write(findFile(), new byte[10]);
 
     assertThat(readContent(cache)).isEqualTo(ENCODED.bytes());
   }
 
-  /** Acts like a disk that returns an evicted page with one bit flipped. */
-  private Segment damagePage(Segment segment) {
-    MemorySegment memory = segment.getMemory();
-    long offset = memory.byteSize() / 2;
-    memory.set(
-        ValueLayout.JAVA_BYTE, offset, (byte) (memory.get(ValueLayout.JAVA_BYTE, offset) ^ 1));
-    majorFaultCount.incrementAndGet();
-    return segment;
+  @Test
+  void keepsSegmentOverRestart() {
+    readContent(createCache());
+
+    SegmentCache restarted = createCache();
+
+    assertThat(readContent(restarted)).isEqualTo(ENCODED.bytes());
+    assertThat(restarted.getDownloadCount()).isZero();
+  }
+
+  @Test
+  void findsDamageThatLeftTheModificationTimeAfterRestart() throws IOException {
+    readContent(createCache());
+    flipBit();
+    Files.setLastModifiedTime(findFile(), FileTime.fromMillis(0));
+
+    SegmentCache restarted = createCache();
+
+    assertThat(readContent(restarted)).isEqualTo(ENCODED.bytes());
+    assertThat(restarted.getDownloadCount()).isEqualTo(1);
+  }
+
+  @Test
+  void servesSegmentFromMemoryWhileDiskIsNearlyFull() {
+    space = new DiskSpace(1L << 40, 1L << 30);
+
+    assertThat(readContent(createCache())).isEqualTo(ENCODED.bytes());
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private Path findFile() {
+    return directory.toFile().listFiles()[0].toPath();
+  }
+
+  private void flipBit() {
+    try (var file = new RandomAccessFile(findFile().toFile(), "rw")) {
+      int offset = ENCODED.bytes().length / 2;
+      file.seek(offset);
+      file.write(ENCODED.bytes()[offset] ^ 1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static byte[] readContent(SegmentCache cache) {
@@ -87,8 +118,10 @@ class SegmentCacheTest {
         loader -> loader.load(SEGMENT).getMemory().toArray(ValueLayout.JAVA_BYTE));
   }
 
-  private static SegmentCache createCache(Function<byte[], MappedCopy> fileMapper) {
-    return new SegmentCache(_ -> ENCODED.bytes().clone(), fileMapper, 64 << 20, 1 << 20);
+  private SegmentCache createCache() {
+    var disk =
+        new DiskCache(directory, ContentHash.ZERO, new DiskCache.Limit(64 << 20, 3), () -> space);
+    return new SegmentCache(_ -> ENCODED.bytes().clone(), disk, 1 << 20);
   }
 
   private static EncodedSegment encodeSegment() {

@@ -7,6 +7,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
+import io.fenceline.worker.memory.MemoryPool;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,9 @@ class TaskContextTest {
       ResultKeys.of(IntStream.range(0, KEY_COUNT).mapToObj(Integer::toString).sorted().toList());
 
   private final RecordingAttempt attempt = new RecordingAttempt(1, 1_000);
-  private final TaskContext task = new TaskContext(attempt, null);
+  private final TaskContext task =
+      new TaskContext(
+          attempt, null, new MemoryPool(1).openReservation(MemoryPool.Use.TASK, "The task"));
 
   @Test
   void commitsFromTheFirstWindowOfItsAssignment() {

@@ -25,9 +25,9 @@ public final class BarBlock {
   static final int BAR_BITS = 7;
 
   static final int MAX_BAR_COUNT = 1 << BAR_BITS;
-  static final int MAX_KEY_COUNT = 1 << (Integer.SIZE - BAR_BITS);
+  public static final int MAX_KEY_COUNT = 1 << (Integer.SIZE - BAR_BITS);
 
-  private final byte[] bytes;
+  private final MemorySegment memory;
   private final long firstBar;
   private final long lastBar;
   private final boolean isCumulative;
@@ -50,11 +50,10 @@ public final class BarBlock {
   private final BlockSection revisedPositions;
   private final BlockSection revisedValues;
 
-  private BarBlock(byte[] bytes) {
-    this.bytes = bytes;
-    Iterator<MemorySegment> sections =
-        FORMAT.splitSections(MemorySegment.ofArray(bytes)).iterator();
-    var header = new BlockSection(bytes, sections.next());
+  private BarBlock(MemorySegment memory) {
+    this.memory = memory;
+    Iterator<MemorySegment> sections = FORMAT.splitSections(memory).iterator();
+    var header = new BlockSection(sections.next());
     firstBar = header.getLong(0);
     isCumulative = header.getLong(1) == 1;
     firstRevisedBar = firstBar - header.getLong(2);
@@ -67,27 +66,27 @@ public final class BarBlock {
     strings = new StringTable(sections.next());
     valueKeys = sections.next();
     trueKeys = sections.next();
-    rowStarts = new BlockSection(bytes, sections.next());
-    steps = new BlockSection(bytes, sections.next());
-    stepStarts = new BlockSection(bytes, sections.next());
-    rows = new BlockSection(bytes, sections.next());
-    revisedPositions = new BlockSection(bytes, sections.next());
-    revisedValues = new BlockSection(bytes, sections.next());
+    rowStarts = new BlockSection(sections.next());
+    steps = new BlockSection(sections.next());
+    stepStarts = new BlockSection(sections.next());
+    rows = new BlockSection(sections.next());
+    revisedPositions = new BlockSection(sections.next());
+    revisedValues = new BlockSection(sections.next());
     lastBar = firstBar + rowStarts.getIntCount() - 2;
   }
 
-  /** Inverts {@link #toBytes}, without copying. */
-  public static BarBlock fromBytes(byte[] bytes) {
-    return new BarBlock(bytes);
+  /** Inverts {@link #getMemory}, without copying. */
+  public static BarBlock fromMemory(MemorySegment memory) {
+    return new BarBlock(memory);
   }
 
-  /** Returns the block's own array, which the caller must not modify. */
-  public byte[] toBytes() {
-    return bytes;
+  /** Returns the block's encoding, which the caller must not modify. */
+  public MemorySegment getMemory() {
+    return memory;
   }
 
   public int getByteCount() {
-    return bytes.length;
+    return (int) memory.byteSize();
   }
 
   long getFirstBar() {

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** Computes blocks from segments. It is a pure function, and uses only the calling thread. */
 public final class BarBlockComputer {
@@ -24,12 +25,19 @@ public final class BarBlockComputer {
 
   /** Scans the group's segments once, and returns one block for each aggregate, in their order. */
   public static List<BarBlock> computeBlocks(BarBlockGroup group, SegmentLoader loader) {
+    return computeBlocks(group, loader, _ -> {});
+  }
+
+  /** Also passes an estimate of the blocks' size to {@code reserver}, before it allocates them. */
+  public static List<BarBlock> computeBlocks(
+      BarBlockGroup group, SegmentLoader loader, LongConsumer reserver) {
     BarRange range = group.createRange();
     KeyBucket bucket = group.extent().bucket();
     Map<String, List<Segment>> segments = loadSegments(group, range, loader);
     KeyUnion union =
         KeyUnion.of(
             segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
+    reserver.accept(BarBlockPlanner.estimateByteCount(group, union.keys()));
     var indexedRange = new IndexedRange(range);
     Map<String, List<SegmentCursor>> cursors =
         createCursors(segments, union.slots().iterator(), indexedRange);

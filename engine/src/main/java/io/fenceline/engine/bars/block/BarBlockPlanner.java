@@ -3,6 +3,7 @@ package io.fenceline.engine.bars.block;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
@@ -156,14 +157,30 @@ public final class BarBlockPlanner {
 
   private boolean exceedsTargets(BarRange range, Map<String, List<SegmentRef>> segments) {
     double rowCount = estimateRowCount(range, segments);
-    double cellCount = (double) keyCount * range.getBarCount();
-    if (!hasAges) {
-      cellCount = Math.min(cellCount, keyCount + rowCount);
-    }
     int blockCount =
         (sharesLookback ? planAggregates : selectNeededAggregates(planAggregates, range)).size();
-    double byteCount = blockCount * (Double.BYTES * cellCount + REVISION_BYTES_PER_ROW * rowCount);
+    double byteCount = blockCount * estimateBlockBytes(keyCount, range, rowCount, hasAges);
     return rowCount > TARGET_ROW_COUNT || byteCount > TARGET_BYTE_COUNT;
+  }
+
+  /** Estimates the size of all blocks of {@code group}, which have {@code keys}. */
+  static long estimateByteCount(BarBlockGroup group, StringTable keys) {
+    BarRange range = group.createRange();
+    double rowCount =
+        estimateRowCount(range, group.extent().segments()) / group.extent().bucket().count();
+    return group.aggregates().stream()
+        .mapToLong(aggregate ->
+            keys.memory().byteSize()
+                + (long) keys.size() * range.getBarCount() / Byte.SIZE
+                + (long) estimateBlockBytes(keys.size(), range, rowCount, isAge(aggregate)))
+        .sum();
+  }
+
+  private static double estimateBlockBytes(
+      int keyCount, BarRange range, double rowCount, boolean hasAges) {
+    double cellCount = (double) keyCount * range.getBarCount();
+    return Double.BYTES * (hasAges ? cellCount : Math.min(cellCount, keyCount + rowCount))
+        + REVISION_BYTES_PER_ROW * rowCount;
   }
 
   private List<Node.Aggregate> selectNeededAggregates(

@@ -48,10 +48,10 @@ record BlockContent(
     List<BlockSection> largeSections =
         BarBlock.FORMAT.splitSections(MemorySegment.ofArray(bytes)).stream()
             .skip(smallSections.size())
-            .map(section -> new BlockSection(bytes, section))
+            .map(BlockSection::new)
             .toList();
     rowWriter.accept(largeSections.get(0));
     revisions.writeRevisions(largeSections.get(1), largeSections.get(2));
-    return BarBlock.fromBytes(bytes);
+    return BarBlock.fromMemory(MemorySegment.ofArray(bytes));
   }
 }

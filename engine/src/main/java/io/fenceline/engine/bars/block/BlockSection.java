@@ -5,47 +5,45 @@ import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * A section of a block's array, indexed by element. Unlike a {@link MemorySegment}, it needs no
- * check for the kind and the scope of its memory in each access.
+ * A section of a block, indexed by element. Unlike a {@link MemorySegment}, a buffer reads the heap
+ * and native memory without a virtual call.
  */
 final class BlockSection {
   private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+      MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final byte[] bytes;
-  private final int offset;
-  private final int byteCount;
+  private final MemorySegment memory;
+  private final ByteBuffer bytes;
 
-  /** Wraps {@code section}, which is a slice of a segment of {@code bytes}. */
-  BlockSection(byte[] bytes, MemorySegment section) {
-    this.bytes = bytes;
-    offset = (int) section.address();
-    byteCount = (int) section.byteSize();
+  BlockSection(MemorySegment memory) {
+    this.memory = memory;
+    bytes = memory.asByteBuffer();
   }
 
   int getIntCount() {
-    return byteCount / Integer.BYTES;
+    return bytes.capacity() / Integer.BYTES;
   }
 
   int getInt(int index) {
-    return (int) INTS.get(bytes, offset + Integer.BYTES * index);
+    return (int) INTS.get(bytes, Integer.BYTES * index);
   }
 
   void setInt(int index, int value) {
-    INTS.set(bytes, offset + Integer.BYTES * index, value);
+    INTS.set(bytes, Integer.BYTES * index, value);
   }
 
   long getLong(int index) {
-    return (long) LONGS.get(bytes, offset + Long.BYTES * index);
+    return (long) LONGS.get(bytes, Long.BYTES * index);
   }
 
   void setLong(int index, long value) {
-    LONGS.set(bytes, offset + Long.BYTES * index, value);
+    LONGS.set(bytes, Long.BYTES * index, value);
   }
 
   double getDouble(int index) {
@@ -60,12 +58,7 @@ final class BlockSection {
 
   void writeDoubles(int index, double[] source, int count) {
     MemorySegment.copy(
-        source,
-        0,
-        MemorySegment.ofArray(bytes),
-        JAVA_DOUBLE_UNALIGNED,
-        offset + (long) Double.BYTES * index,
-        count);
+        source, 0, memory, JAVA_DOUBLE_UNALIGNED, (long) Double.BYTES * index, count);
   }
 
   /** Copies the element {@code index + sourceIndexes[i]} to {@code target[targetIndexes[i]]}. */
@@ -77,11 +70,6 @@ final class BlockSection {
 
   void readDoubles(int index, double[] target, int targetIndex, int count) {
     MemorySegment.copy(
-        MemorySegment.ofArray(bytes),
-        JAVA_DOUBLE_UNALIGNED,
-        offset + (long) Double.BYTES * index,
-        target,
-        targetIndex,
-        count);
+        memory, JAVA_DOUBLE_UNALIGNED, (long) Double.BYTES * index, target, targetIndex, count);
   }
 }

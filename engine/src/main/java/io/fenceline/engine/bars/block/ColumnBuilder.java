@@ -18,7 +18,7 @@ import java.util.List;
  */
 public final class ColumnBuilder {
   /** Stays below the limit of a message. */
-  private static final long MAX_BYTE_COUNT = 96 << 20;
+  public static final long MAX_BYTE_COUNT = 96 << 20;
 
   private static final int REVISION_BYTE_COUNT = Integer.BYTES + Double.BYTES;
 

@@ -3,6 +3,7 @@ package io.fenceline.engine.bars.live;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.flow.plan.Plan;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /** Evaluates windows over steps that an aggregator computes one by one. Not thread-safe. */
@@ -25,12 +26,18 @@ public final class StepEvaluator {
 
   /** Evaluates {@code window}, which must be later than the previous call's. */
   public WindowResult evaluateWindow(long window) {
+    return evaluateWindow(window, _ -> {});
+  }
+
+  /** Also passes the key count to {@code reserver}, before the evaluator allocates for new keys. */
+  public WindowResult evaluateWindow(long window, IntConsumer reserver) {
     long lastStep = plan.getSchedule().getLastBarOfWindow(window);
     for (; nextStep <= lastStep; nextStep++) {
       stepProvider.accept(nextStep);
       source.acceptSteps();
       source.releaseSteps(lastStep - plan.getLookbackBars() - 1);
     }
+    reserver.accept(source.getKeyCount());
     WindowResult result = evaluator.evaluateWindow(window);
     source.releaseSteps(lastStep);
     return result;

@@ -1,0 +1,60 @@
+package io.fenceline.node.config;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.fenceline.rpc.cluster.NodeRole;
+import java.lang.management.ManagementFactory;
+
+/**
+ * A worker's share of its host, unless the topology sets it. journal/worker-memory.md has the
+ * measurements.
+ *
+ * @param blockMegabytes the native memory for cached blocks
+ */
+public record WorkerSize(int slotCount, int heapMegabytes, int blockMegabytes) {
+  public static final int MIN_DEFAULT_SLOT_COUNT = 4;
+  public static final int MIN_DEFAULT_HEAP_MEGABYTES = 950;
+
+  /** A larger heap would only hold more garbage. */
+  private static final int MAX_HEAP_MEGABYTES_PER_SLOT = 640;
+
+  /** The rest is for the page cache, which holds the segments, and for live lookbacks. */
+  private static final int NODE_MEMORY_PERCENT = 75;
+
+  /** Sizes {@code worker}, which runs on this machine and has {@code coreCount} of its cores. */
+  public static WorkerSize compute(Topology topology, NodeSpec worker, int coreCount) {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return compute(topology, worker, coreCount, system.getTotalMemorySize() >> 20);
+  }
+
+  static WorkerSize compute(Topology topology, NodeSpec worker, int coreCount, long hostMegabytes) {
+    int slotCount =
+        requireNonNullElse(topology.slotCount(), Math.max(MIN_DEFAULT_SLOT_COUNT, coreCount));
+    long otherMegabytes =
+        topology.nodes().stream()
+            .filter(node -> node.address().host().equals(worker.address().host()))
+            .mapToLong(node -> getTypicalMegabytes(node.role()))
+            .sum();
+    long share =
+        (hostMegabytes * NODE_MEMORY_PERCENT / 100 - otherMegabytes)
+            / topology.countHostPeers(worker);
+    int heap =
+        requireNonNullElse(
+            topology.workerHeapMegabytes(),
+            Math.clamp(
+                share / 2,
+                MIN_DEFAULT_HEAP_MEGABYTES,
+                MAX_HEAP_MEGABYTES_PER_SLOT * Math.max(slotCount, MIN_DEFAULT_SLOT_COUNT)));
+    return new WorkerSize(slotCount, heap, Math.clamp(share - heap, heap / 2, 2 * heap));
+  }
+
+  /** Returns a node's resident size under load, without a worker's heap and blocks. */
+  private static long getTypicalMegabytes(NodeRole role) {
+    return switch (role) {
+      case COORDINATOR -> 450;
+      case STORE, WORKER -> 250;
+      case GATEWAY -> 1_500;
+    };
+  }
+}

@@ -1,0 +1,181 @@
+package io.fenceline.worker.memory;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heap that a worker's computations reserve before they allocate it. Live work and research
+ * each have a part that the other cannot take.
+ *
+ * <p>Invariant: a request waits only for holders that end without waiting for memory themselves, so
+ * there is no deadlock. A request that needs the memory of any other holder fails at once.
+ * Thread-safe.
+ */
+public final class MemoryPool {
+  private static final int EXCLUSIVE_PART_DIVISOR = 6;
+
+  /** What memory is reserved for. Waiting requests are served in this order, then by age. */
+  public enum Use {
+    LIVE,
+    /** A scan or column that a stream or a retry waits for. */
+    URGENT,
+    SCAN,
+    COLUMN,
+    REPLAY,
+    TASK;
+
+    /** Tells whether a holder can keep its memory indefinitely, or ask for more. */
+    boolean isLasting() {
+      return this == LIVE || this == REPLAY;
+    }
+  }
+
+  private record Request(
+      Reservation reservation, long byteCount, CompletableFuture<@Nullable Void> grant) {}
+
+  private final long capacity;
+  private final Map<Use, Long> byteCountsByUse = new EnumMap<>(Use.class);
+  private final List<Request> requests = new ArrayList<>();
+
+  private long waitNanos;
+  private long lastUpdateNanos;
+
+  public MemoryPool(long capacity) {
+    this.capacity = capacity;
+  }
+
+  /** Returns the most that live work, or research, can reserve. */
+  public long getLimit() {
+    return capacity - capacity / EXCLUSIVE_PART_DIVISOR;
+  }
+
+  public synchronized long getByteCount(Use use) {
+    return byteCountsByUse.getOrDefault(use, 0L);
+  }
+
+  /** Returns the time during which any request has waited. */
+  public synchronized long getWaitMillis() {
+    updateWaitTime();
+    return waitNanos / Times.MILLISECOND;
+  }
+
+  /** Returns an empty reservation. Errors start with {@code name}, such as "Run 12". */
+  public Reservation openReservation(Use use, String name) {
+    return new Reservation(use, name);
+  }
+
+  /** One holder's memory. Only a lasting use may grow more than once. */
+  public final class Reservation implements AutoCloseable {
+    private final Use use;
+    private final String name;
+    private long byteCount;
+
+    private Reservation(Use use, String name) {
+      this.use = use;
+      this.name = name;
+    }
+
+    /** Blocks until {@link #requestGrowth} is granted. */
+    public void growTo(long newByteCount) {
+      Futures.await(requestGrowth(newByteCount));
+    }
+
+    /**
+     * Completes once the reservation has at least {@code newByteCount}. Fails with {@code
+     * LIMIT_EXCEEDED} if that can never fit, and with {@code OVERLOADED} if streams or replays hold
+     * the memory.
+     */
+    public CompletableFuture<?> requestGrowth(long newByteCount) {
+      synchronized (MemoryPool.this) {
+        var request = new Request(this, newByteCount, new CompletableFuture<@Nullable Void>());
+        if (newByteCount <= byteCount) {
+          request.grant.complete(null);
+        } else {
+          updateWaitTime();
+          requests.add(request);
+          requests.sort(Comparator.comparing(each -> each.reservation.use));
+          serveRequests();
+        }
+        return request.grant;
+      }
+    }
+
+    /** Returns all its memory, and withdraws its request. It can grow again afterwards. */
+    @Override
+    public void close() {
+      synchronized (MemoryPool.this) {
+        updateWaitTime();
+        requests.removeIf(request -> request.reservation == this);
+        resize(0);
+        serveRequests();
+      }
+    }
+
+    private void resize(long newByteCount) {
+      byteCountsByUse.merge(use, newByteCount - byteCount, Long::sum);
+      byteCount = newByteCount;
+    }
+  }
+
+  private void updateWaitTime() {
+    long nowNanos = System.nanoTime();
+    waitNanos += requests.isEmpty() ? 0 : nowNanos - lastUpdateNanos;
+    lastUpdateNanos = nowNanos;
+  }
+
+  /** No request overtakes an earlier one, except that a stream never waits for another. */
+  private void serveRequests() {
+    boolean isBlocked = false;
+    for (Request request : List.copyOf(requests)) {
+      Reservation reservation = request.reservation;
+      boolean isLive = reservation.use == Use.LIVE;
+      long growth = request.byteCount - reservation.byteCount;
+      long maxGrowth = computeFreeBytes(isLive, true);
+      if (growth > maxGrowth) {
+        requests.remove(request);
+        request.grant.completeExceptionally(
+            createShortage(request, reservation.byteCount + maxGrowth));
+      } else if ((isLive || !isBlocked) && growth <= computeFreeBytes(isLive, false)) {
+        requests.remove(request);
+        reservation.resize(Math.max(request.byteCount, reservation.byteCount));
+        request.grant.complete(null);
+      } else {
+        isBlocked = true;
+      }
+    }
+  }
+
+  private long computeFreeBytes(boolean isLive, boolean countsOnlyLasting) {
+    long ownByteCount = 0;
+    long totalByteCount = 0;
+    for (Use use : Use.values()) {
+      long byteCount = countsOnlyLasting && !use.isLasting() ? 0 : getByteCount(use);
+      totalByteCount += byteCount;
+      ownByteCount += (use == Use.LIVE) == isLive ? byteCount : 0;
+    }
+    return Math.min(getLimit() - ownByteCount, capacity - totalByteCount);
+  }
+
+  private FencelineException createShortage(Request request, long availableByteCount) {
+    String need =
+        "%s needs %d MiB of memory".formatted(request.reservation.name, request.byteCount >> 20);
+    return request.byteCount > getLimit()
+        ? new FencelineException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "%s, but the worker offers %d MiB. Shorten the lookback, use longer bars, narrow the keys or raise --worker-heap"
+                .formatted(need, getLimit() >> 20))
+        : new FencelineException(
+            ErrorCode.OVERLOADED,
+            "%s, but the worker's streams and replays leave %d MiB. Stop some of them or add workers"
+                .formatted(need, availableByteCount >> 20));
+  }
+}

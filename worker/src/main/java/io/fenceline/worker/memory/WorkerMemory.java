@@ -1,0 +1,71 @@
+package io.fenceline.worker.memory;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.segment.DiskSpace;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeMetrics;
+import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.worker.WorkerOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+
+/** A worker's budgets of heap, native memory and disk. Thread-safe. */
+public final class WorkerMemory implements AutoCloseable {
+  /** The rest is for small segments, transfers, staged parts, reusable rows and the collector. */
+  private static final int POOL_HEAP_PERCENT = 60;
+
+  private static final Duration DISK_CHECK_INTERVAL = Duration.ofMillis(500);
+
+  private final MemoryPool pool =
+      new MemoryPool(Runtime.getRuntime().maxMemory() * POOL_HEAP_PERCENT / 100);
+  private final long blockByteLimit;
+  private final DiskCache diskCache;
+  private final PeriodicTask diskChecks;
+
+  public WorkerMemory(NodeContext context, WorkerOptions options) {
+    blockByteLimit = options.blockByteCount();
+    Path directory = context.getDataDirectory();
+    // Another release or cluster can give the same ids to other content.
+    ContentHash scope =
+        context
+            .getCredentials()
+            .secret()
+            .signMessage("cache " + WorkerMemory.class.getPackage().getImplementationVersion());
+    diskCache =
+        new DiskCache(
+            directory.resolve("cache"),
+            scope,
+            options.getDiskLimit(),
+            () -> DiskSpace.measure(directory));
+    diskChecks =
+        PeriodicTask.startOnPlatformThread(
+            "disk-cache", DISK_CHECK_INTERVAL, diskCache::adjustLimit);
+    NodeMetrics metrics = context.getMetrics();
+    metrics.registerGauge("disk_cache_bytes", diskCache::getByteCount);
+    metrics.registerGauge("memory_wait_millis", pool::getWaitMillis);
+    for (MemoryPool.Use use : MemoryPool.Use.values()) {
+      metrics.registerGauge(
+          "reserved_%s_bytes".formatted(use.name().toLowerCase(Locale.ROOT)),
+          () -> pool.getByteCount(use));
+    }
+  }
+
+  public MemoryPool getPool() {
+    return pool;
+  }
+
+  /** Returns the native memory for cached blocks. */
+  public long getBlockByteLimit() {
+    return blockByteLimit;
+  }
+
+  public DiskCache getDiskCache() {
+    return diskCache;
+  }
+
+  @Override
+  public void close() {
+    diskChecks.close();
+  }
+}

@@ -1,0 +1,183 @@
+package io.fenceline.worker.bars;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.core.segment.DiskSpace;
+import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.engine.bars.block.ColumnBuilder;
+import io.fenceline.worker.bars.BlockMemory.Entry;
+import io.fenceline.worker.bars.BlockMemory.Pins;
+import io.fenceline.worker.memory.DiskCache;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class BlockCacheTest {
+  /** What the memory counts for a tiny block. */
+  private static final int BLOCK_WEIGHT = 16 << 10;
+
+  @TempDir Path directory;
+  private final BlockMemory memory =
+      new BlockMemory(2 * BLOCK_WEIGHT, Duration.ZERO, Runnable::run);
+  private final AtomicInteger computationCount = new AtomicInteger();
+
+  @Test
+  void keepsCostlyBlockOverNewerCheapOnesUntilItHasAged() {
+    addUnpinnedBlock(0, 1_000);
+    for (int value = 1; value <= 5; value++) {
+      addUnpinnedBlock(value, 100);
+    }
+    assertThat(isInMemory(0)).isTrue();
+    assertThat(isInMemory(4)).isFalse();
+
+    for (int value = 6; value < 40; value++) {
+      addUnpinnedBlock(value, 100);
+    }
+    assertThat(isInMemory(0)).isFalse();
+  }
+
+  @Test
+  void pinnedBlockOutlivesEvictionAndClearButNotItsPins() {
+    Pins pins = memory.openPins();
+    MemorySegment content = addBlock(0, 1, pins).block.getMemory();
+    for (int value = 1; value <= 5; value++) {
+      addUnpinnedBlock(value, 100);
+    }
+    memory.clear();
+    assertThat(content.mismatch(createBlock(0).getMemory())).isEqualTo(-1);
+
+    pins.close();
+
+    assertThat(content.scope().isAlive()).isFalse();
+    assertThat(memory.getByteCount()).isZero();
+  }
+
+  @Test
+  void refusesBlockWhenPinnedOnesExceedTheLimitByHalf() {
+    Pins pins = memory.openPins();
+    for (int value = 0; value < 3; value++) {
+      addBlock(value, 1, pins);
+    }
+
+    assertThatThrownBy(() -> addBlock(3, 1, pins))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OVERLOADED);
+    pins.close();
+    assertThat(memory.getByteCount()).isEqualTo(2 * BLOCK_WEIGHT);
+  }
+
+  @Test
+  void readsBlockFromDiskAfterRestartUnlessItIsDamaged() throws IOException {
+    checkBlockOfNewProcess(true);
+    checkBlockOfNewProcess(false);
+    assertThat(computationCount).hasValue(1);
+
+    Path file = directory.toFile().listFiles()[0].toPath();
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(file, bytes);
+
+    checkBlockOfNewProcess(true);
+    assertThat(computationCount).hasValue(2);
+  }
+
+  private void checkBlockOfNewProcess(boolean expectsWrite) {
+    var disk =
+        new DiskCache(
+            directory,
+            ContentHash.ZERO,
+            new DiskCache.Limit(1 << 20, 3),
+            () -> new DiskSpace(1L << 40, 1L << 39));
+    try (var cache = new BlockCache(1 << 20, disk, Duration.ZERO);
+        Pins pins = cache.getMemory().openPins()) {
+      Entry entry =
+          cache
+              .getBlocks(
+                  new CountedJob(),
+                  BlockCache.Origin.COMPUTATION,
+                  pins,
+                  (job, loadPins) ->
+                      cache.addComputedBlocks(job, job.computeBlocks(false), loadPins))
+              .getFirst()
+              .join();
+      assertThat(entry.block.getMemory().mismatch(createBlock(7).getMemory())).isEqualTo(-1);
+      while (expectsWrite && disk.getByteCount() == 0) {
+        Futures.sleep(Duration.ofMillis(1));
+      }
+    }
+  }
+
+  private void addUnpinnedBlock(int value, long costNanos) {
+    try (Pins pins = memory.openPins()) {
+      addBlock(value, costNanos, pins);
+    }
+  }
+
+  private Entry addBlock(int value, long costNanos, Pins pins) {
+    byte[] bytes = createBlock(value).getMemory().toArray(ValueLayout.JAVA_BYTE);
+    return memory.addBlock(
+        createId(value),
+        bytes.length,
+        costNanos,
+        arena -> arena.allocateFrom(ValueLayout.JAVA_BYTE, bytes),
+        pins);
+  }
+
+  private boolean isInMemory(int value) {
+    try (Pins pins = memory.openPins()) {
+      return pins.pinBlock(createId(value)) != null;
+    }
+  }
+
+  private static ContentHash createId(int value) {
+    return ContentHash.of("block " + value);
+  }
+
+  private static BarBlock createBlock(int value) {
+    var builder = new ColumnBuilder(new String[] {"A"}, 0, 1, 0, false);
+    builder.addRow(new double[] {value});
+    return builder.build();
+  }
+
+  private final class CountedJob implements BlockJob {
+    @Override
+    public List<ContentHash> listBlockIds() {
+      return List.of(createId(7));
+    }
+
+    @Override
+    public BlockJob selectBlocks(List<Integer> indexes) {
+      return this;
+    }
+
+    @Override
+    public OptionalLong findPlacementKey() {
+      return OptionalLong.empty();
+    }
+
+    @Override
+    public BlockRecipe getRecipe() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Result computeBlocks(boolean isUrgent) {
+      computationCount.incrementAndGet();
+      return new Result(List.of(createBlock(7)), Times.SECOND);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.fenceline.worker.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.worker.memory.MemoryPool.Reservation;
+import io.fenceline.worker.memory.MemoryPool.Use;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MemoryPoolTest {
+  private final MemoryPool pool = new MemoryPool(600);
+
+  @Test
+  void smallTaskDoesNotOvertakeWaitingLargeOne() {
+    Reservation running = reserve(Use.TASK, 300);
+    CompletableFuture<?> large = open(Use.TASK).requestGrowth(400);
+    CompletableFuture<?> small = open(Use.TASK).requestGrowth(10);
+    assertThat(large).isNotDone();
+    assertThat(small).isNotDone();
+
+    running.close();
+
+    assertThat(large).isCompleted();
+    assertThat(small).isCompleted();
+    assertThat(pool.getByteCount(Use.TASK)).isEqualTo(410);
+  }
+
+  @Test
+  void researchCannotTakeThePartOfLiveWork() {
+    reserve(Use.TASK, 500);
+
+    assertThat(open(Use.SCAN).requestGrowth(1)).isNotDone();
+    assertThat(open(Use.LIVE).requestGrowth(100)).isCompleted();
+  }
+
+  @Test
+  void streamGoesAheadOfWaitingResearch() {
+    Reservation running = reserve(Use.TASK, 500);
+    CompletableFuture<?> task = open(Use.TASK).requestGrowth(200);
+    Reservation other = reserve(Use.LIVE, 1);
+    CompletableFuture<?> stream = open(Use.LIVE).requestGrowth(450);
+
+    running.close();
+
+    assertThat(stream).isCompleted();
+    assertThat(task).isCompletedExceptionally();
+    other.close();
+    assertThat(pool.getByteCount(Use.LIVE)).isEqualTo(450);
+  }
+
+  @Test
+  void failsAtOnceWhatWouldWaitForStreamsOrCanNeverFit() {
+    Reservation stream = reserve(Use.LIVE, 400);
+
+    assertThatThrownBy(() -> reserve(Use.TASK, 201))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OVERLOADED);
+    assertThatThrownBy(() -> stream.growTo(501))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.LIMIT_EXCEEDED);
+    assertThat(pool.getByteCount(Use.LIVE)).isEqualTo(400);
+  }
+
+  @Test
+  void closingWithdrawsRequestThatBlocksOthers() {
+    reserve(Use.TASK, 300);
+    Reservation revoked = open(Use.TASK);
+    assertThat(revoked.requestGrowth(400)).isNotDone();
+    CompletableFuture<?> next = open(Use.TASK).requestGrowth(100);
+
+    revoked.close();
+
+    assertThat(next).isCompleted();
+  }
+
+  private Reservation open(Use use) {
+    return pool.openReservation(use, "The test");
+  }
+
+  private Reservation reserve(Use use, long byteCount) {
+    Reservation reservation = open(use);
+    reservation.growTo(byteCount);
+    return reservation;
+  }
+}
