@@ -81,7 +81,7 @@ public final class OperatorCases {
     return FlowCompiler.compile(source, Map.of(), CATALOG).plan();
   }
 
-  private static TestDataset createDataset(String name, String... columnNames) {
+  public static TestDataset createDataset(String name, String... columnNames) {
     return new TestDataset(
         name,
         new Schema(
