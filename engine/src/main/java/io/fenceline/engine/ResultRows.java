@@ -4,7 +4,6 @@ import io.fenceline.core.result.KeyTable;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.bars.BarSource;
-import io.fenceline.flow.kernel.NullReplacer;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Rows;
 import java.util.Arrays;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** The slots and keys of the current window's rows. Not thread-safe. */
 final class ResultRows {
   private final BarSource source;
-  private final NullReplacer nullReplacer = new NullReplacer();
 
   /** A key's code is its slot. */
   private final KeyTable.Builder keyTable = new KeyTable.Builder();
@@ -89,7 +87,7 @@ final class ResultRows {
     } else {
       Rows.gatherValues(row, keys.getCodes(), column, column.length);
     }
-    nullReplacer.replaceNulls(column, Double.NaN, column, column.length);
+    Rows.canonicalizeValues(column);
     return column;
   }
 

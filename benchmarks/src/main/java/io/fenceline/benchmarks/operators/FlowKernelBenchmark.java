@@ -1,22 +1,23 @@
 package io.fenceline.benchmarks.operators;
-import java.lang.management.ManagementFactory;
+
 import com.sun.management.ThreadMXBean;
-import io.fenceline.testing.reference.TestDataset;
-import io.fenceline.testing.reference.TestCatalog;
-import io.fenceline.testing.generator.OperatorCases;
-import io.fenceline.flow.plan.Plan;
-import io.fenceline.flow.FlowSource;
-import io.fenceline.flow.FlowCompiler;
-import io.fenceline.engine.Evaluator;
-import io.fenceline.core.result.WindowResult;
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
+import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.Evaluator;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.testing.generator.OperatorCases;
+import io.fenceline.testing.reference.TestCatalog;
+import io.fenceline.testing.reference.TestDataset;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Arrays;
 
 /**
  * Times stage 2 of flows over {@link MarketBars} on one thread. It prints the CPU time of a bar in
@@ -28,13 +29,14 @@ public final class FlowKernelBenchmark {
   private static final long FIRST_WINDOW_END = Times.toNanos(Instant.parse("2024-01-02T00:00:00Z"));
   private static final TestCatalog CATALOG =
       TestCatalog.of(
-          createBars("daily_bars"), createBars("minute_bars"),
+          createBars("daily_bars"),
+          createBars("minute_bars"),
           OperatorCases.createDataset("listing", "sector", "is_listed"),
           OperatorCases.createDataset("splits", "ratio"));
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-private FlowKernelBenchmark() {}
+  private FlowKernelBenchmark() {}
 
   public static void main(String[] arguments) {
     if (arguments.length < 2) {
@@ -60,21 +62,32 @@ private FlowKernelBenchmark() {}
       WindowResult result = evaluator.evaluateWindow(window);
       long firstWindowNanos = OperatorBenchmark.getCpuNanos() - startNanos;
       var hashes = new StringBuilder();
-long allocatedBytes = 0;
+      long allocatedBytes = 0;
       for (int interval = 0; interval < INTERVAL_COUNT; interval++) {
         long firstBar = schedule.getLastBarOfWindow(window);
         startNanos = OperatorBenchmark.getCpuNanos();
-allocatedBytes = -THREADS.getCurrentThreadAllocatedBytes();
-while (schedule.getLastBarOfWindow(window) < firstBar + BARS_PER_INTERVAL) {
+        allocatedBytes = -THREADS.getCurrentThreadAllocatedBytes();
+        while (schedule.getLastBarOfWindow(window) < firstBar + BARS_PER_INTERVAL) {
           result = evaluator.evaluateWindow(++window);
         }
-        barMicros[interval] = (OperatorBenchmark.getCpuNanos() - startNanos) / 1e3 / (schedule.getLastBarOfWindow(window) - firstBar);
+        barMicros[interval] =
+            (OperatorBenchmark.getCpuNanos() - startNanos)
+                / 1e3
+                / (schedule.getLastBarOfWindow(window) - firstBar);
         allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
-hashes.append(result.computeHash());
+        hashes.append(result.computeHash());
       }
       Arrays.sort(barMicros);
-      System.out.printf(Locale.ROOT, "%-24s us a bar: least %6.0f, median %6.0f; %5d kB a bar; first window %5.0f ms; %d rows; hash %.8s%n",
-          file.getFileName(), barMicros[0], barMicros[INTERVAL_COUNT / 2], allocatedBytes / BARS_PER_INTERVAL / 1000, firstWindowNanos / 1e6, result.getRowCount(), ContentHash.of(hashes.toString()));
+      System.out.printf(
+          Locale.ROOT,
+          "%-24s us a bar: least %6.0f, median %6.0f; %5d kB a bar; first window %5.0f ms; %d rows; hash %.8s%n",
+          file.getFileName(),
+          barMicros[0],
+          barMicros[INTERVAL_COUNT / 2],
+          allocatedBytes / BARS_PER_INTERVAL / 1000,
+          firstWindowNanos / 1e6,
+          result.getRowCount(),
+          ContentHash.of(hashes.toString()));
     }
   }
 }

@@ -1,14 +1,15 @@
 package io.fenceline.benchmarks.operators;
-import io.fenceline.core.record.StringDictionary;
+
 import io.fenceline.core.Times;
-import io.fenceline.flow.plan.RecordExpression;
-import io.fenceline.flow.plan.Plan;
-import io.fenceline.flow.plan.Node;
+import io.fenceline.core.record.StringDictionary;
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.RecordExpression;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.SplittableRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * Seeded bars of a market without stage 1: random walks, listings, sectors and splits. In intraday
@@ -35,13 +36,19 @@ final class MarketBars implements BarSource {
     boolean isDaily = plan.getSchedule().getBarDuration() >= Times.DAY;
     var random = new SplittableRandom(1);
     double[][] prices = generatePrices(isDaily, random);
-    rows = aggregates.stream().map(aggregate -> generateRows(aggregate, prices)).toArray(double[][][]::new);
+    rows =
+        aggregates.stream()
+            .map(aggregate -> generateRows(aggregate, prices))
+            .toArray(double[][][]::new);
     // 90 days of daily bars, or 5 sessions of minute bars.
     int maxAge = isDaily ? 62 : 1950;
     for (int step = 0; step < PERIOD; step++) {
       revisionsByStep.add(new ArrayList<>());
       for (int slot = 0; slot < keyCount; slot++) {
-        int age = random.nextDouble() < REVISED_FRACTION ? (int) Math.pow(maxAge, random.nextDouble()) : 0;
+        int age =
+            random.nextDouble() < REVISED_FRACTION
+                ? (int) Math.pow(maxAge, random.nextDouble())
+                : 0;
         if (age > 0 && !Double.isNaN(prices[Math.floorMod(step - age, PERIOD)][slot])) {
           double factor = random.nextInt(10) == 0 ? Double.NaN : 1 + random.nextGaussian() / 1000;
           revisionsByStep.getLast().add(new Revision(slot, age, factor));
@@ -65,7 +72,8 @@ final class MarketBars implements BarSource {
   }
 
   private double[][] generateRows(Node.Aggregate aggregate, double[][] prices) {
-    String column = aggregate.value() instanceof RecordExpression.Column(String name, _) ? name : "volume";
+    String column =
+        aggregate.value() instanceof RecordExpression.Column(String name, _) ? name : "volume";
     var random = new SplittableRandom(column.hashCode());
     double[][] result = new double[PERIOD][keyCount];
     for (int bar = 0; bar < PERIOD; bar++) {
@@ -113,7 +121,7 @@ final class MarketBars implements BarSource {
         long bar = step - revision.age;
         if (bar >= minBar) {
           double value = rows[aggregateIndex][Math.floorMod(bar, PERIOD)][revision.slot];
-sink.accept(bar, revision.slot, value * revision.factor);
+          sink.accept(bar, revision.slot, value * revision.factor);
         }
       }
     }

@@ -9,10 +9,12 @@ import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** Applies a cross-sectional kernel to each group of one bar. */
 final class CrossSectionState extends GroupedState {
   private final CrossSectionKernel kernel;
+  private final BitSet revisedGroups = new BitSet();
 
   CrossSectionState(NodeSpec spec, Node.CrossSection node, CrossSectionKernel kernel) {
     super(spec, node);
@@ -22,62 +24,117 @@ final class CrossSectionState extends GroupedState {
   @Override
   void computeRow(long bar, double[] result) {
     double[][] rows = updateMembers(bar);
-    switch (kernel) {
-      case Statistic statistic -> applyStatistic(statistic, rows, result);
-      case Transform transform -> applyTransform(transform, rows, result);
-      case Fit fit when isGrouped -> applyTransform(toTransform(fit), rows, result);
-      case Fit fit -> applyFitToRows(fit, rows, result);
-    }
-  }
-
-  private void applyStatistic(Statistic statistic, double[][] rows, double[] result) {
-    double[] valuesByGroup = new double[getGroupCount() + 1];
-    Arrays.fill(valuesByGroup, Double.NaN);
-    for (int group = 1; group < valuesByGroup.length; group++) {
-      int count = members.getSlots(group).size();
-      if (count > 0) {
-        valuesByGroup[group] =
-            Nulls.toFiniteOrNull(statistic.computeValue(members.gatherValues(rows, group), count));
-      }
-    }
-    if (isGrouped) {
-      Rows.gatherValues(valuesByGroup, partition.getGroupsBySlot(), result, result.length);
+    if (!isGrouped && kernel instanceof Statistic statistic) {
+      Arrays.fill(result, computeStatistic(statistic, members.gatherAllValues()));
+    } else if (!isGrouped && kernel instanceof Fit fit) {
+      applyFitToRows(fit, rows, result);
     } else {
-      Arrays.fill(result, valuesByGroup[Members.SINGLE_GROUP]);
-    }
-  }
-
-  private void applyTransform(Transform transform, double[][] rows, double[] result) {
-    Arrays.fill(result, Double.NaN);
-    for (int group = 1; group <= getGroupCount(); group++) {
-      IntArrayList slots = members.getSlots(group);
-      if (!slots.isEmpty()) {
-        double[][] values = members.gatherValues(rows, group);
-        double[] transformed = context.memberSelection.allocateRow();
-        transform.apply(values, transformed, slots.size());
-        Rows.scatterValues(transformed, slots.elements(), 0, result, slots.size());
+      Arrays.fill(result, Double.NaN);
+      for (int group = 1; group <= getGroupCount(); group++) {
+        computeGroup(group, result);
       }
     }
   }
 
-  private Transform toTransform(Fit fit) {
-    return (values, result, count) -> {
-      double[][] sample = context.memberSelection.allocateRows(values.length);
-      for (int argument = 0; argument < values.length; argument++) {
-        System.arraycopy(values[argument], 0, sample[argument], 0, count);
+  /** Recomputes only the groups of the changed slots, unless those can have changed their group. */
+  @Override
+  void reviseBar(long bar, SlotSet changedSlots) {
+    if (!isGrouped
+        || changedSlots.isFull()
+        || arguments[arguments.length - 1].changes.hasBar(bar)) {
+      super.reviseBar(bar, changedSlots);
+      return;
+    }
+    updateMembers(bar);
+    revisedGroups.clear();
+    for (int index = 0; index < changedSlots.getCount(); index++) {
+      revisedGroups.set(partition.getGroupsBySlot()[changedSlots.getSlot(index)]);
+    }
+    double[] row = getRow(bar);
+    selection.selectAll();
+    double[] values = selection.allocateRow();
+    for (int group = revisedGroups.nextSetBit(1);
+        group > 0;
+        group = revisedGroups.nextSetBit(group + 1)) {
+      IntArrayList slots = getGroupSlots(group);
+      if (kernel instanceof Statistic statistic) {
+        reviseStatistic(bar, slots, computeStatistic(statistic, members.gatherValues(slots)));
+      } else {
+        fillSlots(slots, Double.NaN, values);
+        computeGroup(group, values);
+        copyChangedValues(slots, values, row, changes.openBar(bar));
       }
-      fit.fitFunction(sample, count).apply(values, result, count);
-    };
+    }
+  }
+
+  private void reviseStatistic(long bar, IntArrayList slots, double value) {
+    double[] row = getRow(bar);
+    if (Double.compare(row[slots.getInt(0)], value) != 0) {
+      fillSlots(slots, value, row);
+      changes.openBar(bar).addSlots(slots.elements(), slots.size());
+    }
+  }
+
+  private static void copyChangedValues(
+      IntArrayList slots, double[] values, double[] row, SlotSet changed) {
+    for (int index = 0; index < slots.size(); index++) {
+      int slot = slots.getInt(index);
+      if (!changed.isFull() && Double.compare(row[slot], values[slot]) != 0) {
+        changed.addSlot(slot);
+      }
+      row[slot] = values[slot];
+    }
+  }
+
+  /** Writes the values of one group to {@code result}, in which its slots are null. */
+  private void computeGroup(int group, double[] result) {
+    IntArrayList slots = getGroupSlots(group);
+    double[][] values = members.gatherValues(slots);
+    int count = members.getCount();
+    if (count == 0) {
+      return;
+    }
+    double[] transformed = context.memberSelection.allocateRow();
+    switch (kernel) {
+      case Statistic statistic -> {
+        fillSlots(slots, computeStatistic(statistic, values), result);
+        return;
+      }
+      case Transform transform -> transform.apply(values, transformed, count);
+      case Fit fit ->
+          fit.fitFunction(copyValues(values, count), count).apply(values, transformed, count);
+    }
+    Rows.scatterValues(transformed, members.getSlots(), 0, result, count);
+  }
+
+  private double computeStatistic(Statistic statistic, double[][] values) {
+    return members.getCount() == 0
+        ? Double.NaN
+        : Nulls.toFiniteOrNull(statistic.computeValue(values, members.getCount()));
+  }
+
+  private static void fillSlots(IntArrayList slots, double value, double[] row) {
+    int[] elements = slots.elements();
+    for (int index = 0, count = slots.size(); index < count; index++) {
+      row[elements[index]] = value;
+    }
+  }
+
+  private double[][] copyValues(double[][] values, int count) {
+    double[][] copy = context.memberSelection.allocateRows(values.length);
+    for (int argument = 0; argument < values.length; argument++) {
+      System.arraycopy(values[argument], 0, copy[argument], 0, count);
+    }
+    return copy;
   }
 
   /** A key that is no member has a null argument, so the function gives it null. */
   private void applyFitToRows(Fit fit, double[][] rows, double[] result) {
-    int count = members.getSlots(Members.SINGLE_GROUP).size();
-    if (count == 0) {
+    double[][] values = members.gatherAllValues();
+    if (members.getCount() == 0) {
       Arrays.fill(result, Double.NaN);
     } else {
-      fit.fitFunction(members.gatherValues(rows, Members.SINGLE_GROUP), count)
-          .apply(rows, result, result.length);
+      fit.fitFunction(values, members.getCount()).apply(rows, result, result.length);
     }
   }
 }

@@ -10,12 +10,13 @@ import java.util.function.ObjLongConsumer;
 /** A node whose row at a bar is a function of its arguments' rows at that bar and earlier ones. */
 abstract class DerivedState extends NodeState {
   private static final int MAX_UNCOMPARED_REVISION_COUNT = 15;
+  private static final int[] CURRENT_AGE = {0};
+  private static final int[] ALL_AGES = {};
 
   private final int reach;
   private final boolean isByTimeOfDay;
   private int uncomparedRevisionCount;
-  private SlotSet affectedSlots = new SlotSet(selection);
-  private SlotSet recentSlots = new SlotSet(selection);
+  private final SlotSet affectedSlots = new SlotSet(selection);
 
   DerivedState(NodeSpec spec) {
     super(spec);
@@ -64,7 +65,7 @@ abstract class DerivedState extends NodeState {
 
   /** Returns the only ages at which arguments are read, or none for the whole reach. */
   int[] getAges() {
-    return reach == 0 ? new int[] {0} : new int[0];
+    return reach == 0 ? CURRENT_AGE : ALL_AGES;
   }
 
   /** Visits the changes, with those of the regressors moved {@code horizon} bars forward. */
@@ -77,48 +78,73 @@ abstract class DerivedState extends NodeState {
   }
 
   @Override
-  final void reviseBars(long firstBar, long previousStep, long step) {
-    long firstChangedBar = step;
-    for (NodeState argument : arguments) {
-      firstChangedBar = Math.min(firstChangedBar, argument.changes.getFirstBar());
-    }
+  void reviseBars(long firstBar, long previousStep, long step) {
     int[] ages = getAges();
     if (isByTimeOfDay) {
-      recomputeTimesOfDay(Math.max(firstChangedBar, firstBar - reach), firstBar, previousStep);
-      return;
-    }
-    if (ages.length == 0) {
-      recomputeReachedBars(Math.max(firstChangedBar, firstBar - reach), firstBar, previousStep);
-      return;
-    }
-    for (long bar = Math.max(firstChangedBar, firstBar); bar <= previousStep; bar++) {
-      affectedSlots.clear();
-      for (int age : ages) {
-        copyChangedSlots(bar - age, affectedSlots);
+      recomputeTimesOfDay(findChangedBar(firstBar - reach), firstBar, previousStep);
+    } else if (ages.length == 0) {
+      recomputeReachedBars(firstBar, previousStep);
+    } else {
+      for (long bar = findAffectedBar(firstBar, ages);
+          bar <= previousStep;
+          bar = findAffectedBar(bar + 1, ages)) {
+        affectedSlots.clear();
+        for (int age : ages) {
+          copyChangedSlots(bar - age, affectedSlots);
+        }
+        recomputeAffectedSlots(bar);
       }
-      recomputeAffectedSlots(bar);
     }
   }
 
-  /**
-   * Recomputes each bar for the slots that changed within its reach. The bars are taken in periods
-   * of that length, and a slot stays affected until the end of the period after its change.
-   */
-  private void recomputeReachedBars(long firstChangedBar, long firstBar, long lastBar) {
-    recentSlots.clear();
-    for (long start = firstChangedBar; start <= lastBar; start += reach + 1) {
-      SlotSet expired = affectedSlots;
-      expired.clear();
-      affectedSlots = recentSlots;
-      recentSlots = expired;
-      for (long bar = start; bar <= Math.min(lastBar, start + reach); bar++) {
-        copyChangedSlots(bar, affectedSlots);
-        copyChangedSlots(bar, recentSlots);
-        if (bar >= firstBar) {
-          recomputeAffectedSlots(bar);
+  /** Returns the first bar from {@code bar} on in which an argument changed, or {@code NO_BAR}. */
+  private long findChangedBar(long bar) {
+    long first = ChangedCells.NO_BAR;
+    for (NodeState argument : arguments) {
+      first = Math.min(first, argument.changes.findNextBar(bar));
+    }
+    return first;
+  }
+
+  private long findAffectedBar(long bar, int[] ages) {
+    long first = ChangedCells.NO_BAR;
+    for (int age : ages) {
+      long changedBar = findChangedBar(bar - age);
+      first = changedBar == ChangedCells.NO_BAR ? first : Math.min(first, changedBar + age);
+    }
+    return first;
+  }
+
+  /** Recomputes each bar for the slots that changed within its reach. */
+  private void recomputeReachedBars(long firstBar, long lastBar) {
+    ActiveSlots active = context.activeSlots;
+    active.clear(selection.getWidth());
+    for (long bar = findChangedBar(firstBar - reach);
+        bar <= lastBar;
+        bar = active.reachesBar(bar + 1) ? bar + 1 : findChangedBar(bar + 1)) {
+      for (NodeState argument : arguments) {
+        SlotSet changed = argument.changes.findSlots(bar);
+        if (changed != null && !changed.isEmpty()) {
+          active.addSlots(changed, findLastReachedBar(bar));
         }
       }
+      if (bar >= firstBar && isNeeded(bar)) {
+        affectedSlots.clear();
+        active.copySlots(bar, affectedSlots);
+        recomputeAffectedSlots(bar);
+      }
     }
+  }
+
+  Scope getScope() {
+    return Scope.ALL;
+  }
+
+  /** Returns the newest bar whose lookback of consecutive bars covers {@code bar}. */
+  final long findLastReachedBar(long bar) {
+    return getScope() == Scope.SESSION
+        ? Math.min(bar + reach, context.sessions.getLastBar(bar))
+        : bar + reach;
   }
 
   /** A change reaches only the bars with its number in their sessions. */
@@ -131,7 +157,8 @@ abstract class DerivedState extends NodeState {
           isNeeded(bar)
               ? Math.min(
                   sessionCount,
-                  schedule.getSession(bar) - schedule.getSession(Math.max(0, firstChangedBar)))
+                  context.sessions.getSession(bar)
+                      - schedule.getSession(Math.max(0, firstChangedBar)))
               : -1;
       for (int age = 0; age <= maxAge; age++) {
         copyChangedSlots(findBarOfAge(bar, age, Scope.TIME_OF_DAY), affectedSlots);
@@ -197,7 +224,7 @@ abstract class DerivedState extends NodeState {
   final long findFirstBarInScope(long bar, Lookback lookback) {
     long scopeStart =
         lookback.scope() == Scope.SESSION
-            ? bar - context.schedule.getBarOfSession(bar)
+            ? bar - context.sessions.getBarOfSession(bar)
             : context.schedule.getFirstBar();
     return Math.max(scopeStart, bar - lookback.barCount() + 1);
   }

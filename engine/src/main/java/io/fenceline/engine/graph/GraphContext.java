@@ -9,6 +9,8 @@ final class GraphContext {
   final Schedule schedule;
   final BarSource source;
   final KeySlots keys;
+  final Members members;
+  final Sessions sessions;
 
   /** The selection of the nodes that have a value for each key. */
   final Selection keySelection = new Selection(0);
@@ -20,11 +22,15 @@ final class GraphContext {
   final Selection memberSelection = new Selection(0);
 
   final IndexSorter sorter = new IndexSorter();
+  final CellList cells = new CellList();
+  final ActiveSlots activeSlots = new ActiveSlots();
 
   GraphContext(Schedule schedule, BarSource source) {
     this.schedule = schedule;
     this.source = source;
     this.keys = new KeySlots(source);
+    members = new Members(keys, memberSelection);
+    sessions = new Sessions(schedule);
   }
 
   /** Takes over new keys, and returns whether rows must become wider. */

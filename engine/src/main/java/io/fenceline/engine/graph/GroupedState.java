@@ -1,12 +1,16 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.flow.plan.Node;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /** A node that reads the members of each group of one bar. Groups are numbered from 1. */
 abstract class GroupedState extends DerivedState {
-  final Partition partition = new Partition();
-  final Members members = new Members(context);
+  /** The group of all keys, if they are not partitioned. */
+  static final int SINGLE_GROUP = 1;
+
+  final Partition partition = new Partition(context.keys);
+  final Members members = context.members;
 
   /** Whether the last argument is {@code by}. */
   final boolean isGrouped;
@@ -16,17 +20,20 @@ abstract class GroupedState extends DerivedState {
     isGrouped = node.by().isPresent();
   }
 
-  /** Lists the members at {@code bar}, and returns the rows of the arguments except {@code by}. */
+  /** Finds the members at {@code bar}, and returns the rows of the arguments except {@code by}. */
   final double[][] updateMembers(long bar) {
     double[][] rows = getKeyRows(bar, 0);
-    if (!isGrouped) {
-      members.updateMembers(rows);
-      return rows;
+    if (isGrouped) {
+      partition.assignGroups(rows[rows.length - 1]);
+      rows = Arrays.copyOf(rows, rows.length - 1);
     }
-    double[][] valueRows = Arrays.copyOf(rows, rows.length - 1);
-    partition.assignGroups(rows[valueRows.length]);
-    members.updateMembers(valueRows, partition);
-    return valueRows;
+    members.setRows(rows);
+    return rows;
+  }
+
+  /** Returns the slots of the keys in {@code group}, members or not. */
+  final IntArrayList getGroupSlots(int group) {
+    return isGrouped ? partition.getSlots(group) : IntArrayList.wrap(context.keys.getSortedSlots());
   }
 
   final int getGroupCount() {

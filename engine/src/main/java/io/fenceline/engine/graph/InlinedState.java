@@ -20,6 +20,13 @@ final class InlinedState extends ElementwiseState {
   void appendBar(long bar) {}
 
   @Override
+  double[] readCells(CellList cells) {
+    double[] values = selection.allocateRow();
+    computeCells(cells, values);
+    return values;
+  }
+
+  @Override
   double[] readValues(long bar, Selection readerSelection) {
     double[] values = selection.allocateRow();
     int usedRowCount = selection.getUsedRowCount();

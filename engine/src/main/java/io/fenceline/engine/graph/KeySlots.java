@@ -2,14 +2,15 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.core.record.KeyOrder;
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.flow.kernel.Lanes;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
  * The order of a source's keys, and the width of the evaluator's rows.
  *
- * <p>Invariant: the width exceeds the key count. The spare slots are evaluated as keys without
- * records, so a key that appears later finds its history in its slot. Not thread-safe.
+ * <p>Invariant: the width exceeds the key count, and is padded. The spare slots are evaluated as
+ * keys without records, so a key that appears later finds its history in its slot. Not thread-safe.
  */
 final class KeySlots {
   private final BarSource source;
@@ -19,6 +20,7 @@ final class KeySlots {
   private int[] positions = {};
 
   private int width;
+  private boolean isInSlotOrder = true;
 
   KeySlots(BarSource source) {
     this.source = source;
@@ -43,6 +45,7 @@ final class KeySlots {
       positions = new int[keyCount];
       for (int position = 0; position < keyCount; position++) {
         positions[sortedSlots[position]] = position;
+        isInSlotOrder &= sortedSlots[position] == position;
       }
     }
   }
@@ -50,12 +53,17 @@ final class KeySlots {
   /** Rounds up by at most 1/16, so that evaluators with similar key counts share pooled rows. */
   private static int roundWidth(int minWidth) {
     int unit = Math.max(1, Integer.highestOneBit(minWidth) / 16);
-    return Math.ceilDiv(minWidth - unit / 2, unit) * unit + unit / 2;
+    return Lanes.padLength(Math.ceilDiv(minWidth - unit / 2, unit) * unit + unit / 2);
   }
 
   /** Compares two slots by their keys. */
   int compareSlots(int left, int right) {
     return Integer.compare(positions[left], positions[right]);
+  }
+
+  /** Returns whether the keys ascend with their slots, as in a batch source. */
+  boolean isInSlotOrder() {
+    return isInSlotOrder;
   }
 
   int getKeyCount() {

@@ -4,6 +4,7 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.RankKernel;
+import io.fenceline.flow.kernel.series.ForwardFillKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.ReductionKernel;
@@ -12,6 +13,7 @@ import io.fenceline.flow.kernel.series.WindowKernel;
 import io.fenceline.flow.model.PredictionKernel;
 import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.plan.BarDemand;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
@@ -93,6 +95,10 @@ public final class NodeGraph {
   private static NodeState createTimeSeriesState(Node.TimeSeries call, NodeSpec spec) {
     Lookback lookback = Lookback.of(call.options());
     return switch (call.operator().createKernel(call.options(), TimeSeriesKernel.class)) {
+      case ForwardFillKernel kernel when lookback.scope() != Scope.TIME_OF_DAY ->
+          new ForwardFillState(spec, kernel, lookback);
+      case ReductionKernel kernel when RunningExtremeState.isApplicable(spec, kernel, lookback) ->
+          new RunningExtremeState(spec, kernel, lookback);
       case ReductionKernel kernel -> new ReductionState(spec, kernel, lookback);
       case QuantileKernel kernel -> new QuantileState(spec, kernel, lookback);
       case WindowKernel kernel -> new WindowState(spec, kernel, lookback.scope());

@@ -89,7 +89,7 @@ abstract class NodeState {
 
   /** Tells whether any reader can read {@code bar}. The rows of other bars are undefined. */
   final boolean isNeeded(long bar) {
-    return barNumbers == null || barNumbers.get(context.schedule.getBarOfSession(bar));
+    return barNumbers == null || barNumbers.get(context.sessions.getBarOfSession(bar));
   }
 
   /** Discards or updates what the node derived from cells of its arguments that have changed. */
@@ -144,17 +144,35 @@ abstract class NodeState {
     return readerSelection.gatherRow(getRow(bar));
   }
 
+  /** Returns the values of {@code cells} in a scratch row of the key selection. */
+  double[] readCells(CellList cells) {
+    double[] values = context.keySelection.allocateRow();
+    cells.gatherValues(this, values);
+    return values;
+  }
+
+  /** Replaces one cell of a retained bar, and returns whether it has changed. */
+  final boolean reviseCell(long bar, int slot, double value) {
+    double[] row = getRow(bar);
+    if (Double.doubleToLongBits(row[slot]) == Double.doubleToLongBits(value)) {
+      return false;
+    }
+    row[slot] = value;
+    changes.openBar(bar).addSlot(slot);
+    return true;
+  }
+
   /** Returns -1, which precedes a calendar's first bar, if the scope has no bar of that age. */
   final long findBarOfAge(long bar, int age, Scope scope) {
     if (scope == Scope.ALL) {
       return bar - age;
     }
     Schedule schedule = context.schedule;
-    int number = schedule.getBarOfSession(bar);
+    int number = context.sessions.getBarOfSession(bar);
     if (scope == Scope.SESSION) {
       return age > number ? -1 : bar - age;
     }
-    int session = schedule.getSession(bar) - age;
+    int session = context.sessions.getSession(bar) - age;
     return session < 0 || number >= schedule.getBarCount(session)
         ? -1
         : schedule.getFirstBarOfSession(session) + number;

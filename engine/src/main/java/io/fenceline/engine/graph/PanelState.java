@@ -1,6 +1,5 @@
 package io.fenceline.engine.graph;
 
-import io.fenceline.flow.kernel.MomentMerger;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.Regression;
 import io.fenceline.flow.kernel.Workspace;
@@ -12,12 +11,12 @@ import java.util.TreeMap;
 
 /** The pooled forecast: merges the moments of each bar's cross-section, from the oldest bar on. */
 final class PanelState extends DerivedState {
-  private final Members members = new Members(context);
+
   private final Lookback lookback;
   private final Moments moments;
   private final Regression.Model model;
   private final Workspace workspace = Workspace.createScalar();
-  private final NavigableMap<Long, double[][]> statesByBar = new TreeMap<>();
+  private final NavigableMap<Long, double[]> statesByBar = new TreeMap<>();
 
   PanelState(NodeSpec spec, Options options) {
     super(spec);
@@ -39,11 +38,11 @@ final class PanelState extends DerivedState {
   @Override
   void computeRow(long bar, double[] result) {
     statesByBar.headMap(bar - retention - lookback.barCount()).clear();
-    var merger = new MomentMerger(new double[moments.getComponentCount()][1], true, workspace);
+    double[] merged = new double[moments.getComponentCount()];
     for (long each = bar - lookback.barCount() + 1; each <= bar; each++) {
-      merger.mergeState(statesByBar.computeIfAbsent(each, this::summarizeBar));
+      moments.mergeSample(merged, statesByBar.computeIfAbsent(each, this::summarizeBar));
     }
-    double[][] state = merger.getState();
+    double[][] state = Moments.createState(merged);
     if (state[0][0] < lookback.minCount()) {
       Arrays.fill(result, Double.NaN);
     } else {
@@ -52,11 +51,8 @@ final class PanelState extends DerivedState {
     }
   }
 
-  private double[][] summarizeBar(long bar) {
-    double[][] rows = getKeyRows(bar, lookback.horizon());
-    members.updateMembers(rows);
-    return moments.summarizeSample(
-        members.gatherValues(rows, Members.SINGLE_GROUP),
-        members.getSlots(Members.SINGLE_GROUP).size());
+  private double[] summarizeBar(long bar) {
+    context.members.setRows(getKeyRows(bar, lookback.horizon()));
+    return moments.summarizeSample(context.members.gatherAllValues(), context.members.getCount());
   }
 }

@@ -1,15 +1,26 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.flow.kernel.Rows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * Numbers the non-null values of a row from 1, as groups. Groups such as sectors rarely change, so
- * only the slots whose value differs from the last row's are looked up. Not thread-safe.
+ * Numbers the non-null values of a row from 1, as groups, and lists their slots in key order.
+ * Groups such as sectors rarely change, so only the slots whose value differs from the last row's
+ * are looked up. Not thread-safe.
  */
 final class Partition {
   static final int NO_GROUP = 0;
+
+  /** Moving one slot between lists costs about as much as listing this many. */
+  private static final int SLOTS_PER_MOVE = 64;
+
+  private final KeySlots keys;
+  private final List<IntArrayList> slotsByGroup = new ArrayList<>();
 
   private final Long2IntOpenHashMap groupsByValue = new Long2IntOpenHashMap();
   private double[] values = {};
@@ -20,20 +31,60 @@ final class Partition {
 
   private int generation;
 
+  Partition(KeySlots keys) {
+    this.keys = keys;
+  }
+
   void assignGroups(double[] row) {
     boolean isReset = values.length != row.length || getGroupCount() > maxGroupCount;
     if (isReset) {
       resetGroups(row.length);
     }
+    int remainingMoveCount = isReset ? 0 : 2 + row.length / SLOTS_PER_MOVE;
     for (int slot = Rows.findDifference(values, row, 0);
         slot < row.length;
         slot = Rows.findDifference(values, row, slot + 1)) {
       values[slot] = row[slot];
-      groupsBySlot[slot] = Double.isNaN(row[slot]) ? NO_GROUP : findOrAddGroup(row[slot]);
+      int group = Double.isNaN(row[slot]) ? NO_GROUP : findOrAddGroup(row[slot]);
+      if (--remainingMoveCount > 0) {
+        moveSlot(slot, groupsBySlot[slot], group);
+      }
+      groupsBySlot[slot] = group;
+    }
+    if (remainingMoveCount <= 0) {
+      listSlots();
     }
     if (isReset) {
       maxGroupCount = 2 * getGroupCount() + 16;
     }
+  }
+
+  private void moveSlot(int slot, int oldGroup, int newGroup) {
+    if (oldGroup != NO_GROUP) {
+      getSlots(oldGroup).removeInt(findIndex(getSlots(oldGroup), slot));
+    }
+    if (newGroup != NO_GROUP) {
+      getSlots(newGroup).add(findIndex(getSlots(newGroup), slot), slot);
+    }
+  }
+
+  private int findIndex(IntArrayList slots, int slot) {
+    return BinarySearch.findFirst(
+        0, slots.size(), index -> keys.compareSlots(slots.getInt(index), slot) >= 0);
+  }
+
+  private void listSlots() {
+    slotsByGroup.forEach(IntArrayList::clear);
+    for (int slot : keys.getSortedSlots()) {
+      getSlots(groupsBySlot[slot]).add(slot);
+    }
+  }
+
+  IntArrayList getSlots(int group) {
+    while (slotsByGroup.size() <= group) {
+      slotsByGroup.add(new IntArrayList());
+    }
+    return slotsByGroup.get(group);
   }
 
   int[] getGroupsBySlot() {

@@ -1,6 +1,5 @@
 package io.fenceline.engine.graph;
 
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.QuantileSamples;
@@ -40,6 +39,11 @@ final class QuantileState extends DerivedState {
   }
 
   @Override
+  Scope getScope() {
+    return lookback.scope();
+  }
+
+  @Override
   void widenRows() {
     super.widenRows();
     int oldWidth = sampleBars.length;
@@ -60,7 +64,7 @@ final class QuantileState extends DerivedState {
   private void reviseSamples(SlotSet slots, long bar) {
     double[] row = arguments[0].getRow(bar);
     double[] sampled = getSampledRow(bar);
-    long lastBar = findLastBarInScope(bar);
+    long lastBar = findLastReachedBar(bar);
     if (slots.isFull()
         && Arrays.stream(sampleBars).allMatch(each -> bar <= each && each <= lastBar)) {
       replaceRow(sampled, row);
@@ -109,7 +113,7 @@ final class QuantileState extends DerivedState {
     // The time-of-day lookbacks of consecutive bars share no value.
     long firstBar =
         lookback.scope() == Scope.TIME_OF_DAY ? Long.MAX_VALUE : findFirstBarInScope(bar, lookback);
-    long lastBar = findLastBarInScope(bar);
+    long lastBar = findLastReachedBar(bar);
     long minBar = bar;
     long maxBar = bar;
     movedSlots.clear();
@@ -178,18 +182,6 @@ final class QuantileState extends DerivedState {
       samples.replaceValue(slot, removed, added);
       sampled[slot] = added;
     }
-  }
-
-  /** Returns the newest bar whose lookback of consecutive bars covers {@code bar}. */
-  private long findLastBarInScope(long bar) {
-    long lastBar = bar + lookback.barCount() - 1;
-    if (lookback.scope() != Scope.SESSION) {
-      return lastBar;
-    }
-    Schedule schedule = context.schedule;
-    int session = schedule.getSession(bar);
-    return Math.min(
-        lastBar, schedule.getFirstBarOfSession(session) + schedule.getBarCount(session) - 1);
   }
 
   private double[] getArgumentRow(long bar, int age) {

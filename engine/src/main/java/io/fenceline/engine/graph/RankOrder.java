@@ -33,12 +33,12 @@ final class RankOrder {
   }
 
   /** Adds the next group. */
-  void addGroup(IntArrayList memberSlots, double[] memberValues, IndexSorter sorter) {
+  void addGroup(int[] memberSlots, double[] memberValues, int count, IndexSorter sorter) {
     int start = groupEnds.topInt();
-    int count = memberSlots.size();
+
     int[] order = sorter.sortDescending(memberValues, count);
     System.arraycopy(sorter.getSortedValues(), 0, values, start, count);
-    copySlots(memberSlots.elements(), order, start, count);
+    copySlots(memberSlots, order, start, count);
     groupEnds.add(start + count);
     mayHaveTies |= sorter.hasTies();
   }

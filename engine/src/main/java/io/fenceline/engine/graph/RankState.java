@@ -55,14 +55,15 @@ final class RankState extends GroupedState {
   @Override
   void computeRow(long bar, double[] result) {
     newestBar = Math.max(newestBar, bar);
-    double[][] rows = updateMembers(bar);
+    updateMembers(bar);
     boolean isRenumbered = partitionGeneration != partition.getGeneration();
     partitionGeneration = partition.getGeneration();
     discardOrdersBefore(isRenumbered ? Long.MAX_VALUE : newestBar - maxRevisedAge);
     RankOrder order = ordersByBar.computeIfAbsent(bar, _ -> acquireOrder());
     order.clearGroups();
     for (int group = 1; group <= getGroupCount(); group++) {
-      order.addGroup(members.getSlots(group), members.gatherValues(rows, group)[0], context.sorter);
+      double[] values = members.gatherValues(getGroupSlots(group))[0];
+      order.addGroup(members.getSlots(), values, members.getCount(), context.sorter);
     }
     writeAllRanks(order, result);
   }
@@ -143,7 +144,7 @@ final class RankState extends GroupedState {
 
   private void findGroups(long bar) {
     if (!isGrouped) {
-      Arrays.fill(groups, 0, selection.getCount(), Members.SINGLE_GROUP);
+      Arrays.fill(groups, 0, selection.getCount(), SINGLE_GROUP);
       return;
     }
     double[] groupValues = selection.gatherRow(arguments[1].getRow(bar));

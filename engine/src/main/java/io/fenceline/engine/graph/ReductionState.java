@@ -6,35 +6,44 @@ import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.Parts;
 import io.fenceline.flow.kernel.series.ReductionKernel;
 import io.fenceline.flow.operator.Scope;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
  * Reduces the last n bars by merging O(log n) parts, from the oldest to the newest. A part is a
  * single bar or an aligned block, so the order of operations depends only on the absolute bar
  * index.
  */
-final class ReductionState extends DerivedState {
-  /** A cached block, or without one the single bar {@code start}. */
-  private record Part(long start, int barCount, @Nullable Block block) {}
-
+class ReductionState extends DerivedState {
+  final Lookback lookback;
   private final ReductionKernel kernel;
-  private final Lookback lookback;
 
   /** Unless the kernel needs counts, a block's count is its number of bars and is not cached. */
   private final int firstCachedComponent;
 
+  private final int minBlockLevel;
   private final BlockCache blocks;
-  private List<Part> preparedParts = List.of();
+  private final Parts parts;
+  private final double[][] state;
 
   ReductionState(NodeSpec spec, ReductionKernel kernel, Lookback lookback) {
+    this(spec, kernel, lookback, spec.retention());
+  }
+
+  /** Caches the blocks of the bars up to {@code maxMergedAge}. */
+  ReductionState(NodeSpec spec, ReductionKernel kernel, Lookback lookback, int maxMergedAge) {
     super(spec);
     this.kernel = kernel;
     this.lookback = lookback;
     firstCachedComponent = kernel.needsCounts(lookback) ? 0 : 1;
-    int cachedRowCount = kernel.getComponentCount(arguments.length) - firstCachedComponent;
-    blocks = new BlockCache(lookback, retention, cachedRowCount, selection);
+    minBlockLevel = lookback.getMinBlockLevel();
+    state = new double[kernel.getComponentCount(arguments.length)][];
+    parts = new Parts(arguments.length, state.length, selection);
+    blocks = new BlockCache(lookback, maxMergedAge, state.length - firstCachedComponent, selection);
+  }
+
+  @Override
+  Scope getScope() {
+    return lookback.scope();
   }
 
   @Override
@@ -52,104 +61,99 @@ final class ReductionState extends DerivedState {
 
   @Override
   void prepareRow(long bar) {
-    preparedParts = listParts(bar);
+    if (lookback.scope() != Scope.TIME_OF_DAY) {
+      refreshBlocks(findFirstBarInScope(bar, lookback), bar + 1, Integer.SIZE);
+    }
   }
 
   @Override
   void computeRow(long bar, double[] result) {
-    double[][] state = mergeParts(preparedParts);
+    if (lookback.scope() == Scope.TIME_OF_DAY) {
+      parts.clear();
+      for (int age = lookback.barCount() - 1; age >= 0; age--) {
+        addBar(findBarOfAge(bar, age, Scope.TIME_OF_DAY));
+      }
+    } else {
+      listParts(findFirstBarInScope(bar, lookback), bar + 1, Integer.SIZE);
+    }
+    Arrays.setAll(state, _ -> selection.allocateRow());
+    kernel.mergeParts(parts, lookback.skipsNulls(), state, selection.getCount());
     double[] values = kernel.computeValues(state, getHistory(bar, Scope.ALL), selection);
     applyMinCount(values, state[0], lookback.minCount(), result, selection.getCount());
   }
 
-  private List<Part> listParts(long bar) {
-    if (lookback.scope() != Scope.TIME_OF_DAY) {
-      return splitRange(findFirstBarInScope(bar, lookback), bar + 1, Integer.SIZE);
-    }
-    List<Part> parts = new ArrayList<>();
-    for (int age = lookback.barCount() - 1; age >= 0; age--) {
-      parts.add(new Part(findBarOfAge(bar, age, Scope.TIME_OF_DAY), 1, null));
-    }
-    return parts;
+  /** Returns the level of the largest aligned block from {@code bar}, or 0 for a single bar. */
+  private int findLevel(long bar, long end, int maxLevel) {
+    int level = Math.min(maxLevel, Long.numberOfTrailingZeros(bar | Long.highestOneBit(end - bar)));
+    return level < minBlockLevel ? 0 : level;
   }
 
-  /**
-   * Splits [start, end) into the largest aligned blocks up to {@code maxLevel}, and refreshes them.
-   */
-  private List<Part> splitRange(long start, long end, int maxLevel) {
-    List<Part> parts = new ArrayList<>();
-    for (long bar = start; bar < end; bar += parts.getLast().barCount()) {
-      int level =
-          Math.min(maxLevel, Long.numberOfTrailingZeros(bar | Long.highestOneBit(end - bar)));
-      parts.add(
-          level < lookback.getMinBlockLevel() ? new Part(bar, 1, null) : refreshBlock(level, bar));
-    }
-    return parts;
-  }
-
-  private Part refreshBlock(int level, long start) {
-    Block block = blocks.getBlock(level, start);
-    var part = new Part(start, 1 << level, block);
-    if (!block.staleSlots.isEmpty()) {
-      List<Part> parts = splitRange(start, start + part.barCount, level - 1);
-      selection.selectSlots(block.staleSlots);
-      block.staleSlots.clear();
-      double[][] state = mergeParts(parts);
-      for (int index = 0; index < block.rows.length; index++) {
-        selection.scatterRow(state[firstCachedComponent + index], block.rows[index]);
+  /** Recomputes the stale slots of the blocks up to {@code maxLevel} that cover [start, end). */
+  private void refreshBlocks(long start, long end, int maxLevel) {
+    for (long bar = start; bar < end; ) {
+      int level = findLevel(bar, end, maxLevel);
+      if (level > 0 && !blocks.getBlock(level, bar).staleSlots.isEmpty()) {
+        refreshBlocks(bar, bar + (1 << level), level - 1);
+        refreshBlock(level, bar);
       }
+      bar += 1 << level;
     }
-    return part;
   }
 
-  private double[][] mergeParts(List<Part> parts) {
-    return kernel.mergeParts(new SelectedParts(parts), kernel.needsCounts(lookback), selection);
+  private void refreshBlock(int level, long start) {
+    Block block = blocks.getBlock(level, start);
+    selection.selectSlots(block.staleSlots);
+    block.staleSlots.clear();
+    listParts(start, start + (1 << level), level - 1);
+    // The rows of a global node are not padded.
+    boolean isInPlace = selection.isDense() && selection.getWidth() > 1;
+    for (int component = 0; component < state.length; component++) {
+      int cached = component - firstCachedComponent;
+      state[component] = isInPlace && cached >= 0 ? block.rows[cached] : selection.allocateRow();
+    }
+    kernel.mergeParts(parts, lookback.skipsNulls(), state, selection.getCount());
+    for (int cached = 0; cached < block.rows.length && !isInPlace; cached++) {
+      selection.scatterRow(state[firstCachedComponent + cached], block.rows[cached]);
+    }
   }
 
-  /** Returns the selected slots of a part's state. */
-  private double[][] readPartState(Part part) {
-    Block block = part.block;
-    if (block == null) {
-      double[][] observations = readArguments(part.start, lookback.horizon());
-      return BarStates.createState(kernel, observations, kernel.needsCounts(lookback), selection);
+  private void listParts(long start, long end, int maxLevel) {
+    parts.clear();
+    for (long bar = start; bar < end; ) {
+      int level = findLevel(bar, end, maxLevel);
+      if (level == 0) {
+        addBar(bar);
+      } else {
+        addBlock(blocks.getBlock(level, bar), 1 << level);
+      }
+      bar += 1 << level;
     }
-    double[][] state = new double[firstCachedComponent + block.rows.length][];
+  }
+
+  private void addBar(long bar) {
+    int part = parts.addPart(1);
+    for (int index = 0; index < arguments.length; index++) {
+      parts.setRow(
+          part,
+          index,
+          arguments[index].readValues(index == 0 ? bar : bar - lookback.horizon(), selection));
+    }
+  }
+
+  private void addBlock(Block block, int barCount) {
+    int part = parts.addPart(barCount);
     if (firstCachedComponent > 0) {
-      state[0] = selection.getConstantRow(part.barCount);
+      parts.setRow(part, 0, selection.getConstantRow(barCount));
     }
-    for (int index = 0; index < block.rows.length; index++) {
-      state[firstCachedComponent + index] = selection.gatherRow(block.rows[index]);
+    for (int cached = 0; cached < block.rows.length; cached++) {
+      parts.setRow(part, firstCachedComponent + cached, selection.gatherRow(block.rows[cached]));
     }
-    return state;
   }
 
   private static void applyMinCount(
       double[] values, double[] counts, double minCount, double[] result, int count) {
     for (int index = 0; index < count; index++) {
       result[index] = Nulls.keepUnlessNegative(counts[index] - minCount, values[index]);
-    }
-  }
-
-  private final class SelectedParts implements Parts {
-    private final List<Part> parts;
-
-    SelectedParts(List<Part> parts) {
-      this.parts = parts;
-    }
-
-    @Override
-    public int getPartCount() {
-      return parts.size();
-    }
-
-    @Override
-    public int getBarCount(int part) {
-      return parts.get(part).barCount;
-    }
-
-    @Override
-    public double[][] readState(int part) {
-      return readPartState(parts.get(part));
     }
   }
 }

@@ -1,6 +1,6 @@
 package io.fenceline.engine.graph;
 
-import io.fenceline.flow.kernel.NullReplacer;
+import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -21,7 +21,7 @@ final class Selection implements Workspace {
   private final List<double[]> denseRows = new ArrayList<>();
   private final List<double[]> sparseRows = new ArrayList<>();
   private final Int2ObjectMap<double[]> constantRows = new Int2ObjectOpenHashMap<>();
-  private final NullReplacer nullReplacer = new NullReplacer();
+
   private double[] nullRow = {};
   private int[] slots = {};
   private int usedRowCount;
@@ -84,15 +84,10 @@ final class Selection implements Workspace {
       return allocateFilledRow(value);
     }
     if (row == null) {
-      row = acquireRow(getWidth(), value);
+      row = acquireRow(Lanes.padLength(getWidth()), value);
       constantRows.put(value, row);
     }
     return row;
-  }
-
-  @Override
-  public NullReplacer getNullReplacer() {
-    return nullReplacer;
   }
 
   void selectAll() {
@@ -104,8 +99,14 @@ final class Selection implements Workspace {
     selectAll();
     if (!selected.isFull()) {
       count = selected.getCount();
-      selected.copySlots(slots);
+      selected.copySlots(slots, 0);
     }
+  }
+
+  /** Selects scratch rows for at most {@link #getMaxSparseCount} cells of a {@link CellList}. */
+  void selectCells(int cellCount) {
+    usedRowCount = 0;
+    count = cellCount;
   }
 
   boolean isDense() {
@@ -125,7 +126,7 @@ final class Selection implements Workspace {
   public double[] allocateRow() {
     List<double[]> rows = isDense() ? denseRows : sparseRows;
     if (usedRowCount == rows.size()) {
-      rows.add(acquireRow(isDense() ? getWidth() : getMaxSparseCount()));
+      rows.add(acquireRow(Lanes.padLength(isDense() ? getWidth() : getMaxSparseCount())));
     }
     return rows.get(usedRowCount++);
   }
@@ -140,13 +141,15 @@ final class Selection implements Workspace {
     usedRowCount = rowCount;
   }
 
-  /** Returns the selected values of {@code row}, for reading only. A global value is repeated. */
+  /**
+   * Returns the selected values of {@code row}, padded and read-only. A global value is repeated.
+   */
   double[] gatherRow(double[] row) {
-    if (isDense() && row.length == count) {
-      return row;
-    }
     if (row.length == 1) {
       return allocateFilledRow(row[0]);
+    }
+    if (isDense()) {
+      return row;
     }
     double[] values = allocateRow();
     Rows.gatherValues(row, slots, values, count);

@@ -35,8 +35,8 @@ final class SlotSet {
   }
 
   /** Copies the slots of a set that is not full. */
-  void copySlots(int[] target) {
-    System.arraycopy(slots, 0, target, 0, count);
+  void copySlots(int[] target, int offset) {
+    System.arraycopy(slots, 0, target, offset, count);
   }
 
   void addAllSlots() {
@@ -54,12 +54,18 @@ final class SlotSet {
   }
 
   void addSlots(SlotSet other) {
-    isFull |= other.isFull || other.count > selection.getMaxSparseCount();
+    isFull |= other.isFull;
+    addSlots(other.slots, other.count);
+  }
+
+  /** Adds the first {@code addedCount} elements of {@code added}, which are distinct. */
+  void addSlots(int[] added, int addedCount) {
+    isFull |= addedCount > selection.getMaxSparseCount();
     if (!isFull) {
-      ensureCapacity(other.count);
+      ensureCapacity(addedCount);
       int end = count;
-      for (int index = 0; index < other.count; index++) {
-        end += insertSlot(other.slots[index], end);
+      for (int index = 0; index < addedCount; index++) {
+        end += insertSlot(added[index], end);
       }
       count = end;
       isFull = count > selection.getMaxSparseCount();

@@ -20,6 +20,11 @@ final class WindowState extends DerivedState {
   }
 
   @Override
+  Scope getScope() {
+    return scope;
+  }
+
+  @Override
   void computeRow(long bar, double[] result) {
     kernel.apply(getHistory(bar, scope), result, selection);
   }

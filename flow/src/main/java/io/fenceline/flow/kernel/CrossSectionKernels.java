@@ -37,7 +37,8 @@ public final class CrossSectionKernels {
 
   public static Statistic createMomentStatistic(MomentStatistic statistic) {
     return (members, count) -> {
-      double[][] state = new Moments(members.length).summarizeSample(members, count);
+      double[][] state =
+          Moments.createState(new Moments(members.length).summarizeSample(members, count));
       return statistic.computeValues(state, Workspace.createScalar())[0];
     };
   }
@@ -66,7 +67,10 @@ public final class CrossSectionKernels {
   private static Regression fitRegression(Regression.Model model, double[][] members, int count) {
     var moments = new Moments(members.length);
     return new Regression(
-        model, moments, moments.summarizeSample(members, count), Workspace.createScalar());
+        model,
+        moments,
+        Moments.createState(moments.summarizeSample(members, count)),
+        Workspace.createScalar());
   }
 
   /** Subtracts the mean, and divides by the standard deviation if {@code isScaled}. */
@@ -74,7 +78,7 @@ public final class CrossSectionKernels {
     var moments = new Moments(1);
     Workspace workspace = Workspace.createScalar();
     return (members, memberCount) -> {
-      double[][] state = moments.summarizeSample(members, memberCount);
+      double[][] state = Moments.createState(moments.summarizeSample(members, memberCount));
       double scale = isScaled ? MomentStatistic.DEVIATION.computeValues(state, workspace)[0] : 1;
       double meanOffset = moments.computeMeanOffsets(state, 0, workspace)[0];
       double pivot = moments.getPivots(state, 0)[0];

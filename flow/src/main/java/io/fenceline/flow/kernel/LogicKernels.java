@@ -1,5 +1,9 @@
 package io.fenceline.flow.kernel;
 
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
+import jdk.incubator.vector.DoubleVector;
+
 /**
  * The element-wise kernels of comparisons and conditions. They compare by {@link Math#signum},
  * which propagates null and which the JIT vectorizes.
@@ -97,24 +101,35 @@ public final class LogicKernels {
     double[] conditions = arguments[0];
     double[] a = arguments[1];
     double[] b = arguments[2];
-    for (int index = 0; index < count; index++) {
-      double condition = conditions[index];
-      // A mask replaces the branch, which the processor would mispredict.
-      long zeroMask = (Double.doubleToRawLongBits(Math.abs(condition)) - 1) >> 63;
-      long bits =
-          (Double.doubleToRawLongBits(a[index]) & ~zeroMask)
-              | (Double.doubleToRawLongBits(b[index]) & zeroMask);
-      result[index] = Double.longBitsToDouble(bits) + condition * 0.0;
+    int index = 0;
+    for (; index < SPECIES.loopBound(count); index += SPECIES.length()) {
+      DoubleVector condition = DoubleVector.fromArray(SPECIES, conditions, index);
+      DoubleVector.fromArray(SPECIES, a, index)
+          .blend(DoubleVector.fromArray(SPECIES, b, index), condition.eq(0.0))
+          .add(condition.mul(0.0))
+          .intoArray(result, index);
+    }
+    for (; index < count; index++) {
+      result[index] = (conditions[index] == 0 ? b[index] : a[index]) + conditions[index] * 0.0;
     }
   }
 
   public static void coalesce(double[][] arguments, double[] result, int count) {
-    System.arraycopy(arguments[0], 0, result, 0, count);
     for (int argument = 1; argument < arguments.length; argument++) {
-      double[] replacements = arguments[argument];
-      for (int index = 0; index < count; index++) {
-        result[index] = Nulls.replaceIfNull(result[index], replacements[index]);
-      }
+      replaceNulls(argument == 1 ? arguments[0] : result, arguments[argument], result, count);
+    }
+  }
+
+  private static void replaceNulls(double[] x, double[] replacements, double[] result, int count) {
+    int index = 0;
+    for (; index < SPECIES.loopBound(count); index += SPECIES.length()) {
+      DoubleVector values = DoubleVector.fromArray(SPECIES, x, index);
+      DoubleVector.fromArray(SPECIES, replacements, index)
+          .blend(values, values.abs().lt(Double.POSITIVE_INFINITY))
+          .intoArray(result, index);
+    }
+    for (; index < count; index++) {
+      result[index] = Nulls.replaceIfNull(x[index], replacements[index]);
     }
   }
 }

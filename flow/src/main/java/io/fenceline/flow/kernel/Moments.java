@@ -1,5 +1,7 @@
 package io.fenceline.flow.kernel;
 
+import java.util.Arrays;
+
 /**
  * Computes the second moments of several variables, in states with an element for each sample.
  *
@@ -9,47 +11,64 @@ package io.fenceline.flow.kernel;
  * any finite pivots.
  */
 public record Moments(int variableCount) {
-  /** Returns the layout that has as many components as {@code state}. */
-  static Moments ofState(double[][] state) {
-    var moments = new Moments(1);
-    while (moments.getComponentCount() < state.length) {
-      moments = new Moments(moments.variableCount + 1);
-    }
-    return moments;
-  }
 
   public int getComponentCount() {
     return getProductIndex(variableCount, 0);
   }
 
-  private static int getPivotIndex(int variable) {
+  public static int getPivotIndex(int variable) {
     return 1 + variable;
   }
 
-  int getSumIndex(int variable) {
+  public int getSumIndex(int variable) {
     return 1 + variableCount + variable;
   }
 
   /** Needs {@code second <= first}. */
-  int getProductIndex(int first, int second) {
+  public int getProductIndex(int first, int second) {
     return 1 + 2 * variableCount + first * (first + 1) / 2 + second;
   }
 
+  /** Converts the components of one sample to a state. */
+  public static double[][] createState(double[] components) {
+    double[][] state = new double[components.length][];
+    Arrays.setAll(state, component -> new double[] {components[component]});
+    return state;
+  }
+
+  /** Adds the observations of the sample {@code newer} to the sample {@code merged}. */
+  public void mergeSample(double[] merged, double[] newer) {
+    if (merged[0] == 0) {
+      System.arraycopy(newer, getPivotIndex(0), merged, getPivotIndex(0), variableCount);
+    }
+    merged[0] += newer[0];
+    for (int first = 0; first < variableCount; first++) {
+      double shift = newer[getPivotIndex(first)] - merged[getPivotIndex(first)];
+      double shiftedSum = newer[getSumIndex(first)] + newer[0] * shift;
+      merged[getSumIndex(first)] += shiftedSum;
+      for (int second = 0; second <= first; second++) {
+        double secondShift = newer[getPivotIndex(second)] - merged[getPivotIndex(second)];
+        int product = getProductIndex(first, second);
+        merged[product] +=
+            newer[product] + shift * newer[getSumIndex(second)] + secondShift * shiftedSum;
+      }
+    }
+  }
+
   /**
-   * Returns the state of one sample: the first {@code count} observations, which have no null. It
-   * subtracts the pivots from {@code variables}.
+   * Returns the components of one sample: the first {@code count} observations, which have no null.
+   * It subtracts the pivots from {@code variables}.
    */
-  public double[][] summarizeSample(double[][] variables, int count) {
-    double[][] state = Workspace.createScalar().allocateRows(getComponentCount());
-    state[0][0] = count;
+  public double[] summarizeSample(double[][] variables, int count) {
+    double[] state = new double[getComponentCount()];
+    state[0] = count;
     for (int first = 0; first < variableCount && count > 0; first++) {
       double[] x = variables[first];
-      state[getPivotIndex(first)][0] = x[0];
+      state[getPivotIndex(first)] = x[0];
       Rows.subtractValue(x, x[0], count);
-      state[getSumIndex(first)][0] = Rows.computeSum(x, count);
+      state[getSumIndex(first)] = Rows.computeSum(x, count);
       for (int second = 0; second <= first; second++) {
-        state[getProductIndex(first, second)][0] =
-            Rows.computeProductSum(x, variables[second], count);
+        state[getProductIndex(first, second)] = Rows.computeProductSum(x, variables[second], count);
       }
     }
     return state;

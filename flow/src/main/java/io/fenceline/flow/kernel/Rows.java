@@ -1,13 +1,18 @@
 package io.fenceline.flow.kernel;
 
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
 
 /** The loops over the first {@code count} elements of rows that several kernels share. */
 public final class Rows {
   private Rows() {}
 
   public static void addRow(double[] sums, double[] addends, int count) {
-    addTwoRows(sums, addends, sums, count);
+    for (int index = 0; index < count; index++) {
+      sums[index] += addends[index];
+    }
   }
 
   static void subtractValue(double[] values, double subtrahend, int count) {
@@ -29,17 +34,17 @@ public final class Rows {
     }
   }
 
-  public static void addTwoRows(double[] a, double[] b, double[] sums, int count) {
-    for (int index = 0; index < count; index++) {
-      sums[index] = a[index] + b[index];
+  /** Gives every null the bits of {@link Double#NaN}, and maps -0 to 0. */
+  public static void canonicalizeValues(double[] values) {
+    int index = 0;
+    for (; index < SPECIES.loopBound(values.length); index += SPECIES.length()) {
+      DoubleVector x = DoubleVector.fromArray(SPECIES, values, index);
+      DoubleVector.broadcast(SPECIES, Double.NaN)
+          .blend(x.add(0.0), x.abs().lt(Double.POSITIVE_INFINITY))
+          .intoArray(values, index);
     }
-  }
-
-  /** Adds from the first row to the last. */
-  public static void addFourRows(
-      double[] a, double[] b, double[] c, double[] d, double[] sums, int count) {
-    for (int index = 0; index < count; index++) {
-      sums[index] = a[index] + b[index] + c[index] + d[index];
+    for (; index < values.length; index++) {
+      values[index] = Nulls.replaceIfNull(values[index] + 0.0, Double.NaN);
     }
   }
 

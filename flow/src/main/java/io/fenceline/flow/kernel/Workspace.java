@@ -33,10 +33,6 @@ public interface Workspace {
   /** Frees the rows that were allocated since {@link #getUsedRowCount} was {@code rowCount}. */
   default void setUsedRowCount(int rowCount) {}
 
-  default NullReplacer getNullReplacer() {
-    return new NullReplacer();
-  }
-
   default double[] copyRow(double[] row) {
     double[] copy = allocateRow();
     System.arraycopy(row, 0, copy, 0, getCount());

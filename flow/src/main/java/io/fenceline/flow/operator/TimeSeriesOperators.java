@@ -10,7 +10,6 @@ import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.MomentKernel;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.SimpleReduction;
-import io.fenceline.flow.kernel.series.UncountedSumKernel;
 import io.fenceline.flow.kernel.series.WindowKernels;
 import java.util.List;
 
@@ -24,11 +23,7 @@ final class TimeSeriesOperators {
               .kernel(options -> new WindowKernels.Difference(options.getInt("n"))),
           defineShift("ffill", "The newest x of age 0 to n that is not null.")
               .kernel(_ -> new ForwardFillKernel()),
-          defineRolling("ts_sum", "The sum.", "x")
-              .kernel(options ->
-                  options.getInt("min_count") == 1
-                      ? new UncountedSumKernel()
-                      : SimpleReduction.SUM),
+          defineRolling("ts_sum", "The sum.", "x").kernel(_ -> SimpleReduction.SUM),
           defineRolling("ts_product", "The product.", "x").kernel(_ -> SimpleReduction.PRODUCT),
           defineRolling("ts_mean", "The mean.", "x").kernel(_ -> SimpleReduction.MEAN),
           defineRolling("ts_min", "The minimum.", "x").kernel(_ -> SimpleReduction.MIN),
@@ -69,9 +64,9 @@ final class TimeSeriesOperators {
                   "x")
               .kernel(options -> new WindowKernels.Rank(Lookback.of(options))),
           defineRolling("ts_argmin", "The age of the minimum; the newest on a tie.", "x")
-              .kernel(_ -> new ExtremeAgeKernel(SimpleReduction.MIN)),
+              .kernel(_ -> new ExtremeAgeKernel(-1)),
           defineRolling("ts_argmax", "The age of the maximum; the newest on a tie.", "x")
-              .kernel(_ -> new ExtremeAgeKernel(SimpleReduction.MAX)),
+              .kernel(_ -> new ExtremeAgeKernel(1)),
           defineRolling("ts_ewma", "The mean weighted by 0.5^(age / half_life).", "x")
               .kernel(options -> new ExponentialDecayKernel(options.getDouble("half_life")))
               .parameters(Parameter.number("half_life", Double.MIN_VALUE, Double.MAX_VALUE)),

@@ -113,6 +113,8 @@ public final class JvmOptions {
     options.addAll(usesQuickCompiler ? QUICK_COMPILER_OPTIONS : TIERED_COMPILER_OPTIONS);
     if (node.role() == NodeRole.WORKER || node.role() == NodeRole.GATEWAY) {
       options.addAll(THREAD_PRIORITY_OPTIONS);
+      // The kernels of operators use the Vector API.
+      options.add("--add-modules=jdk.incubator.vector");
     } else if (usesQuickCompiler) {
       options.add("-Djdk.virtualThreadScheduler.parallelism=3");
     }

@@ -199,8 +199,8 @@ public final class FlowGenerator {
       case 6 ->
           quantizeValue(
               choose(
-                  "adjustment_factor(splits.ratio)",
-                  // is_null adds 0, and lets the compiler accept a carried-forward value.
+                  // is_null lets the compiler accept the factor beside a carried-forward value.
+                  "(adjustment_factor(splits.ratio) + 0 * is_null(%s))".formatted(name),
                   "(%s / (adjustment_factor(splits.ratio) + is_null(%s)))".formatted(name, name)));
       case 7 ->
           "(%s %s %s)"

@@ -13,7 +13,6 @@ import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.flow.syntax.CompileException;
 import io.fenceline.testing.generator.DataGenerator;
 import io.fenceline.testing.generator.FlowGenerator;
 import io.fenceline.testing.generator.LocalBlocks;
@@ -77,11 +76,7 @@ class ColumnSharingTest {
       var random = new SplittableRandom(seed);
       TestCatalog catalog = new DataGenerator(random, Precision.FULL).generateCatalog(KEYS);
       TestSegments segments = TestSegments.partitionRandomly(catalog, random);
-      String text =
-          Stream.generate(() -> generateFlow(random, catalog))
-              .filter(each -> isAccepted(each, catalog))
-              .findFirst()
-              .orElseThrow();
+      String text = generateFlow(random, catalog);
       var blocks = new LocalBlocks();
       for (int run = 0; run < 3; run++) {
         assertRunIsUnchanged(
@@ -169,19 +164,6 @@ class ColumnSharingTest {
             FragmentPlanner.planIsolatedFlow(plan, 8_000, "second").indexColumns().keySet())
         .doesNotContainAnyElementsOf(
             FragmentPlanner.planFlow(plan, 8_000, List.of()).indexColumns().keySet());
-  }
-
-  /**
-   * The generator can combine a carried-forward value with an adjustment factor, which is refused.
-   */
-  private static boolean isAccepted(String text, TestCatalog catalog) {
-    try {
-      catalog.compileFlow(text);
-      return true;
-    } catch (CompileException e) {
-      assertThat(e).hasMessageContaining("carries forward");
-      return false;
-    }
   }
 
   private static String generateFlow(SplittableRandom random, TestCatalog catalog) {

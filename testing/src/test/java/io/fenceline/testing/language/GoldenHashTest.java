@@ -48,6 +48,7 @@ class GoldenHashTest {
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx256m",
+                "--add-modules=jdk.incubator.vector",
                 "-XX:+IgnoreUnrecognizedVMOptions"));
     command.addAll(List.of(options.split(" ")));
     command.addAll(
@@ -59,7 +60,7 @@ class GoldenHashTest {
     Path output = directory.resolve("output.txt");
 
     new ProcessBuilder(command)
-        .redirectErrorStream(true)
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
         .redirectOutput(output.toFile())
         .start()
         .waitFor();

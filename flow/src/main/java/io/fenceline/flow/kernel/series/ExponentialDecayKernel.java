@@ -1,14 +1,18 @@
 package io.fenceline.flow.kernel.series;
 
-import io.fenceline.flow.kernel.ArithmeticKernels;
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * The mean with weights 0.5^(age / half_life). Weights are relative to the newest observation, so
  * their sum cannot underflow.
  */
-public final class ExponentialDecayKernel implements PairwiseReduction {
+public final class ExponentialDecayKernel implements ReductionKernel {
   private static final int WEIGHTED_SUM = 1;
   private static final int WEIGHT_SUM = 2;
 
@@ -30,51 +34,57 @@ public final class ExponentialDecayKernel implements PairwiseReduction {
   }
 
   @Override
-  public void completeBarState(double[][] state, Workspace workspace) {
-    double[] counts = state[0];
-    double[] leading = workspace.allocateRow();
-    double[] trailing = workspace.allocateRow();
-    int count = workspace.getCount();
-    for (int index = 0; index < count; index++) {
-      double isObserved = counts[index];
-      leading[index] = isObserved * barDecay + (1 - isObserved);
-      trailing[index] = (1 - isObserved) * barDecay + isObserved;
-    }
-    state[WEIGHT_SUM] = counts;
-    state[LEADING_DECAY] = leading;
-    state[TRAILING_DECAY] = trailing;
-  }
-
-  @Override
-  public void mergeStates(
-      double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
-    int count = workspace.getCount();
-    double[] decays = workspace.allocateRow();
-    mergeTrailingDecays(state[TRAILING_DECAY], newer, decays, count);
-    ArithmeticKernels.multiply(
-        new double[][] {state[LEADING_DECAY], decays}, state[LEADING_DECAY], count);
-    mergeSums(state[WEIGHTED_SUM], newer[WEIGHTED_SUM], decays, count);
-    mergeSums(state[WEIGHT_SUM], newer[WEIGHT_SUM], decays, count);
-    Rows.addRow(state[0], newer[0], count);
-  }
-
-  /** Also computes the decays from the older part's newest observation to that of both parts. */
-  private static void mergeTrailingDecays(
-      double[] trailing, double[][] newer, double[] decays, int count) {
-    double[] newerCounts = newer[0];
-    double[] newerLeading = newer[LEADING_DECAY];
-    double[] newerTrailing = newer[TRAILING_DECAY];
-    for (int index = 0; index < count; index++) {
-      double isObserved = Math.signum(newerCounts[index]);
-      double older = trailing[index];
-      decays[index] = (isObserved * older + (1 - isObserved)) * newerLeading[index];
-      trailing[index] = ((1 - isObserved) * older + isObserved) * newerTrailing[index];
-    }
-  }
-
-  private static void mergeSums(double[] sums, double[] newerSums, double[] decays, int count) {
-    for (int index = 0; index < count; index++) {
-      sums[index] = decays[index] * sums[index] + newerSums[index];
+  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count) {
+    VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
+    DoubleVector zero = DoubleVector.zero(SPECIES);
+    DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+    DoubleVector barDecays = DoubleVector.broadcast(SPECIES, barDecay);
+    for (int index = 0; index < count; index += SPECIES.length()) {
+      DoubleVector counts = zero;
+      DoubleVector sums = zero;
+      DoubleVector weights = zero;
+      DoubleVector leading = one;
+      DoubleVector trailing = one;
+      for (int part = 0; part < parts.getPartCount(); part++) {
+        // The decay is that from the older parts' newest observation to that of all parts.
+        if (parts.isBar(part)) {
+          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+          VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
+          DoubleVector extended = trailing.mul(barDecays);
+          DoubleVector decay = extended.blend(one, isNull);
+          DoubleVector weight = one.blend(zero, isNull);
+          trailing = one.blend(extended, isNull);
+          leading = leading.mul(decay);
+          sums = decay.mul(sums).add(x.blend(zero, isNull));
+          weights = decay.mul(weights).add(weight);
+          counts = counts.add(weight);
+        } else {
+          DoubleVector newerCounts = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+          VectorMask<Double> isEmpty = newerCounts.eq(zero);
+          DoubleVector decay =
+              trailing
+                  .blend(one, isEmpty)
+                  .mul(DoubleVector.fromArray(SPECIES, parts.getRow(part, LEADING_DECAY), index));
+          trailing =
+              one.blend(trailing, isEmpty)
+                  .mul(DoubleVector.fromArray(SPECIES, parts.getRow(part, TRAILING_DECAY), index));
+          leading = leading.mul(decay);
+          sums =
+              decay
+                  .mul(sums)
+                  .add(DoubleVector.fromArray(SPECIES, parts.getRow(part, WEIGHTED_SUM), index));
+          weights =
+              decay
+                  .mul(weights)
+                  .add(DoubleVector.fromArray(SPECIES, parts.getRow(part, WEIGHT_SUM), index));
+          counts = counts.add(newerCounts);
+        }
+      }
+      counts.intoArray(state[0], index);
+      sums.intoArray(state[WEIGHTED_SUM], index);
+      weights.intoArray(state[WEIGHT_SUM], index);
+      leading.intoArray(state[LEADING_DECAY], index);
+      trailing.intoArray(state[TRAILING_DECAY], index);
     }
   }
 

@@ -1,42 +1,50 @@
 package io.fenceline.flow.kernel.series;
 
-import io.fenceline.flow.kernel.Workspace;
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
-/** The age of the minimum or maximum. The state is the count, the extreme value and its age. */
-public record ExtremeAgeKernel(SimpleReduction extreme) implements PairwiseReduction {
+import io.fenceline.flow.kernel.Workspace;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+
+/**
+ * The age of the maximum of {@code sign} * x, where the sign is 1 or -1. The state is the count,
+ * that maximum and its age.
+ */
+public record ExtremeAgeKernel(double sign) implements ReductionKernel {
   @Override
   public int getComponentCount(int argumentCount) {
     return 3;
   }
 
   @Override
-  public double getNullReplacement() {
-    return extreme.getNullReplacement();
-  }
-
-  @Override
-  public void mergeStates(
-      double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
-    extreme.mergeStates(state, newer, newerBarCount, workspace);
-    double[] isNewer = workspace.allocateRow();
-    findNewerExtremes(state[1], newer[1], newer[0], isNewer, workspace.getCount());
-    mergeAges(state[2], newer[2], newerBarCount, isNewer, workspace.getCount());
-  }
-
-  private static void findNewerExtremes(
-      double[] merged, double[] newer, double[] newerCounts, double[] isNewer, int count) {
-    for (int index = 0; index < count; index++) {
-      isNewer[index] =
-          Math.signum(newerCounts[index])
-              * (1 - Math.abs(Math.signum(merged[index] - newer[index])));
-    }
-  }
-
-  private static void mergeAges(
-      double[] ages, double[] newerAges, double newerBarCount, double[] isNewer, int count) {
-    for (int index = 0; index < count; index++) {
-      double olderAge = ages[index] + newerBarCount;
-      ages[index] = olderAge + isNewer[index] * (newerAges[index] - olderAge);
+  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count) {
+    VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
+    DoubleVector zero = DoubleVector.zero(SPECIES);
+    DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+    DoubleVector lowest = DoubleVector.broadcast(SPECIES, Double.NEGATIVE_INFINITY);
+    for (int index = 0; index < count; index += SPECIES.length()) {
+      DoubleVector counts = zero;
+      DoubleVector maxima = lowest;
+      DoubleVector ages = zero;
+      for (int part = 0; part < parts.getPartCount(); part++) {
+        DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+        DoubleVector newerAges = zero;
+        if (parts.isBar(part)) {
+          VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
+          counts = counts.add(one.blend(zero, isNull));
+          x = x.mul(sign).blend(lowest, isNull);
+        } else {
+          counts = counts.add(x);
+          x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index);
+          newerAges = DoubleVector.fromArray(SPECIES, parts.getRow(part, 2), index);
+        }
+        maxima = maxima.max(x);
+        ages = ages.add((double) parts.getBarCount(part)).blend(newerAges, maxima.eq(x));
+      }
+      counts.intoArray(state[0], index);
+      maxima.intoArray(state[1], index);
+      ages.intoArray(state[2], index);
     }
   }
 

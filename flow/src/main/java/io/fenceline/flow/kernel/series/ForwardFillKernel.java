@@ -1,6 +1,9 @@
 package io.fenceline.flow.kernel.series;
 
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
 import io.fenceline.flow.kernel.Workspace;
+import jdk.incubator.vector.DoubleVector;
 
 /** The newest observation. It needs no counts, because the state of a part without one is null. */
 public final class ForwardFillKernel implements ReductionKernel {
@@ -15,14 +18,17 @@ public final class ForwardFillKernel implements ReductionKernel {
   }
 
   @Override
-  public double[][] mergeParts(Parts parts, boolean skipsNulls, Workspace workspace) {
-    double[][] newestFirst = new double[parts.getPartCount()][];
-    for (int index = 0; index < newestFirst.length; index++) {
-      newestFirst[index] = parts.readState(newestFirst.length - 1 - index)[1];
+  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count) {
+    for (int index = 0; index < count; index += SPECIES.length()) {
+      DoubleVector values = DoubleVector.broadcast(SPECIES, Double.NaN);
+      for (int part = 0; part < parts.getPartCount(); part++) {
+        DoubleVector x =
+            DoubleVector.fromArray(SPECIES, parts.getRow(part, parts.isBar(part) ? 0 : 1), index);
+        values = values.blend(x, x.eq(x));
+      }
+      DoubleVector.broadcast(SPECIES, 1.0).intoArray(state[0], index);
+      values.intoArray(state[1], index);
     }
-    double[] values = workspace.allocateRow();
-    workspace.getNullReplacer().coalesceRows(newestFirst, values, workspace.getCount());
-    return new double[][] {workspace.getConstantRow(1), values};
   }
 
   @Override

@@ -1,51 +1,56 @@
 package io.fenceline.flow.kernel.series;
 
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
 import io.fenceline.flow.kernel.Workspace;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /** The mean with weights n - age. The state is the count and the sums of x, age and age * x. */
-public record LinearDecayKernel(int n) implements PairwiseReduction {
+public record LinearDecayKernel(int n) implements ReductionKernel {
   @Override
   public int getComponentCount(int argumentCount) {
     return 4;
   }
 
   @Override
-  public void mergeStates(
-      double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
-    for (int component = 0; component < 2; component++) {
-      mergeSums(state, newer, component, newerBarCount, workspace.getCount());
-    }
-  }
-
-  /** Without skipped nulls, the count and the sum of ages are equal for all keys. */
-  @Override
-  public double[][] mergeParts(Parts parts, boolean skipsNulls, Workspace workspace) {
-    if (skipsNulls) {
-      return PairwiseReduction.super.mergeParts(parts, true, workspace);
-    }
-    int barCount = parts.getTotalBarCount();
-    double[][] state = {
-      workspace.getConstantRow(barCount),
-      workspace.copyRow(parts.readState(0)[1]),
-      workspace.allocateFilledRow(0.5 * barCount * (barCount - 1)),
-      workspace.copyRow(parts.readState(0)[3])
-    };
-    for (int index = 1; index < parts.getPartCount(); index++) {
-      mergeSums(state, parts.readState(index), 1, parts.getBarCount(index), workspace.getCount());
-    }
-    return state;
-  }
-
-  private static void mergeSums(
-      double[][] state, double[][] newer, int component, double newerBarCount, int count) {
-    double[] sums = state[component];
-    double[] newerSums = newer[component];
-    double[] ageSums = state[component + 2];
-    double[] newerAgeSums = newer[component + 2];
-    for (int index = 0; index < count; index++) {
-      double sum = sums[index];
-      ageSums[index] += newerBarCount * sum + newerAgeSums[index];
-      sums[index] = sum + newerSums[index];
+  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count) {
+    VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
+    DoubleVector zero = DoubleVector.zero(SPECIES);
+    DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+    for (int index = 0; index < count; index += SPECIES.length()) {
+      DoubleVector counts = zero;
+      DoubleVector sums = zero;
+      DoubleVector ages = zero;
+      DoubleVector ageSums = zero;
+      for (int part = 0; part < parts.getPartCount(); part++) {
+        DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+        if (parts.isBar(part)) {
+          VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
+          ages = ages.add(counts);
+          ageSums = ageSums.add(sums);
+          counts = counts.add(one.blend(zero, isNull));
+          sums = sums.add(x.blend(zero, isNull));
+        } else {
+          double barCount = parts.getBarCount(part);
+          ages =
+              ages.add(
+                  counts
+                      .mul(barCount)
+                      .add(DoubleVector.fromArray(SPECIES, parts.getRow(part, 2), index)));
+          ageSums =
+              ageSums.add(
+                  sums.mul(barCount)
+                      .add(DoubleVector.fromArray(SPECIES, parts.getRow(part, 3), index)));
+          counts = counts.add(x);
+          sums = sums.add(DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index));
+        }
+      }
+      counts.intoArray(state[0], index);
+      sums.intoArray(state[1], index);
+      ages.intoArray(state[2], index);
+      ageSums.intoArray(state[3], index);
     }
   }
 

@@ -6,32 +6,26 @@ import io.fenceline.flow.kernel.Workspace;
  * A time-series operator whose state for a range of bars follows from the states of its parts. The
  * engine caches the states of aligned blocks of bars, and decides the order of merges.
  *
- * <p>A state has a row for each component and an element for each key. The state of one bar is the
- * number of observations, the arguments, and zeros. Unless the kernel {@link #needsCounts}, the
- * engine counts every bar and leaves nulls in the arguments.
+ * <p>A state has a row for each component and an element for each key. Component 0 is the number of
+ * observations. A kernel merges all parts of a vector of keys in registers, so it reads and writes
+ * each row once.
  */
 public non-sealed interface ReductionKernel extends TimeSeriesKernel {
   int getComponentCount(int argumentCount);
 
-  /** Returns whether the engine must replace nulls, and count the other observations. */
+  /**
+   * Returns false if a block's number of bars can stand for its count, which is then not cached.
+   */
   default boolean needsCounts(Lookback lookback) {
     return lookback.skipsNulls();
   }
 
-  /** Returns the finite number that stands for a skipped null in the state of one bar. */
-  default double getNullReplacement() {
-    return 0;
-  }
-
-  /** May replace rows in the state of one bar. The rows that it finds are read-only. */
-  default void completeBarState(double[][] state, Workspace workspace) {}
-
   /**
-   * Merges consecutive parts from the first to the last, and returns their state.
+   * Merges {@code parts} from the first to the last into the padded rows of {@code state}.
    *
-   * @param skipsNulls the result of {@link #needsCounts}
+   * @param skipsNulls if false, a null counts as an observation and makes the state null
    */
-  double[][] mergeParts(Parts parts, boolean skipsNulls, Workspace workspace);
+  void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count);
 
   /**
    * Returns the operator's values from a result of {@link #mergeParts}, whose counts it must keep.

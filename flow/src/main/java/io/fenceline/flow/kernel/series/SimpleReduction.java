@@ -1,16 +1,22 @@
 package io.fenceline.flow.kernel.series;
 
-import io.fenceline.flow.kernel.ArithmeticKernels;
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /** The reductions whose state is a count and one accumulated value. */
-public enum SimpleReduction implements PairwiseReduction {
-  SUM(0),
+public enum SimpleReduction implements ReductionKernel {
+  /** A null is added as -0 and a zero as +0, so a sum is -0 exactly if it has no observation. */
+  SUM(-0.0),
   MEAN(0),
   PRODUCT(1),
-  MIN(Double.MAX_VALUE),
-  MAX(-Double.MAX_VALUE),
+  MIN(Double.POSITIVE_INFINITY),
+  MAX(Double.NEGATIVE_INFINITY),
   /** Accumulates the maximum only to propagate nulls. */
   COUNT(0);
 
@@ -25,76 +31,68 @@ public enum SimpleReduction implements PairwiseReduction {
     return 2;
   }
 
+  /** A sum or an extreme shows by itself whether it has an observation. */
   @Override
-  public double getNullReplacement() {
-    return identity;
+  public boolean needsCounts(Lookback lookback) {
+    return lookback.skipsNulls()
+        && (lookback.minCount() > 1 || !(this == SUM || this == MIN || this == MAX));
   }
 
   @Override
-  public void mergeStates(
-      double[][] state, double[][] newer, int newerBarCount, Workspace workspace) {
-    Rows.addRow(state[0], newer[0], workspace.getCount());
-    mergeValues(state[1], newer[1], state[1], workspace.getCount());
-  }
-
-  @Override
-  public double[][] mergeParts(Parts parts, boolean skipsNulls, Workspace workspace) {
-    if (parts.getPartCount() == 1) {
-      return PairwiseReduction.super.mergeParts(parts, skipsNulls, workspace);
-    }
-    double[][] state = {
-      skipsNulls ? workspace.allocateRow() : workspace.getConstantRow(parts.getTotalBarCount()),
-      workspace.allocateRow()
-    };
-    int usedRowCount = workspace.getUsedRowCount();
-    double[][] older = parts.readState(0);
-    for (int next = 1; next < parts.getPartCount(); older = state) {
-      if ((this == SUM || this == MEAN) && next + 2 < parts.getPartCount()) {
-        addThreeParts(older, parts, next, state, skipsNulls ? 0 : 1, workspace.getCount());
-        next += 3;
-      } else {
-        double[][] newer = parts.readState(next++);
-        mergeValues(older[1], newer[1], state[1], workspace.getCount());
-        if (skipsNulls) {
-          Rows.addTwoRows(older[0], newer[0], state[0], workspace.getCount());
+  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count) {
+    VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
+    DoubleVector zero = DoubleVector.zero(SPECIES);
+    DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+    DoubleVector identities = DoubleVector.broadcast(SPECIES, identity);
+    for (int index = 0; index < count; index += SPECIES.length()) {
+      DoubleVector counts = zero;
+      DoubleVector values = identities;
+      for (int part = 0; part < parts.getPartCount(); part++) {
+        DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+        if (parts.isBar(part)) {
+          VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
+          counts = counts.add(one.blend(zero, isNull));
+          x = x.add(zero).blend(identities, isNull);
+        } else {
+          counts = counts.add(x);
+          x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index);
+        }
+        if (this == SUM || this == MEAN) {
+          values = values.add(x);
+        } else if (this == PRODUCT) {
+          values = values.mul(x);
+        } else if (this == MIN) {
+          values = values.min(x);
+        } else {
+          values = values.max(x);
         }
       }
-      workspace.setUsedRowCount(usedRowCount);
-    }
-    return state;
-  }
-
-  private static void addThreeParts(
-      double[][] older, Parts parts, int first, double[][] sums, int firstComponent, int count) {
-    double[][] a = parts.readState(first);
-    double[][] b = parts.readState(first + 1);
-    double[][] c = parts.readState(first + 2);
-    for (int index = firstComponent; index < sums.length; index++) {
-      Rows.addFourRows(older[index], a[index], b[index], c[index], sums[index], count);
-    }
-  }
-
-  private void mergeValues(double[] older, double[] newer, double[] result, int count) {
-    double[][] values = {older, newer};
-    switch (this) {
-      case SUM, MEAN -> Rows.addTwoRows(older, newer, result, count);
-      case PRODUCT -> ArithmeticKernels.multiply(values, result, count);
-      case MIN -> ArithmeticKernels.selectLeast(values, result, count);
-      case MAX, COUNT -> ArithmeticKernels.selectGreatest(values, result, count);
+      counts.intoArray(state[0], index);
+      values.intoArray(state[1], index);
     }
   }
 
   @Override
   public double[] computeValues(double[][] state, History history, Workspace workspace) {
-    if (this == MEAN) {
-      Rows.divideRows(state[1], state[0], state[1], workspace.getCount());
-    } else if (this == COUNT) {
-      replaceNumbers(state[1], state[0], workspace.getCount());
+    switch (this) {
+      case SUM -> nullifyEmptySums(state[1], workspace.getCount());
+      case MEAN -> Rows.divideRows(state[1], state[0], state[1], workspace.getCount());
+      case COUNT -> replaceNumbers(state[1], state[0], workspace.getCount());
+      case PRODUCT, MIN, MAX -> {}
     }
     return state[1];
   }
 
-  /** Overwrites the elements of {@code values} that are not null. */
+  static void nullifyEmptySums(double[] sums, int count) {
+    long emptyBits = Double.doubleToRawLongBits(SUM.identity);
+    for (int index = 0; index < count; index += SPECIES.length()) {
+      DoubleVector sum = DoubleVector.fromArray(SPECIES, sums, index);
+      LongVector bits = sum.reinterpretAsLongs();
+      bits.blend(-1L, bits.eq(emptyBits)).reinterpretAsDoubles().intoArray(sums, index);
+    }
+  }
+
+  /** Overwrites the elements of {@code values} that are finite. */
   static void replaceNumbers(double[] values, double[] replacements, int count) {
     for (int index = 0; index < count; index++) {
       values[index] = values[index] * 0.0 + replacements[index];

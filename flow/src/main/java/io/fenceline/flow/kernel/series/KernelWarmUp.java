@@ -1,0 +1,74 @@
+package io.fenceline.flow.kernel.series;
+
+import io.fenceline.flow.kernel.Lanes;
+import io.fenceline.flow.kernel.LogarithmKernel;
+import io.fenceline.flow.kernel.LogicKernels;
+import io.fenceline.flow.kernel.Moments;
+import io.fenceline.flow.kernel.PresenceBits;
+import io.fenceline.flow.kernel.Rows;
+import io.fenceline.flow.kernel.Workspace;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Makes the JIT compile the vector kernels before a task needs them. Until then they are a hundred
+ * times slower, and again after each branch that is taken for the first time. So this takes every
+ * branch, on short rows. journal/vector-kernels.md has the measurements.
+ */
+public final class KernelWarmUp {
+  /** Exceeds the optimizing compiler's thresholds, with the loops in each call. */
+  private static final int ROUND_COUNT = 2_500;
+
+  private static final int WIDTH = 2 * Lanes.MAX_COUNT;
+  private static final int MAX_COMPONENT_COUNT = new Moments(2).getComponentCount();
+
+  private KernelWarmUp() {}
+
+  public static void runKernels() {
+    double[] row =
+        IntStream.range(0, WIDTH)
+            .mapToDouble(index -> index % 5 == 0 ? Double.NaN : index)
+            .toArray();
+    double[][] arguments = {row, row, row};
+    double[][] state = new double[MAX_COMPONENT_COUNT][WIDTH];
+
+    List<Parts> partsByArity = List.of(createParts(1, row), createParts(2, row));
+    List<ReductionKernel> kernels =
+        List.of(
+            new ForwardFillKernel(),
+            new ExponentialDecayKernel(1),
+            new LinearDecayKernel(1),
+            new ExtremeAgeKernel(1));
+    var presence = new PresenceBits();
+    var logarithm = new LogarithmKernel();
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      boolean skipsNulls = round % 4 < 2;
+      SimpleReduction simple = SimpleReduction.values()[round % SimpleReduction.values().length];
+      simple.mergeParts(partsByArity.getFirst(), skipsNulls, state, WIDTH);
+
+      kernels.forEach(
+          kernel -> kernel.mergeParts(partsByArity.getFirst(), skipsNulls, state, WIDTH));
+      partsByArity.forEach(parts -> MomentMerger.mergeParts(parts, skipsNulls, state, WIDTH));
+      for (int count = WIDTH - 3; count <= WIDTH; count++) {
+        SimpleReduction.nullifyEmptySums(state[1], WIDTH);
+        Rows.canonicalizeValues(new double[count]);
+        logarithm.apply(arguments, state[0], count);
+        LogicKernels.selectBranch(arguments, state[0], count);
+        LogicKernels.coalesce(arguments, state[0], count);
+        presence.findValues(arguments);
+        presence.compressRow(row, state[0]);
+      }
+    }
+  }
+
+  private static Parts createParts(int argumentCount, double[] row) {
+    var parts = new Parts(argumentCount, MAX_COMPONENT_COUNT, Workspace.createScalar());
+    for (int barCount : new int[] {1, 8, 1, 1, 8, 1}) {
+      int part = parts.addPart(barCount);
+      for (int index = 0; index < MAX_COMPONENT_COUNT; index++) {
+        parts.setRow(part, index, row);
+      }
+    }
+    return parts;
+  }
+}
