@@ -1,6 +1,7 @@
 package io.fenceline.worker;
 
 import io.fenceline.core.segment.ScratchMemory;
+import io.fenceline.flow.kernel.series.KernelWarmUp;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
@@ -91,6 +92,10 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   public static WorkerNode start(NodeContext context, WorkerOptions options) {
+    // With fewer processors, the warm-up would delay the first task by more than it saves.
+    if (Runtime.getRuntime().availableProcessors() > 2) {
+      BatchThreads.createFactory("kernel-warm-up-").newThread(KernelWarmUp::runKernels).start();
+    }
     return new WorkerNode(context, options);
   }
 

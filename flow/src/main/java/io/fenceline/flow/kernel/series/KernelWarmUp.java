@@ -39,11 +39,12 @@ public final class KernelWarmUp {
             new ExponentialDecayKernel(1),
             new LinearDecayKernel(1),
             new ExtremeAgeKernel(1));
+    List<SimpleReduction> simpleKernels = List.of(SimpleReduction.values());
     var presence = new PresenceBits();
     var logarithm = new LogarithmKernel();
     for (int round = 0; round < ROUND_COUNT; round++) {
       boolean skipsNulls = round % 4 < 2;
-      SimpleReduction simple = SimpleReduction.values()[round % SimpleReduction.values().length];
+      SimpleReduction simple = simpleKernels.get(round % simpleKernels.size());
       simple.mergeParts(partsByArity.getFirst(), skipsNulls, state, WIDTH);
 
       kernels.forEach(
