@@ -1,171 +1,201 @@
 package io.fenceline.benchmarks.desk;
 
-import com.sun.management.ThreadMXBean;
-import io.fenceline.benchmarks.desk.DeskRun.Kind;
-import io.fenceline.core.record.RecordBatch;
+import io.fenceline.benchmarks.desk.data.DeskData;
+import io.fenceline.benchmarks.desk.data.Market;
+import io.fenceline.benchmarks.desk.data.Table;
+import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatchBuilder;
-import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentWriter;
-import io.fenceline.engine.Evaluator;
-import io.fenceline.engine.bars.BarSource;
-import io.fenceline.engine.bars.block.BlockBarSource;
-import io.fenceline.flow.plan.Plan;
+import io.fenceline.engine.columns.FragmentLoader;
+import io.fenceline.flow.CompiledFlow;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.fragment.Fragment;
+import io.fenceline.flow.fragment.FragmentPlanner;
+import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.flows.NodeUses;
+import io.fenceline.testing.generator.LocalBlocks;
 import io.fenceline.testing.generator.TestSegments;
 import io.fenceline.testing.reference.TestCatalog;
 import io.fenceline.testing.reference.TestDataset;
 import java.lang.management.ManagementFactory;
-import java.util.ArrayList;
-import java.util.DoubleSummaryStatistics;
-import java.util.LinkedHashMap;
+import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
-import java.util.SplittableRandom;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-/**
- * Times stage 2 of the desk's flows on one thread, over the desk's data and without a cluster. Each
- * run is one task, with its warm-up. For each signal it prints the means of a round's runs, as the
- * range of the warm rounds. A task's last window must equal an evaluation from scratch.
- */
-public final class DeskFlowBenchmark {
-  private static final DeskHistory HISTORY = new DeskHistory(8_000, 100_000_000);
-  private static final int FIRST_SESSION = DeskHistory.FIRST_TRADE_SESSION;
-  private static final int DAILY_SESSION_COUNT = 128;
-  private static final int MINUTE_SESSION_COUNT = 2;
-  private static final int DAILY_RUN_COUNT = 16;
-  private static final int MINUTE_RUN_COUNT = 6;
-  private static final int WARM_UP_ROUND_COUNT = 2;
-  private static final int ROUND_COUNT = 3;
-  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+/** Times the desk's runs on one thread, over the desk's data and without a cluster. */
+@Command(
+    name = "DeskFlowBenchmark",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description =
+        "Prints the CPU time of each run's blocks and tasks, without encoding or storage.")
+public final class DeskFlowBenchmark implements Runnable {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final int DAILY_SESSIONS_PER_SEGMENT = 128;
 
-  private record Task(Plan plan, BarSource source, long firstWindow, long lastWindow) {
-    long getWindowCount() {
-      return lastWindow - firstWindow + 1;
-    }
+  /** How a run is cut into fragments. */
+  enum Cuts {
+    NONE,
+    UNSHARED,
+    ALL
   }
 
-  private record Cost(double windowMicros, double firstWindowMillis, double allocatedMegabytes) {}
+  @Mixin private final DeskData data = new DeskData();
+
+  @Option(names = "--class", description = "interactive, risk, minute or large.")
+  private LoadClass loadClass = LoadClass.INTERACTIVE;
+
+  @Option(names = "--runs", description = "The runs, of which the first half is a warm-up.")
+  private int runCount = 100;
+
+  @Option(names = "--task-windows", description = "The windows of a task.")
+  private int taskWindowCount = 320;
+
+  @Option(names = "--cuts", description = "${COMPLETION-CANDIDATES}.")
+  private Cuts cuts = Cuts.ALL;
+
+  @Option(names = "--seed", description = "The seed of the flows.")
+  private long seed = 1;
+
+  @Option(names = "--verbose", description = "Print each run.")
+  private boolean isVerbose;
 
   private final TestSegments segments = new TestSegments();
-  private final List<TestDataset> datasets = new ArrayList<>();
-  private final Map<String, List<Task>> tasksBySignal = new LinkedHashMap<>();
-
-  private DeskFlowBenchmark() {}
+  private final LocalBlocks blocks = new LocalBlocks();
+  private final NodeUses nodeUses = new NodeUses();
 
   public static void main(String[] arguments) {
-    var benchmark = new DeskFlowBenchmark();
-    benchmark.generateDatasets();
-    var random = new SplittableRandom(1);
-    for (int index = 0; index < DAILY_RUN_COUNT + MINUTE_RUN_COUNT; index++) {
-      Kind kind = index < DAILY_RUN_COUNT ? Kind.INTERACTIVE : Kind.MONTH;
-      benchmark.addTask(DeskRun.generate(kind, false, index, HISTORY, random));
+    System.exit(
+        new CommandLine(new DeskFlowBenchmark())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+
+  @Override
+  public void run() {
+    var catalog =
+        new TestCatalog(
+            loadClass.listTables().stream().map(this::generateTable).toList(), Map.of());
+    var generator = new FlowGenerator(data, seed, 0);
+    double[] seconds = new double[runCount];
+    for (int index = 0; index < runCount; index++) {
+      seconds[index] = timeRun(generator.generateRun(loadClass), catalog);
     }
-    for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
-      benchmark.tasksBySignal.values().forEach(DeskFlowBenchmark::runTasks);
-    }
-    System.out.println("| signal | CPU us a window | planned | first window, ms | MB allocated |");
-    System.out.println("|---|---|---|---|---|");
-    benchmark.tasksBySignal.forEach(DeskFlowBenchmark::printSignal);
-  }
-
-  private void generateDatasets() {
-    DailyTables.SCHEMAS.forEach((table, schema) -> {
-      var builder = new RecordBatchBuilder(schema);
-      int firstSession =
-          table.equals("daily") ? FIRST_SESSION - DeskHistory.LOOKBACK_SESSION_COUNT : 0;
-      new DailyTables(HISTORY.instrumentCount())
-          .generateTable(
-              table,
-              (batch, session) -> {
-                if (session >= firstSession) {
-                  builder.addBatch(batch);
-                }
-              });
-      addDataset(table, List.of(builder.build()));
-    });
-    addDataset(
-        "trades",
-        IntStream.rangeClosed(FIRST_SESSION, FIRST_SESSION + MINUTE_SESSION_COUNT)
-            .mapToObj(HISTORY::generateTrades)
-            .toList());
-  }
-
-  private void addDataset(String table, List<RecordBatch> batches) {
-    String name = HISTORY.getDatasetName(table);
-    datasets.add(new TestDataset(name, batches.getFirst().schema(), List.of()));
-    batches.forEach(batch -> segments.addSegment(name, SegmentWriter.write(batch)));
-  }
-
-  private void addTask(DeskRun run) {
-    Plan plan = new TestCatalog(datasets, Map.of()).compileFlow(run.flow());
-    long[] closes = DeskHistory.CALENDAR.closes();
-    int lastSession =
-        FIRST_SESSION + (run.kind().isDaily() ? DAILY_SESSION_COUNT : MINUTE_SESSION_COUNT);
-    long first = plan.getSchedule().findWindowAtOrBefore(closes[FIRST_SESSION]) + 1;
-    long last = plan.getSchedule().findWindowAtOrBefore(closes[lastSession]);
-    BarSource source = BlockBarSource.compute(plan, segments.getManifests(), segments, first, last);
-    String signal = run.flow().replaceFirst("(?s).*let signal = (.*?)\n.*", "$1");
-    tasksBySignal
-        .computeIfAbsent(signal, _ -> new ArrayList<>())
-        .add(new Task(plan, source, first, last));
-  }
-
-  private static void printSignal(String signal, List<Task> tasks) {
-    List<List<Cost>> rounds = Stream.generate(() -> runTasks(tasks)).limit(ROUND_COUNT).toList();
+    double[] measured = Arrays.stream(seconds).skip(runCount / 2).sorted().toArray();
     System.out.printf(
         Locale.ROOT,
-        "| `%s` | %s | %.0f | %s | %s |%n",
-        signal,
-        formatRange(rounds, Cost::windowMicros),
-        computeMean(tasks, task -> task.plan.estimateWindowCost(HISTORY.instrumentCount()) / 1e3),
-        formatRange(rounds, Cost::firstWindowMillis),
-        formatRange(rounds, Cost::allocatedMegabytes));
+        "%s core-seconds a run: mean %.3f, median %.3f, max %.3f; %d MiB of blocks%n",
+        loadClass,
+        Arrays.stream(measured).average().orElseThrow(),
+        measured[measured.length / 2],
+        measured[measured.length - 1],
+        blocks.getByteCount() >> 20);
   }
 
-  private static String formatRange(List<List<Cost>> rounds, ToDoubleFunction<Cost> metric) {
-    DoubleSummaryStatistics means =
-        rounds.stream().mapToDouble(costs -> computeMean(costs, metric)).summaryStatistics();
-    return String.format(Locale.ROOT, "%.0f-%.0f", means.getMin(), means.getMax());
+  private TestDataset generateTable(Table table) {
+    int step = table == Table.MINUTE_BARS ? 1 : DAILY_SESSIONS_PER_SEGMENT;
+    IntStream.iterate(
+            data.getFirstSession(table),
+            first -> first < Market.SESSION_COUNT,
+            first -> first + step)
+        .boxed()
+        .toList()
+        .parallelStream()
+        .flatMap(first -> {
+          var builder = new RecordBatchBuilder(table.getSchema());
+          IntStream.range(first, Math.min(first + step, Market.SESSION_COUNT))
+              .forEach(
+                  session -> data.getHistory().generateSession(table, session, builder::addBatch));
+          return builder.getRowCount() == 0
+              ? Stream.empty()
+              : Stream.of(SegmentWriter.write(builder.build()));
+        })
+        .forEachOrdered(segment -> segments.addSegment(table.getDatasetName(), segment));
+    return new TestDataset(table.getDatasetName(), table.getSchema(), List.of());
   }
 
-  private static <T> double computeMean(List<T> elements, ToDoubleFunction<T> metric) {
-    return elements.stream().mapToDouble(metric).average().orElseThrow();
-  }
-
-  private static List<Cost> runTasks(List<Task> tasks) {
-    return tasks.stream().map(DeskFlowBenchmark::runTask).toList();
-  }
-
-  private static Cost runTask(Task task) {
-    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+  private double timeRun(GeneratedRun run, TestCatalog catalog) {
+    CompiledFlow flow =
+        FlowCompiler.compile(
+            new FlowSource("flow", run.flow().text(), run.flow().includes()),
+            run.params(),
+            catalog);
+    Schedule schedule = flow.plan().getSchedule();
+    long[] closes = Market.CALENDAR.closes();
+    long first = schedule.findWindowAtOrBefore(closes[run.firstSession() - 1]) + 1;
+    long last = schedule.findWindowAtOrBefore(closes[run.getLastSession()]);
     long startNanos = THREADS.getCurrentThreadCpuTime();
-    try (var evaluator = new Evaluator(task.plan, task.source)) {
-      WindowResult result = evaluator.evaluateWindow(task.firstWindow);
-      long firstWindowNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
-      while (result.window() < task.lastWindow) {
-        result = evaluator.evaluateWindow(result.window() + 1);
-      }
-      var cost =
-          new Cost(
-              (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e3 / task.getWindowCount(),
-              firstWindowNanos / 1e6,
-              (THREADS.getCurrentThreadAllocatedBytes() - startBytes) / 1e6);
-      checkResult(task, result);
-      return cost;
+    Fragment fragment = planFragment(flow, last - first + 1);
+    var bounds =
+        new FragmentLoader.Bounds(
+            schedule.getLastBarOfWindow(first), schedule.getLastBarOfWindow(last));
+    int keyCount = 0;
+    for (long start = first; start <= last; start += taskWindowCount) {
+      keyCount =
+          blocks.evaluateWindows(
+              fragment,
+              segments,
+              closes[Market.SESSION_COUNT - 1] + Times.DAY,
+              bounds,
+              start,
+              Math.min(last, start + taskWindowCount - 1),
+              _ -> {});
     }
+    double seconds = (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e9;
+    if (isVerbose) {
+      System.out.printf(
+          Locale.ROOT,
+          "%6.2f s (planned %.2f), %4d windows, %4d keys, %s, n=%.0f: %s%n",
+          seconds,
+          fragment.estimateWindowCost() * (last - first + 1) / 1e9,
+          last - first + 1,
+          keyCount,
+          describeColumns(fragment),
+          run.params().get("n"),
+          run.flow()
+              .text()
+              .lines()
+              .filter(line -> line.matches("(output|let (range|trend|features)) .*"))
+              .map(line -> line.split("= ", 2)[1])
+              .toList());
+    }
+    return seconds;
   }
 
-  private static void checkResult(Task task, WindowResult actual) {
-    try (var evaluator = new Evaluator(task.plan, task.source)) {
-      Optional<String> difference =
-          evaluator.evaluateWindow(actual.window()).findDifference(actual);
-      if (difference.isPresent()) {
-        throw new IllegalStateException(difference.get());
-      }
-    }
+  private Fragment planFragment(CompiledFlow flow, long windowCount) {
+    int keyCount = data.getInstrumentCount();
+    nodeUses.addFlow(flow.plan());
+    return switch (cuts) {
+      case NONE -> Fragment.of(flow.plan(), keyCount);
+      case UNSHARED -> FragmentPlanner.planFlow(flow.plan(), keyCount, List.of());
+      case ALL ->
+          FragmentPlanner.planFlow(
+              flow.plan(),
+              keyCount,
+              nodeUses.chooseSharedNodes(
+                  new BoundFlow(flow.definition(), flow.plan(), Map.of(), keyCount), windowCount));
+    };
+  }
+
+  /** Abbreviates each column as its purpose's initials, its retention and its bucket count. */
+  private static List<String> describeColumns(Fragment fragment) {
+    return fragment.columns().stream()
+        .map(column ->
+            "%.2s%d/%d"
+                .formatted(
+                    column.purpose(),
+                    column.fragment().plan().getOutputRetention(),
+                    column.bucketCount()))
+        .toList();
   }
 }
