@@ -6,6 +6,7 @@ import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.operator.Scope;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node whose row at a bar is a function of its arguments' rows at that bar and earlier ones. */
 abstract class DerivedState extends NodeState {
@@ -14,6 +15,8 @@ abstract class DerivedState extends NodeState {
   private static final int[] ALL_AGES = {};
 
   private final int reach;
+  private final boolean readsOtherKeys;
+  private final @Nullable DeferredRevisions deferred;
   private final boolean isByTimeOfDay;
   private int uncomparedRevisionCount;
   private final SlotSet affectedSlots = new SlotSet(selection);
@@ -21,7 +24,18 @@ abstract class DerivedState extends NodeState {
   DerivedState(NodeSpec spec) {
     super(spec);
     reach = spec.reach();
-    isByTimeOfDay = spec.isByTimeOfDay();
+    deferred =
+        spec.barNumbers() == null ? null : new DeferredRevisions(context.schedule, selection);
+    isByTimeOfDay = spec.node().isByTimeOfDay();
+    readsOtherKeys = spec.node().readsOtherKeys();
+  }
+
+  @Override
+  void widenRows() {
+    super.widenRows();
+    if (deferred != null) {
+      deferred.addAllSlots();
+    }
   }
 
   /** Runs before the slots of {@code bar} are selected, and may use the selection itself. */
@@ -74,6 +88,22 @@ abstract class DerivedState extends NodeState {
       int age = index == 0 ? 0 : horizon;
       arguments[index].changes.forEachBar(
           retention + reach, (slots, bar) -> consumer.accept(slots, bar + age));
+    }
+  }
+
+  @Override
+  final void reviseDeferredBars(long firstBar, long step) {
+    if (deferred != null) {
+      deferred.flushBars(
+          firstBar,
+          step,
+          (slots, bar) -> {
+            if (readsOtherKeys) {
+              // A cross-section's shortcuts need the changes of this step alone.
+              slots.addAllSlots();
+            }
+            reviseBar(bar, slots);
+          });
     }
   }
 
@@ -174,8 +204,13 @@ abstract class DerivedState extends NodeState {
   }
 
   private void recomputeAffectedSlots(long bar) {
-    if (!affectedSlots.isEmpty() && isNeeded(bar)) {
+    if (affectedSlots.isEmpty() || !isNeeded(bar)) {
+      return;
+    }
+    if (deferred == null) {
       reviseBar(bar, affectedSlots);
+    } else {
+      deferred.addSlots(bar, affectedSlots);
     }
   }
 

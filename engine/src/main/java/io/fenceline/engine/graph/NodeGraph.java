@@ -50,12 +50,12 @@ public final class NodeGraph {
       var spec =
           new NodeSpec(
               context,
+              node,
               node.arguments().stream().map(states::get).toList(),
               plan.getTyping(id).global(),
               plan.getHistory(id),
               retentions[id],
               plan.getReach(id),
-              node.isByTimeOfDay(),
               periodicIds.get(id) && retentions[id] > 0 ? windowBarNumbers : null);
       states.add(createState(node, spec, storage[id]));
       if (node instanceof Node.FirstRelease) {

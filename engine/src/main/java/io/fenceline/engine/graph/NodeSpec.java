@@ -1,5 +1,6 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.flow.plan.Node;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,16 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param history the greatest age, from a window's last bar, at which the node is needed
  * @param retention the greatest age, from any one step, at which it is needed
  * @param reach the greatest age at which it reads its arguments
- * @param isByTimeOfDay whether it reads its arguments at the same time of earlier sessions
  * @param barNumbers the numbers in their sessions of the bars at which it is needed, or null for
  *     all bars
  */
 record NodeSpec(
     GraphContext context,
+    Node node,
     List<NodeState> arguments,
     boolean isGlobal,
     int history,
     int retention,
     int reach,
-    boolean isByTimeOfDay,
     @Nullable BitSet barNumbers) {}

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: after {@link #startStep} and {@link #appendBarIfNew} through that step, the rows
  * equal what an evaluation from scratch at that step gives, and the changes include each retained
- * cell whose value it altered. Not thread-safe.
+ * cell whose value it altered. A node with {@link NodeSpec#barNumbers} keeps that promise only for
+ * the time of day of the step. Not thread-safe.
  */
 abstract class NodeState {
   final GraphContext context;
@@ -66,6 +67,7 @@ abstract class NodeState {
     }
     if (firstBar <= lastBar) {
       reviseBars(firstBar, lastBar, step);
+      reviseDeferredBars(firstBar, step);
     }
     loadBars(firstNewBar, step);
     lastBar = step;
@@ -97,6 +99,12 @@ abstract class NodeState {
 
   /** Brings the retained bars [firstBar, previousStep] to their values at {@code step}. */
   abstract void reviseBars(long firstBar, long previousStep, long step);
+
+  /**
+   * Brings up to date the bars that {@link #reviseBars} left stale, and that the window at {@code
+   * step} reads.
+   */
+  void reviseDeferredBars(long firstBar, long step) {}
 
   /** Fills the new bars [firstBar, step] at once, in a node that reads only aggregates. */
   void loadBars(long firstBar, long step) {}

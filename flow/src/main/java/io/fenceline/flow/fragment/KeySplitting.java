@@ -2,7 +2,6 @@ package io.fenceline.flow.fragment;
 
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import java.util.List;
 
@@ -11,6 +10,7 @@ final class KeySplitting {
   private static final long MAX_UNSPLIT_BYTE_COUNT = 128 << 20;
   private static final long BUCKET_BYTE_COUNT = 160 << 20;
   private static final int MAX_BUCKET_COUNT = 64;
+  private static final int BUCKET_GROWTH_FACTOR = 4;
 
   /** A cut must leave at most this fraction of the state with its readers. */
   private static final int MIN_REDUCTION_FACTOR = 8;
@@ -61,7 +61,12 @@ final class KeySplitting {
 
   static int chooseBucketCount(Plan plan, long keyCount) {
     long count = Math.ceilDiv(plan.estimateMemoryBytes(keyCount), BUCKET_BYTE_COUNT);
-    return HashCommon.nextPowerOfTwo(Math.clamp(count, 1, MAX_BUCKET_COUNT));
+    // Few distinct counts let flows share their buckets' bar blocks.
+    int bucketCount = 1;
+    while (bucketCount < Math.min(count, MAX_BUCKET_COUNT)) {
+      bucketCount *= BUCKET_GROWTH_FACTOR;
+    }
+    return bucketCount;
   }
 
   private boolean isSplit(int id) {

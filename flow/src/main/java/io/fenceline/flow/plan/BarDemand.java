@@ -29,7 +29,8 @@ public final class BarDemand {
       // These derive each bar from the source or from their other bars.
       if (node.arguments().isEmpty()
           || node instanceof Node.FirstRelease
-          || node instanceof Node.AdjustmentFactor) {
+          || node instanceof Node.AdjustmentFactor
+          || RowStorage.isConsecutiveLag(node)) {
         periodic.clear(id);
       }
       boolean readsSameTimeOfDay = plan.getReach(id) == 0 || node.isByTimeOfDay();

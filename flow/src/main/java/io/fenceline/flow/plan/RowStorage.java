@@ -36,7 +36,7 @@ public enum RowStorage {
     return storage;
   }
 
-  private static boolean isConsecutiveLag(Node node) {
+  static boolean isConsecutiveLag(Node node) {
     return node instanceof Node.TimeSeries call
         && call.operator().getCanonicalName().equals("lag")
         && call.options().getScope() != Scope.TIME_OF_DAY;

@@ -1,6 +1,7 @@
 package io.fenceline.worker.bars;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.flow.fragment.Column;
 import java.util.List;
 import java.util.OptionalLong;
@@ -18,9 +19,13 @@ record ColumnJob(Column column, BlockRecipe.ColumnBlock recipe, ColumnPool pool)
     return this;
   }
 
+  /** A bucket always has the same owner, which then has its bar blocks. */
   @Override
   public OptionalLong findPlacementKey() {
-    return OptionalLong.of(listBlockIds().getFirst().toLong());
+    KeyBucket bucket = recipe.range().bucket();
+    return OptionalLong.of(
+        (bucket.count() == 1 ? listBlockIds().getFirst() : ContentHash.of(bucket.toString()))
+            .toLong());
   }
 
   @Override
