@@ -17,6 +17,7 @@ import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.plan.BarDemand;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.ReleaseSeparation;
 import io.fenceline.flow.plan.Retentions;
 import io.fenceline.flow.plan.RowStorage;
 import java.util.ArrayList;
@@ -30,16 +31,23 @@ public final class NodeGraph {
   private final GraphContext context;
   private final List<NodeState> states = new ArrayList<>();
 
+  /** The states that are also evaluated at the steps between windows. */
+  private final List<NodeState> stepStates = new ArrayList<>();
+
+  /** By the plan's node id, the state that a window reads. */
+  private final NodeState[] windowStates;
+
   /** The number of steps before a window's own whose values {@code first_release} keeps. */
   private int releaseHistory;
 
-  private int aggregateCount;
-  private int nextColumnIndex;
   private long lastStep = Long.MIN_VALUE;
 
-  public NodeGraph(Plan plan, BarSource source) {
+  public NodeGraph(Plan original, BarSource source) {
+    var separation = ReleaseSeparation.of(original);
+    Plan plan = separation.plan();
     context = new GraphContext(plan.getSchedule(), source);
-    nextColumnIndex = plan.getAggregates().size();
+    windowStates = new NodeState[original.getNodes().size()];
+    int[] sourceIndexes = indexLeaves(original);
     int[] retentions = Retentions.computeRetentions(plan);
     RowStorage[] storage = RowStorage.chooseStorage(plan);
     BitSet periodicIds = BarDemand.findPeriodicNodes(plan);
@@ -57,22 +65,39 @@ public final class NodeGraph {
               retentions[id],
               plan.getReach(id),
               periodicIds.get(id) && retentions[id] > 0 ? windowBarNumbers : null);
-      states.add(createState(node, spec, storage[id]));
+      int originalId = separation.originalIds()[id];
+      states.add(createState(node, spec, storage[id], sourceIndexes[originalId]));
+      windowStates[originalId] = states.getLast();
+      if (separation.stepIds().get(id)) {
+        stepStates.add(states.getLast());
+      }
       if (node instanceof Node.FirstRelease) {
         releaseHistory = Math.max(releaseHistory, spec.history());
       }
     }
   }
 
-  private NodeState createState(Node node, NodeSpec spec, RowStorage storage) {
+  /** Returns, by node id, the index by which a {@link BarSource} knows an aggregate or a column. */
+  private static int[] indexLeaves(Plan plan) {
+    int[] indexes = new int[plan.getNodes().size()];
+    int count = 0;
+    for (int id = 0; id < indexes.length; id++) {
+      indexes[id] = plan.getNodes().get(id) instanceof Node.Aggregate ? count++ : -1;
+    }
+    for (int id : plan.listColumnIds()) {
+      indexes[id] = count++;
+    }
+    return indexes;
+  }
+
+  private NodeState createState(Node node, NodeSpec spec, RowStorage storage, int sourceIndex) {
     return switch (node) {
       case Node.Constant constant -> new ScalarState(spec, _ -> constant.value());
       case Node.Text text -> new ScalarState(spec, _ -> context.source.internString(text.value()));
       case Node.BarIndex _ -> new ScalarState(spec, bar -> (double) bar);
       case Node.BarOfSession _ -> new ScalarState(spec, context.schedule::getBarOfSession);
       case Node.AtKey atKey -> ScalarState.createAtKey(spec, atKey.key());
-      case Node.Aggregate _ -> new AggregateState(spec, aggregateCount++);
-      case Node.Column _ -> new AggregateState(spec, nextColumnIndex++);
+      case Node.Aggregate _, Node.Column _ -> new AggregateState(spec, sourceIndex);
       case Node.Elementwise call -> {
         ElementwiseKernel kernel =
             call.operator().createKernel(Options.NONE, ElementwiseKernel.class);
@@ -124,7 +149,7 @@ public final class NodeGraph {
     for (long step = Math.max(lastStep + 1, windowBar - releaseHistory);
         step <= windowBar;
         step++) {
-      runStep(step, windowBar);
+      runStep(step == windowBar ? states : stepStates, step, windowBar);
     }
     lastStep = windowBar;
   }
@@ -132,7 +157,7 @@ public final class NodeGraph {
   /**
    * Each new bar passes through all nodes, so that a row is read while it is still in the cache.
    */
-  private void runStep(long step, long windowBar) {
+  private static void runStep(List<NodeState> states, long step, long windowBar) {
     long firstNewBar = step;
     for (NodeState state : states) {
       state.startStep(step, windowBar);
@@ -147,17 +172,17 @@ public final class NodeGraph {
 
   /** Returns a node's value for each slot at the current window. The row is reused later. */
   public double[] getRow(int nodeId) {
-    return states.get(nodeId).getRow(lastStep);
+    return windowStates[nodeId].getRow(lastStep);
   }
 
   /** Returns a node's row of a retained bar, as it is at the current window. */
   public double[] getRow(int nodeId, long bar) {
-    return states.get(nodeId).getRow(bar);
+    return windowStates[nodeId].getRow(bar);
   }
 
   /** Reports each cell of a node that the last step changed, and possibly others. */
   public void readChanges(int nodeId, BarSource.RevisionSink sink) {
-    NodeState state = states.get(nodeId);
+    NodeState state = windowStates[nodeId];
     state.changes.forEachBar((slots, bar) -> {
       double[] row = state.getRow(bar);
       for (int index = 0; index < slots.getCount(); index++) {

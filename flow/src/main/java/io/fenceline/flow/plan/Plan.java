@@ -170,6 +170,14 @@ public final class Plan {
     return terms.get(nodeId).getTyping();
   }
 
+  Header getHeader() {
+    return header;
+  }
+
+  Term getTerm(int nodeId) {
+    return terms.get(nodeId);
+  }
+
   /** Returns a hash of the node's whole expression, even if the node is a column. */
   public ContentHash getNodeHash(int nodeId) {
     return terms.get(nodeId).getHash();
