@@ -90,7 +90,10 @@ public final class FlowGenerator {
 
   private String generateNestedExpression() {
     String name = chooseName();
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(9)) {
+      case 8 ->
+          "lag(%s(%s, %s, min_count = 1, scope = \"time_of_day\"), 1, scope = \"time_of_day\")"
+              .formatted(choose("ts_mean", "ts_median"), name, random.nextInt(1, 4));
       case 0 -> "abs(%s) / lag(%s, %s) - 1".formatted(generateOperand(), name, random.nextInt(3));
       case 1 -> generateNestedRank(name);
       case 2 -> "ts_sum(%s, %s, min_count = 1)".formatted(name, random.nextInt(2, 12));
