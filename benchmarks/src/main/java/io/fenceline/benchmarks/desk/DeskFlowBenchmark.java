@@ -13,7 +13,6 @@ import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
-import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.NodeUses;
 import io.fenceline.testing.generator.LocalBlocks;
 import io.fenceline.testing.generator.TestSegments;
@@ -182,8 +181,7 @@ public final class DeskFlowBenchmark implements Runnable {
           FragmentPlanner.planFlow(
               flow.plan(),
               keyCount,
-              nodeUses.chooseSharedNodes(
-                  new BoundFlow(flow.definition(), flow.plan(), Map.of(), keyCount), windowCount));
+              nodeUses.chooseSharedNodes(flow.plan(), keyCount, windowCount));
     };
   }
 

@@ -92,7 +92,7 @@ abstract class DerivedState extends NodeState {
   }
 
   @Override
-  final void reviseDeferredBars(long firstBar, long step) {
+  void reviseDeferredBars(long firstBar, long step) {
     if (deferred != null) {
       deferred.flushBars(
           firstBar,

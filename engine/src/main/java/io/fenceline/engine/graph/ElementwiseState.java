@@ -21,6 +21,12 @@ class ElementwiseState extends DerivedState {
   }
 
   @Override
+  final void reviseDeferredBars(long firstBar, long step) {
+    super.reviseDeferredBars(firstBar, step);
+    reviseListedCells();
+  }
+
+  @Override
   void reviseBar(long bar, SlotSet changedSlots) {
     // A prediction takes the cells of one bar, which have one model.
     if (changedSlots.isFull() || kernel instanceof PredictionKernel) {

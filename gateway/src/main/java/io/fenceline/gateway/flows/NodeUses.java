@@ -34,15 +34,14 @@ public final class NodeUses {
   }
 
   /** Returns the nodes that a batch run of {@code windowCount} windows should share. */
-  public List<Integer> chooseSharedNodes(BoundFlow flow, long windowCount) {
-    Plan plan = flow.plan();
+  public List<Integer> chooseSharedNodes(Plan plan, long keyCount, long windowCount) {
     int ownCount = counts.getIfPresent(plan.getFlowId().toLong()) == null ? 1 : 0;
     int[] useCounts = new int[plan.getNodes().size()];
     for (int id = 0; id < useCounts.length; id++) {
       AtomicInteger count = counts.getIfPresent(getKey(plan, id));
       useCounts[id] = ownCount + (count == null ? 0 : count.get());
     }
-    return SharingPolicy.chooseSharedNodes(plan, flow.keyCount(), windowCount, useCounts);
+    return SharingPolicy.chooseSharedNodes(plan, keyCount, windowCount, useCounts);
   }
 
   public void clearCounts() {

@@ -150,7 +150,9 @@ final class RunPlanner {
                     request.speed())));
     List<Integer> sharedNodeIds =
         sharesColumns(request)
-            ? binder.getNodeUses().chooseSharedNodes(flow, windows.getWindowCount())
+            ? binder
+                .getNodeUses()
+                .chooseSharedNodes(flow.plan(), flow.keyCount(), windows.getWindowCount())
             : List.of();
     var links =
         new RunLinks(
