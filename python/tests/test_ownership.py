@@ -30,3 +30,11 @@ def test_access_changes(client):
     assert not client.change_access("shared", private=False)["is_private"]
     with pytest.raises(fenceline.NotFoundError, match="nobody"):
         client.change_access("shared", writers="nobody")
+
+
+def test_usage_counts_an_import(client):
+    before = client.list_usage()[0]["dataset_bytes"]
+
+    client.import_frame("counted", create_rows(1))
+
+    assert client.list_usage()[0]["dataset_bytes"] != before

@@ -1,4 +1,5 @@
 import json
+import socket
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -32,6 +33,18 @@ def test_truncated_download_is_an_error():
 
         with pytest.raises(fenceline.UnavailableError):
             Transport(config, retry_timeout_seconds=0).fetch_table(Request("/"))
+
+
+def test_connecting_has_a_short_timeout_even_for_a_long_post():
+    """A socket whose accept queue is full drops packets, like a host that is powered off."""
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as listener,
+        socket.create_connection(listener.getsockname()),
+    ):
+        config = ClientConfig([f"http://127.0.0.1:{listener.getsockname()[1]}"], "token", None)
+
+        with pytest.raises(fenceline.UnavailableError, match=r"connect timeout=3\b"):
+            Transport(config, retry_timeout_seconds=0).post_json("/", {}, timeout_seconds=3600)
 
 
 def test_wrong_token_is_refused(cluster, tmp_path):

@@ -122,6 +122,10 @@ class Client:
         }
         return self._transport.post_json(build_path("datasets", dataset, "access"), body)
 
+    def list_usage(self) -> list[Json]:
+        """Return the caller's stored bytes and quota, or for an admin, every user's."""
+        return list(self._transport.fetch_json(Request(build_path("usage")))["users"])
+
     def list_changes(
         self,
         target: str | None = None,

@@ -97,6 +97,8 @@ def upload_history(
     rules["is_private"] = rules.pop("private", None)
     path = build_path("datasets", dataset, "import")
     full_query = query | rules | {"options": read_options}
+    # An upload may wait long for a write, so a small request first leaves a dead gateway.
+    transport.fetch_json(Request(build_path("ping")))
     result = transport.fetch_json(Request(path, full_query, create_body, _IMPORT_TIMEOUT_SECONDS))
     for note in result["notes"]:
         warnings.warn(note, stacklevel=3)

@@ -2,7 +2,6 @@
 
 import json
 import random
-import ssl
 import time
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
@@ -14,14 +13,13 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError, ReadTimeoutError
 
 from fenceline.config import ClientConfig
+from fenceline.connections import create_pool
 from fenceline.encoding import Json, encode_json, encode_query
 from fenceline.errors import FencelineError, UnavailableError, create_error
 
 T = TypeVar("T")
 
 _MAX_BACKOFF_SECONDS = 0.5
-_MAX_IDLE_CONNECTION_COUNT = 16
-_CONNECT_TIMEOUT_SECONDS = 5
 _WRITE_TIMEOUT_SECONDS = 120
 
 
@@ -35,9 +33,9 @@ class Request:
     timeout_seconds: float = 60
 
     def create_timeout(self) -> urllib3.Timeout:
-        # urllib3 also applies the connect timeout to each write of a body.
-        limit = _WRITE_TIMEOUT_SECONDS if self.create_body else _CONNECT_TIMEOUT_SECONDS
-        return urllib3.Timeout(connect=min(limit, self.timeout_seconds), read=self.timeout_seconds)
+        # urllib3 applies the connect timeout to each write. The pool limits connecting.
+        limit = min(_WRITE_TIMEOUT_SECONDS, self.timeout_seconds)
+        return urllib3.Timeout(connect=limit, read=self.timeout_seconds)
 
 
 class Transport:
@@ -48,14 +46,7 @@ class Transport:
         self._gateway_index = random.randrange(len(config.gateways))
         self._retry_timeout_seconds = retry_timeout_seconds
         self._has_connected = False
-        self._pool = urllib3.PoolManager(
-            headers={"Authorization": f"Bearer {config.token}"},
-            maxsize=_MAX_IDLE_CONNECTION_COUNT,
-            retries=False,
-            ssl_context=ssl.create_default_context(cadata=config.ca_certificate)
-            if config.ca_certificate
-            else None,
-        )
+        self._pool = create_pool(config)
 
     def post_json(self, path: str, body: Mapping[str, object], timeout_seconds: float = 60) -> Json:
         return self.fetch_json(Request(path, {}, encode_json(body).encode, timeout_seconds))

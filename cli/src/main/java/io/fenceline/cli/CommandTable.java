@@ -139,6 +139,7 @@ final class CommandTable {
 
     // Status and users
     COMMANDS.put("cluster status", ClusterStatusCommand.class);
+    COMMANDS.put("user usage", UserCommands.ShowUsage.class);
     COMMANDS.put("user add", UserCommands.Add.class);
     COMMANDS.put("user list", UserCommands.ListUsers.class);
     COMMANDS.put("user remove", UserCommands.Remove.class);

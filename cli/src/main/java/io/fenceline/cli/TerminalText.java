@@ -3,7 +3,6 @@ package io.fenceline.cli;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats text for a terminal. */
 public final class TerminalText {
-  private static final List<String> BYTE_UNITS =
-      List.of("B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB");
 
   private TerminalText() {}
 
@@ -57,17 +54,5 @@ public final class TerminalText {
     return !duration.isZero() && duration.equals(Duration.ofDays(duration.toDays()))
         ? duration.toDays() + "d"
         : duration.toString().substring("PT".length()).toLowerCase(Locale.ROOT);
-  }
-
-  public static String formatBytes(long byteCount) {
-    if (byteCount < 1024) {
-      return byteCount + " B";
-    }
-    int exponent = (Long.SIZE - 1 - Long.numberOfLeadingZeros(byteCount)) / 10;
-    return String.format(
-        Locale.ROOT,
-        "%.1f %s",
-        (double) byteCount / (1L << (10 * exponent)),
-        BYTE_UNITS.get(exponent));
   }
 }

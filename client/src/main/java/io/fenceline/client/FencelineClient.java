@@ -25,6 +25,7 @@ import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.client.runs.TaskAttempt;
 import io.fenceline.client.users.AuditApi;
+import io.fenceline.client.users.UserApi;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -110,6 +111,11 @@ public final class FencelineClient {
   /** Starts a generation with an earlier content, and returns the snapshot that seals it. */
   public SnapshotSummary revertDataset(DatasetApi.RevertRequest request) {
     return connection.call(DatasetApi.REVERT_DATASET, request);
+  }
+
+  /** Returns the caller's stored bytes, or for an admin, every user's. */
+  public List<UserApi.Usage> listUsage() {
+    return connection.call(UserApi.LIST_USAGE, new Empty()).users();
   }
 
   /** Lists who changed what, newest first. */

@@ -3,6 +3,7 @@ package io.fenceline.gateway;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.access.AuditRoutes;
 import io.fenceline.gateway.access.DatasetGuard;
+import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.access.Tokens;
 import io.fenceline.gateway.access.UserRoutes;
 import io.fenceline.gateway.admin.NodeRoutes;
@@ -44,20 +45,23 @@ public final class GatewayNode implements AutoCloseable {
     ClusterClients cluster = ClusterClients.create(context);
     var users = new UserRoutes(cluster, Tokens.readTokenFile(options.adminTokenFile()));
     routeGroups.add(users);
-    routeGroups.add(new StatusRoutes(context));
+    routeGroups.add(new StatusRoutes(cluster));
 
     routeGroups.add(new ConsoleRoutes());
     routeGroups.add(new NodeRoutes(context));
     var guard = new DatasetGuard(cluster.catalog());
     var audit = new AuditLog(cluster.catalog());
+    var usage = new StorageUsage(cluster, users::findQuota);
+    routeGroups.add(usage);
     routeGroups.add(new AuditRoutes(cluster.catalog()));
     var inputTimes = new InputTimes(new RecordScanner(cluster));
     routeGroups.add(
         new DatasetRoutes(
             cluster.catalog(), guard, audit, users::checkUserExists, inputTimes::prepareSnapshot));
-    addAnalystRoutes(context, cluster, guard, inputTimes);
+    addAnalystRoutes(context, cluster, guard, inputTimes, usage);
 
-    routeGroups.add(new IngestRoutes(context, guard, new LiveStreams(cluster.gate(), audit)));
+    routeGroups.add(
+        new IngestRoutes(context, guard, new LiveStreams(cluster.gate(), audit), usage));
 
     var router = new Router(guard, audit);
     routeGroups.forEach(group -> group.registerRoutes(router));
@@ -67,11 +71,18 @@ public final class GatewayNode implements AutoCloseable {
             context.getCredentials().tlsContext(),
             router,
             new RequestDispatcher(
-                users.getAuthenticator(), context.getMetrics(), context.getTimeSource()));
+                users.getAuthenticator(),
+                context.getMetrics(),
+                cluster.memory(),
+                context.getTimeSource()));
   }
 
   private void addAnalystRoutes(
-      NodeContext context, ClusterClients cluster, DatasetGuard guard, InputTimes inputTimes) {
+      NodeContext context,
+      ClusterClients cluster,
+      DatasetGuard guard,
+      InputTimes inputTimes,
+      StorageUsage usage) {
     var calendars = new CalendarRegistry(cluster.catalog());
     var plugins = new PluginRegistry(cluster.catalog());
     var flowRegistry = new FlowRegistry(cluster);
@@ -88,7 +99,8 @@ public final class GatewayNode implements AutoCloseable {
 
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
     routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry, guard));
-    routeGroups.add(new RunRoutes(cluster, binder, calendars, flowRegistry, guard, inputTimes));
+    routeGroups.add(
+        new RunRoutes(cluster, binder, calendars, flowRegistry, guard, inputTimes, usage));
     routeGroups.add(new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard));
   }
 

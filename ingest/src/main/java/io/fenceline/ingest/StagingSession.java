@@ -9,6 +9,7 @@ import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.rpc.blob.BlobWriter;
+import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogRequest;
@@ -36,10 +37,15 @@ public final class StagingSession implements AutoCloseable {
   private final BlobWriter writer;
   private final Map<Long, StagedSegment> segmentsByPart = new ConcurrentSkipListMap<>();
 
-  public StagingSession(IngestContext context, Lease lease) {
+  /** Starts a session of bulk data under a new import lease. */
+  public StagingSession(IngestContext context) {
+    this(context, context.catalog().acquireImportLease(), SpacePriority.BULK);
+  }
+
+  public StagingSession(IngestContext context, Lease lease, SpacePriority priority) {
     this.context = context;
     this.lease = lease;
-    writer = BlobWriter.forLease(context.blobs(), lease);
+    writer = BlobWriter.forLease(context.blobs(), lease, priority);
     // A lost lease needs no action here: the next stage or commit is rejected.
     registration = context.leaseKeeper().keepLease(lease, () -> {});
   }
@@ -66,7 +72,12 @@ public final class StagingSession implements AutoCloseable {
 
   public void stageSegment(EncodedSegment segment) {
     StagedBlob blob = writer.stageBlob(segment.bytes());
-    segmentsByPart.put(blob.blobId().part(), new StagedSegment(blob, segment.statistics()));
+    segmentsByPart.put(
+        blob.blobId().part(), new StagedSegment(blob, segment.statistics(), segment.keySketch()));
+  }
+
+  public long getStagedByteCount() {
+    return segmentsByPart.values().stream().mapToLong(segment -> segment.blob().byteCount()).sum();
   }
 
   /** Sends the commit of all staged segments. */
@@ -91,7 +102,7 @@ public final class StagingSession implements AutoCloseable {
   }
 
   private StagedSegment toSegment(StagedBlob blob) {
-    return new StagedSegment(
-        blob, requireNonNull(segmentsByPart.get(blob.blobId().part())).statistics());
+    StagedSegment staged = requireNonNull(segmentsByPart.get(blob.blobId().part()));
+    return new StagedSegment(blob, staged.statistics(), staged.keySketch());
   }
 }

@@ -22,17 +22,17 @@ import java.util.concurrent.Executor;
  */
 final class StagingService {
   private final NodeContext context;
-  private final Inventory inventory;
+  private final SpaceGuard space;
   private final Map<GroupId, TokenChecker> tokenCheckers;
   private final Executor diskExecutor;
 
   StagingService(
       NodeContext context,
-      Inventory inventory,
+      SpaceGuard space,
       Map<GroupId, TokenChecker> tokenCheckers,
       Executor diskExecutor) {
     this.context = context;
-    this.inventory = inventory;
+    this.space = space;
     this.tokenCheckers = tokenCheckers;
     this.diskExecutor = diskExecutor;
   }
@@ -49,8 +49,10 @@ final class StagingService {
     }
     byte[] content = request.content().getBytes();
     int byteCount = content.length;
+    // First, so that a full store reports that, and not the lease that expired during the retries.
+    CompletableFuture<Ack> write =
+        space.addBlob(blobId, content, BlobDisk.WriteKind.STAGING, request.priority());
     CompletableFuture<Long> epoch = tokenChecker.confirmToken(blobId);
-    CompletableFuture<Ack> write = inventory.addBlob(blobId, content, BlobDisk.WriteKind.STAGING);
     CompletableFuture<ContentHash> hash =
         CompletableFuture.supplyAsync(
             () -> ContentHash.of(content), request.isBulk() ? diskExecutor : Runnable::run);

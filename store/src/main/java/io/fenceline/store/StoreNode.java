@@ -5,6 +5,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
+import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.GetDiskStall;
@@ -90,13 +91,17 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private void registerHandlers(RequestRouter router) {
-    var staging = new StagingService(context, inventory, tokenCheckers, diskExecutor);
+    var space = new SpaceGuard(disk, inventory);
+    var staging = new StagingService(context, space, tokenCheckers, diskExecutor);
     router.registerAsync(StageBlob.class, (request, _) -> staging.stageBlob(request));
     router.registerAsync(
         CopyBlob.class,
         (request, _) ->
-            inventory.addBlob(
-                request.blobId(), request.content().getBytes(), BlobDisk.WriteKind.REPAIR));
+            space.addBlob(
+                request.blobId(),
+                request.content().getBytes(),
+                BlobDisk.WriteKind.REPAIR,
+                SpacePriority.CONTINUOUS));
     router.registerAsync(
         ReadBlob.class, (request, _) -> CompletableFuture.completedFuture(getContent(request)));
     router.registerAsync(

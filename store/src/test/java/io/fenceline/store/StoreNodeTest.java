@@ -15,6 +15,7 @@ import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.blob.Receipt;
+import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
@@ -236,7 +237,7 @@ class StoreNodeTest {
   @Test
   void commitsTheSameBlobsWithNewReceiptsAfterAStoreRestarts() throws IOException {
     fixture.stopStore("b");
-    BlobWriter writer = BlobWriter.forLease(client, LEASE);
+    BlobWriter writer = BlobWriter.forLease(client, LEASE, SpacePriority.BULK);
     List<StagedBlob> blobs = List.of(writer.stageBlob(CONTENT), writer.stageBlob(new byte[3]));
     long voidEpoch = getEpochOfStoreC(blobs.getFirst());
     fixture.stopStore("c");

@@ -49,7 +49,7 @@ public final class LiveAggregatorBenchmark {
       if (batch != null) {
         EncodedSegment encoded = SegmentWriter.writeFeedBatch(batch);
         var stamped = encoded.statistics().shiftOrdinals(rowCount).withKnownTime(time);
-        segments.addSegment(DATASET, new EncodedSegment(encoded.bytes(), stamped));
+        segments.addSegment(DATASET, encoded.withStatistics(stamped));
         rowCount += batch.rowCount();
       }
     }

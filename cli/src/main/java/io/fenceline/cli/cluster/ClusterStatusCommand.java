@@ -2,11 +2,11 @@ package io.fenceline.cli.cluster;
 
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.JsonOption;
-import io.fenceline.cli.TerminalText;
 import io.fenceline.cli.TextTable;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.cluster.ClusterStatus;
+import io.fenceline.core.ByteSizes;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,7 @@ public final class ClusterStatusCommand extends ClientCommand {
     TextTable counters =
         new TextTable("active runs", status.activeRunCount())
             .addRow("published windows", status.publishedWindowCount())
-            .addRow("staged", TerminalText.formatBytes(status.stagedBytes()))
+            .addRow("staged", ByteSizes.format(status.stagedBytes()))
             .addRow("stale token rejections", status.staleTokenRejectionCount());
     printLine(json.formatOutput(status, nodes + "\n\n" + counters));
     status.warnings().forEach(warning -> printStatus("warning: " + warning));

@@ -12,6 +12,7 @@ import io.fenceline.client.flows.FlowApi.NamedFlow;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.client.users.UserApi;
+import io.fenceline.core.ByteSizes;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ public final class FlowCommands {
                   "estimated memory",
                   "%s for %d keys"
                       .formatted(
-                          TerminalText.formatBytes(summary.estimatedMemoryBytes()),
+                          ByteSizes.format(summary.estimatedMemoryBytes()),
                           summary.estimatedKeyCount()));
       printLine(json.formatOutput(summary, table));
     }

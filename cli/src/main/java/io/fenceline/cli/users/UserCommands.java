@@ -9,6 +9,7 @@ import io.fenceline.client.users.Quota;
 import io.fenceline.client.users.UserApi;
 import io.fenceline.client.users.UserApi.User;
 import io.fenceline.client.users.UserRole;
+import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.IOException;
@@ -75,8 +76,19 @@ public final class UserCommands {
         description = "Limit the open requests on each gateway.")
     private @Nullable Integer maxConcurrentRequests;
 
+    @Option(
+        names = "--max-stored-bytes",
+        paramLabel = "SIZE",
+        description = "Limit the user's datasets and results, such as to 500GB.")
+    private @Nullable String maxStoredSize;
+
     Quota getQuota() {
-      return new Quota(maxActiveRuns, maxLiveStreams, maxRequestsPerSecond, maxConcurrentRequests);
+      return new Quota(
+          maxActiveRuns,
+          maxLiveStreams,
+          maxRequestsPerSecond,
+          maxConcurrentRequests,
+          maxStoredSize == null ? null : ByteSizes.parse(maxStoredSize));
     }
   }
 
@@ -183,6 +195,25 @@ public final class UserCommands {
     protected void execute() throws IOException {
       User user = callEndpoint(UserApi.GET_CURRENT_USER, new Empty());
       printLine(json.formatOutput(user, formatUsers(List.of(user))));
+    }
+  }
+
+  @Command(description = "Show your stored bytes and quota, or as an admin, every user's.")
+  public static final class ShowUsage extends ClientCommand {
+    @Mixin private JsonOption json;
+
+    @Override
+    protected void execute() throws IOException {
+      List<UserApi.Usage> users = createClient().listUsage();
+      var table = new TextTable("NAME", "DATASETS", "RESULTS", "QUOTA");
+      for (UserApi.Usage user : users) {
+        table.addRow(
+            user.name(),
+            ByteSizes.format(user.datasetBytes()),
+            ByteSizes.format(user.resultBytes()),
+            user.maxStoredBytes() == null ? null : ByteSizes.format(user.maxStoredBytes()));
+      }
+      printLine(json.formatOutput(users, table));
     }
   }
 }

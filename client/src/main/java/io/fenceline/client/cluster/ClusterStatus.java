@@ -20,6 +20,17 @@ public record ClusterStatus(
     long hashMismatchCount,
     long activeRunCount,
     List<String> warnings) {
+  public ClusterStatus withWarnings(List<String> newWarnings) {
+    return new ClusterStatus(
+        nodes,
+        stagedBytes,
+        staleTokenRejectionCount,
+        commitCount,
+        publishedWindowCount,
+        hashMismatchCount,
+        activeRunCount,
+        newWarnings);
+  }
 
   /**
    * A registered node.

@@ -9,12 +9,23 @@ import org.jspecify.annotations.Nullable;
  * @param maxLiveStreams running live runs, in the whole cluster
  * @param maxRequestsPerSecond on each gateway
  * @param maxConcurrentRequests on each gateway, including subscriptions
+ * @param maxStoredBytes for one copy of the user's datasets and results; by default unlimited
  */
 public record Quota(
     @Nullable Integer maxActiveRuns,
     @Nullable Integer maxLiveStreams,
     @Nullable Integer maxRequestsPerSecond,
-    @Nullable Integer maxConcurrentRequests) {
+    @Nullable Integer maxConcurrentRequests,
+    @Nullable Long maxStoredBytes) {
   /** No limits, as the built-in admin has. In a request: no change. */
   public static final Quota UNSET = new Quota(null, null, null, null);
+
+  /** Creates a quota that does not limit or change the stored bytes. */
+  public Quota(
+      @Nullable Integer maxActiveRuns,
+      @Nullable Integer maxLiveStreams,
+      @Nullable Integer maxRequestsPerSecond,
+      @Nullable Integer maxConcurrentRequests) {
+    this(maxActiveRuns, maxLiveStreams, maxRequestsPerSecond, maxConcurrentRequests, null);
+  }
 }

@@ -36,6 +36,20 @@ public final class UserApi {
       Endpoint.get(
           "/v1/whoami", Permission.AUTHENTICATED, "Get the token's user", Empty.class, User.class);
 
+  /** The bytes of one copy of the datasets that a user owns, and of what their runs published. */
+  public record Usage(
+      String name, long datasetBytes, long resultBytes, @Nullable Long maxStoredBytes) {}
+
+  public record UsageList(List<Usage> users) {}
+
+  public static final Endpoint<Empty, UsageList> LIST_USAGE =
+      Endpoint.get(
+          "/v1/usage",
+          Permission.AUTHENTICATED,
+          "Get the caller's stored bytes, or for an admin, every user's",
+          Empty.class,
+          UsageList.class);
+
   public static final Endpoint<Empty, UserList> LIST_USERS =
       Endpoint.get("/v1/users", Permission.ADMIN, "List the users", Empty.class, UserList.class);
 

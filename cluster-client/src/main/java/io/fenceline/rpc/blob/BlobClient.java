@@ -34,9 +34,9 @@ public final class BlobClient {
     stallDetector = new StallDetector(context.getTransport());
   }
 
-  /** Stages {@code content}, which must not change afterwards. */
+  /** Stages {@code content} as bulk data. It must not change afterwards. */
   public StagedBlob stage(BlobId blobId, byte[] content) {
-    return stage(blobId, Payload.of(content));
+    return stage(blobId, Payload.of(content), SpacePriority.BULK);
   }
 
   /**
@@ -47,14 +47,14 @@ public final class BlobClient {
    *
    * @throws FencelineException {@code STALE_FENCE_TOKEN}, {@code DISK_FULL} or {@code UNAVAILABLE}
    */
-  public StagedBlob stage(BlobId blobId, Payload content) {
+  public StagedBlob stage(BlobId blobId, Payload content, SpacePriority priority) {
     if (content.getByteCount() > BlobRef.MAX_BYTE_COUNT) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
           "Blob %s has %d bytes; the limit is %d"
               .formatted(blobId, content.getByteCount(), BlobRef.MAX_BYTE_COUNT));
     }
-    var request = new StoreProtocol.StageBlob(blobId, content);
+    var request = new StoreProtocol.StageBlob(blobId, content, priority);
     ClusterConfig config = context.getConfig();
     var policy = new StagingPolicy(config.copyCount(), config.getMinCopyCount(), request.isBulk());
     return callStores(stores ->

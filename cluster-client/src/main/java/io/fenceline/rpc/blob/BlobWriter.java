@@ -5,6 +5,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.transport.Payload;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -21,17 +22,20 @@ public final class BlobWriter {
   private static final int MAX_RESTAGE_COUNT = 3;
 
   private final BlobClient blobs;
+  private final SpacePriority priority;
   private final Function<byte[], BlobId> idAllocator;
 
-  private BlobWriter(BlobClient blobs, Function<byte[], BlobId> idAllocator) {
+  private BlobWriter(
+      BlobClient blobs, SpacePriority priority, Function<byte[], BlobId> idAllocator) {
+    this.priority = priority;
     this.blobs = blobs;
     this.idAllocator = idAllocator;
   }
 
   /** Returns the only writer of {@code lease}, which numbers its blobs from 0. */
-  public static BlobWriter forLease(BlobClient blobs, Lease lease) {
+  public static BlobWriter forLease(BlobClient blobs, Lease lease, SpacePriority priority) {
     var nextPart = new AtomicLong();
-    return new BlobWriter(blobs, _ -> lease.getBlobId(nextPart.getAndIncrement()));
+    return new BlobWriter(blobs, priority, _ -> lease.getBlobId(nextPart.getAndIncrement()));
   }
 
   /**
@@ -39,12 +43,13 @@ public final class BlobWriter {
    * contents for the part, of which the group commits at most one.
    */
   public static BlobWriter forSharedPart(BlobClient blobs, Lease lease, long part) {
-    return new BlobWriter(blobs, content -> lease.getBlobId(part, ContentHash.of(content)));
+    return new BlobWriter(
+        blobs, SpacePriority.FEED, content -> lease.getBlobId(part, ContentHash.of(content)));
   }
 
   /** Blocks until {@code content} is durable, and fails as {@link BlobClient#stage} does. */
   public StagedBlob stageBlob(byte[] content) {
-    return blobs.stage(idAllocator.apply(content), content);
+    return blobs.stage(idAllocator.apply(content), Payload.of(content), priority);
   }
 
   /**
@@ -67,7 +72,7 @@ public final class BlobWriter {
   /** Reads the content back, because an import's blobs need not fit in memory. */
   private StagedBlob renewReceipts(StagedBlob blob) {
     try {
-      return blobs.stage(blob.blobId(), blobs.read(blob.toBlobRef()));
+      return blobs.stage(blob.blobId(), Payload.of(blobs.read(blob.toBlobRef())), priority);
     } catch (FencelineException e) {
       if (!e.getErrorCode().isMissingBlob()) {
         throw e;

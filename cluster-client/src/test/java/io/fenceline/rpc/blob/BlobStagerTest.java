@@ -44,7 +44,7 @@ class BlobStagerTest {
             new StallDetector(transport),
             new StagingPolicy(3, 2, false),
             SECRET,
-            new StageBlob(BLOB_ID, Payload.of(CONTENT)));
+            new StageBlob(BLOB_ID, Payload.of(CONTENT), SpacePriority.BULK));
 
     StagedBlob blob =
         stager.stageBlob(

@@ -3,11 +3,13 @@ package io.fenceline.coordinator.catalog;
 import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.rpc.catalog.Author;
 import io.fenceline.rpc.catalog.CatalogCommand.ChangeAccess;
+import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetAccess;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,15 @@ final class AccessTable {
         .map(dataset -> getAccess(dataset.name()))
         .filter(access -> access.isPrivate() || !onlyPrivate)
         .toList();
+  }
+
+  CatalogQuery.OwnerBytes countBytesByOwner() {
+    Map<String, Long> byteCounts = new TreeMap<>();
+    datasets
+        .countBytesByName()
+        .forEach(
+            (name, byteCount) -> byteCounts.merge(getAccess(name).owner(), byteCount, Long::sum));
+    return new CatalogQuery.OwnerBytes(byteCounts);
   }
 
   /** Runs {@code change}, which can create the dataset, if {@code author} may change it. */

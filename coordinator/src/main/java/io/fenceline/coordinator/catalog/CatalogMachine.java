@@ -155,6 +155,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               .orElse(List.of());
       case GetAccess request -> access.getAccess(request.datasetName());
       case ListAccess request -> access.listAccess(request.onlyPrivate());
+      case CatalogQuery.CountBytesByOwner _ -> access.countBytesByOwner();
       case GetRevertTarget request ->
           reverts.checkTarget(request.datasetName(), request.snapshotId());
       case ListAuditEntries request -> audit.listEntries(request.beforeTime());

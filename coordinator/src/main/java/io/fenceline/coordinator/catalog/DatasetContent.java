@@ -6,12 +6,15 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.KeySketch;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.rpc.catalog.DatasetStatistics;
+import io.fenceline.rpc.catalog.StagedSegment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A summary of everything that was appended to a dataset. */
@@ -19,9 +22,10 @@ record DatasetContent(
     Schema schema,
     ContentHash chainHead,
     DatasetStatistics statistics,
-    @Nullable Long assumedKnownDelayNanos) {
+    @Nullable Long assumedKnownDelayNanos,
+    @Nullable KeySketch keySketch) {
   static final DatasetContent EMPTY =
-      new DatasetContent(Schema.of(), ContentHash.ZERO, DatasetStatistics.EMPTY, null);
+      new DatasetContent(Schema.of(), ContentHash.ZERO, DatasetStatistics.EMPTY, null, null);
 
   private static final Set<ColumnType> NUMBER_TYPES = Set.of(ColumnType.INT64, ColumnType.FLOAT64);
 
@@ -37,14 +41,30 @@ record DatasetContent(
         schema,
         ContentHash.of(link),
         statistics.addSegment(segment.statistics()),
-        assumedKnownDelayNanos);
+        assumedKnownDelayNanos,
+        keySketch);
+  }
+
+  DatasetContent addKeys(List<StagedSegment> segments) {
+    return Stream.concat(
+            Stream.ofNullable(keySketch),
+            segments.stream().flatMap(each -> Stream.ofNullable(each.keySketch())))
+        .reduce(KeySketch::merge)
+        .map(merged ->
+            new DatasetContent(
+                schema,
+                chainHead,
+                statistics.withSketchedKeyCount(merged.estimateCount()),
+                assumedKnownDelayNanos,
+                merged))
+        .orElse(this);
   }
 
   DatasetContent assumeKnownDelay(@Nullable Long delayNanos) {
     return delayNanos == null
             || (assumedKnownDelayNanos != null && assumedKnownDelayNanos >= delayNanos)
         ? this
-        : new DatasetContent(schema, chainHead, statistics, delayNanos);
+        : new DatasetContent(schema, chainHead, statistics, delayNanos, keySketch);
   }
 
   /** Adds new columns and widens integers, or fails with {@code SCHEMA_MISMATCH}. */
@@ -65,7 +85,11 @@ record DatasetContent(
               .formatted(columns.size(), maxColumnCount));
     }
     return new DatasetContent(
-        new Schema(List.copyOf(columns.values())), chainHead, statistics, assumedKnownDelayNanos);
+        new Schema(List.copyOf(columns.values())),
+        chainHead,
+        statistics,
+        assumedKnownDelayNanos,
+        keySketch);
   }
 
   private static Schema.Column mergeColumn(Schema.Column existing, Schema.Column added) {

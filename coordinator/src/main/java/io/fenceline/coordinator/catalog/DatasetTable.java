@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * All generations of all datasets, their segments, and the clock that is every live frontier.
@@ -31,6 +32,10 @@ final class DatasetTable {
   private final FileTable files;
   private final Map<ContentHash, Dataset> generationsById = new HashMap<>();
   private final NavigableMap<String, Dataset> datasetsByName = new TreeMap<>();
+
+  /** Derived from the segments at first use. */
+  private final Map<ContentHash, Long> ownByteCountsById = new HashMap<>();
+
   private long now;
 
   DatasetTable(RecordStore records, FileTable files) {
@@ -128,7 +133,8 @@ final class DatasetTable {
             target.schema(),
             target.chainHead(),
             target.statistics(),
-            target.assumedKnownDelayNanos());
+            target.assumedKnownDelayNanos(),
+            null);
     Dataset next =
         previous
             .createNextGeneration(now)
@@ -167,11 +173,30 @@ final class DatasetTable {
         .filter(entry -> entry.segment().equals(segment));
   }
 
+  /** Returns the bytes of all generations of each dataset, counting a shared segment once. */
+  Map<String, Long> countBytesByName() {
+    return generationsById.values().stream()
+        .collect(
+            Collectors.groupingBy(
+                Dataset::name,
+                Collectors.summingLong(each ->
+                    ownByteCountsById.computeIfAbsent(each.datasetId(), this::countOwnBytes))));
+  }
+
+  private long countOwnBytes(ContentHash datasetId) {
+    return records.listPrefix(CatalogKeys.SEGMENTS.add(datasetId), SegmentEntry.class).stream()
+        .filter(entry -> !entry.isInherited())
+        .mapToLong(entry -> entry.segment().blob().byteCount())
+        .sum();
+  }
+
   void putSegment(Dataset dataset, SegmentEntry entry) {
+    ownByteCountsById.remove(dataset.datasetId());
     records.put(createKey(dataset, entry.segment()), entry);
   }
 
   void deleteSegment(Dataset dataset, SegmentRef segment) {
+    ownByteCountsById.remove(dataset.datasetId());
     records.delete(createKey(dataset, segment));
   }
 

@@ -88,7 +88,8 @@ final class SegmentCommits {
         dataset
             .content()
             .mergeSchema(commit.schema(), time)
-            .assumeKnownDelay(commit.knownDelayNanos());
+            .assumeKnownDelay(commit.knownDelayNanos())
+            .addKeys(commit.segments());
     boolean needsGeneration = checkFrontier(commit, dataset);
     blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
 

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.gate;
 
+import io.fenceline.coordinator.state.FeatureLevel;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
@@ -154,6 +155,10 @@ final class CommitCommands {
       state.blobs.retireBlob(part.blob().blobId());
     } else {
       rollUpCommands.addToBacklog(run, part);
+      if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+        state.counters.resultBytesByOwner.merge(
+            run.spec.owner(), (long) part.blob().byteCount(), Long::sum);
+      }
     }
     List<WindowRange> overlaps = WindowSet.of(gaps).listGaps(part.windows());
     if (overlaps.isEmpty() || !isPublishedFromEqualBlob(flow, part, time)) {

@@ -8,6 +8,7 @@ import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.GateStatistics;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** A shard's lifetime counters, stored with the format version of its whole state. */
 final class GateCounters {
@@ -19,6 +20,7 @@ final class GateCounters {
   long publishedWindowCount;
   long verifiedWindowCount;
   long hashMismatchCount;
+  final Map<String, Long> resultBytesByOwner = new TreeMap<>();
 
   private final RecordStore records;
   private final Map<AttemptEvent.Type, Long> eventCounts = new EnumMap<>(AttemptEvent.Type.class);
@@ -46,7 +48,8 @@ final class GateCounters {
         maxRecoveryNanos,
         new EnumMap<>(eventCounts),
         leaseCounts,
-        activeRunCounts);
+        activeRunCounts,
+        new TreeMap<>(resultBytesByOwner));
   }
 
   void saveCounters() {
@@ -67,5 +70,6 @@ final class GateCounters {
     hashMismatchCount = statistics.hashMismatchCount();
     maxRecoveryNanos = statistics.maxRecoveryNanos();
     eventCounts.putAll(statistics.eventCounts());
+    resultBytesByOwner.putAll(statistics.resultBytesByOwner());
   }
 }

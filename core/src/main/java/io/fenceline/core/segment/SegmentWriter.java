@@ -75,7 +75,8 @@ public final class SegmentWriter {
     for (ValueColumn column : batch.columns()) {
       sections.addAll(ColumnEncoder.encode(column, order.rows(), buffer));
     }
-    return new EncodedSegment(Segment.FORMAT.joinSections(sections), statistics);
+    return new EncodedSegment(
+        Segment.FORMAT.joinSections(sections), statistics, KeySketch.of(order.keys()));
   }
 
   private SegmentStatistics computeStatistics() {

@@ -129,7 +129,8 @@ public final class AuditLog implements RouteFilter {
 
   private FencelineException removeIfRefused(long requestId, FencelineException failure) {
     ErrorCode code = failure.getErrorCode();
-    if (!code.isRetryable() && code.getCategory() != ErrorCode.Category.INTERNAL) {
+    if (code == ErrorCode.QUOTA_EXCEEDED
+        || (!code.isRetryable() && code.getCategory() != ErrorCode.Category.INTERNAL)) {
       finishEntry(requestId, null);
     }
     return failure;

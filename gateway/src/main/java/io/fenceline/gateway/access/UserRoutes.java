@@ -82,6 +82,14 @@ public final class UserRoutes implements RouteGroup {
     var _ = getUser(name);
   }
 
+  /** Returns no limits for {@code admin} and for a removed user. */
+  public Quota findQuota(String name) {
+    return catalog
+        .findEntry(NAMESPACE, name)
+        .map(entry -> decodeAccount(entry).quota())
+        .orElse(Quota.UNSET);
+  }
+
   private List<UserAccount> listAccounts() {
     return catalog.listEntries(NAMESPACE, "").stream().map(UserRoutes::decodeAccount).toList();
   }
@@ -216,15 +224,20 @@ public final class UserRoutes implements RouteGroup {
                 "max_concurrent_requests",
                 current.maxConcurrentRequests(),
                 update.maxConcurrentRequests(),
-                Integer.MAX_VALUE));
+                Integer.MAX_VALUE),
+            mergeLimit(
+                "max_stored_bytes",
+                current.maxStoredBytes(),
+                update.maxStoredBytes(),
+                Long.MAX_VALUE));
   }
 
-  private static @Nullable Integer mergeLimit(
-      String name, @Nullable Integer current, @Nullable Integer update, int max) {
+  private static <N extends Number> @Nullable N mergeLimit(
+      String name, @Nullable N current, @Nullable N update, long max) {
     if (update == null) {
       return current;
     }
-    Arguments.checkRange(name, update, 1, max);
+    Arguments.checkRange(name, update.longValue(), 1, max);
     return update;
   }
 }

@@ -8,8 +8,10 @@ import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.RunStatus;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Protects the live streams that read a dataset from the start of its next generation. */
@@ -28,7 +30,8 @@ public final class LiveStreams {
   public void releaseDataset(Principal user, String dataset, boolean stopsStreams) {
     List<RunStatus> streams =
         gate.listRunningRuns(null).stream()
-            .filter(run -> run.mode() == RunMode.LIVE && readsDataset(run, dataset))
+            .filter(run -> run.mode() == RunMode.LIVE)
+            .filter(run -> listInputNames(gate.getRunSpec(run.runId())).contains(dataset))
             .toList();
     if (!stopsStreams && !streams.isEmpty()) {
       throw new FencelineException(
@@ -47,10 +50,9 @@ public final class LiveStreams {
     }
   }
 
-  private boolean readsDataset(RunStatus run, String dataset) {
-    return FlowDefinition.decode(gate.getRunSpec(run.runId()).flow().definition())
-        .listSourceNames()
-        .contains(dataset);
+  /** Returns the datasets and models that a run reads, also through other flows. */
+  public static Set<String> listInputNames(RunSpec spec) {
+    return FlowDefinition.decode(spec.flow().definition()).listSourceNames();
   }
 
   private static String describeStreams(List<RunStatus> streams) {

@@ -7,13 +7,14 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
-import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.query.RecordQuery;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.CapacityLimit;
 import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
+import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
@@ -27,12 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a dataset's records: exports, as-of reads and version histories. */
 public final class RecordRoutes implements RouteGroup {
-  /** A client that stops reading keeps its scan open, so each user leaves one to the others. */
-  private static final int MAX_SCANS_PER_USER = RecordScanner.MAX_CONCURRENT_SCAN_COUNT - 1;
+  /** A lookup's client can stop reading too, so no user may hold much of their memory. */
+  private static final int MAX_LOOKUPS_PER_USER = 2;
 
   private final CatalogClient catalog;
   private final RecordScanner scanner;
-  private final Map<String, CapacityLimit> scanLimitsByUser = new ConcurrentHashMap<>();
+  private final Map<String, CapacityLimit> lookupLimitsByUser = new ConcurrentHashMap<>();
 
   public RecordRoutes(CatalogClient catalog, RecordScanner scanner) {
     this.catalog = catalog;
@@ -49,19 +50,15 @@ public final class RecordRoutes implements RouteGroup {
   private void exportDataset(HttpCall call, DatasetApi.ExportRequest request) throws IOException {
     DatasetInfo dataset =
         Snapshots.getSealedDataset(catalog, request.snapshotId(), request.dataset());
-    sendTable(
-        call,
-        request.format(),
-        dataset.schema(),
-        table -> scanner.readInAppendOrder(dataset, table));
+    sendDownload(
+        call, request.format(), dataset, table -> scanner.readInAppendOrder(dataset, table));
   }
 
   private void readRecords(HttpCall call, DatasetApi.ReadRequest request) throws IOException {
     long asOfTime = Times.toNanos(request.asOf());
     RecordQuery query = createQuery(request.key(), request.from(), request.to(), asOfTime);
     DatasetInfo dataset = getDatasetSealedThrough(request.dataset(), asOfTime);
-    sendTable(
-        call, request.format(), dataset.schema(), table -> scanner.readView(dataset, query, table));
+    sendDownload(call, request.format(), dataset, table -> scanner.readView(dataset, query, table));
   }
 
   private void readHistory(HttpCall call, DatasetApi.HistoryRequest request) throws IOException {
@@ -76,25 +73,51 @@ public final class RecordRoutes implements RouteGroup {
             eventTime == null ? request.to() : eventTime,
             Long.MAX_VALUE);
     DatasetInfo dataset = catalog.call(new CatalogQuery.GetDataset(request.dataset()));
-    sendTable(
+    sendLookup(
         call,
         request.format(),
-        dataset.schema(),
+        dataset,
         table ->
             scanner.readVersions(
                 dataset, query, batch -> table.accept(selectRecordId(batch, request.recordId()))));
   }
 
-  private void sendTable(
-      HttpCall call, @Nullable TableFormat format, Schema schema, RecordTables.BatchSource source)
+  private static void sendDownload(
+      HttpCall call,
+      @Nullable TableFormat format,
+      DatasetInfo dataset,
+      RecordTables.BatchSource source)
+      throws IOException {
+    reserveMemory(call, format, dataset, MemoryBudget.Priority.DOWNLOAD);
+    RecordTables.sendTable(call, format, dataset.schema(), source);
+  }
+
+  private static void reserveMemory(
+      HttpCall call,
+      @Nullable TableFormat format,
+      DatasetInfo dataset,
+      MemoryBudget.Priority priority) {
+    call.getMemory()
+        .reserveBytes(
+            RecordScanner.estimateScanBytes(dataset) + TableWriter.getBufferByteCount(format),
+            priority);
+  }
+
+  /** Sends the records of one key, with memory that downloads cannot take. */
+  private void sendLookup(
+      HttpCall call,
+      @Nullable TableFormat format,
+      DatasetInfo dataset,
+      RecordTables.BatchSource source)
       throws IOException {
     CapacityLimit userLimit =
-        scanLimitsByUser.computeIfAbsent(
+        lookupLimitsByUser.computeIfAbsent(
             call.getPrincipal().name(),
-            name -> new CapacityLimit("dataset scans of user " + name, MAX_SCANS_PER_USER));
+            name -> new CapacityLimit("histories of user " + name, MAX_LOOKUPS_PER_USER));
     userLimit.acquireCapacity(1);
     try {
-      RecordTables.sendTable(call, format, schema, source);
+      reserveMemory(call, format, dataset, MemoryBudget.Priority.REQUEST);
+      RecordTables.sendTable(call, format, dataset.schema(), source);
     } finally {
       userLimit.releaseCapacity(1);
     }

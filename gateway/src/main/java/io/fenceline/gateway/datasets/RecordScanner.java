@@ -1,5 +1,6 @@
 package io.fenceline.gateway.datasets;
 
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
@@ -9,7 +10,6 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.query.DatasetReader;
 import io.fenceline.core.segment.query.RecordQuery;
 import io.fenceline.gateway.ClusterClients;
-import io.fenceline.gateway.http.CapacityLimit;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import java.util.Arrays;
 import java.util.List;
@@ -20,16 +20,24 @@ import java.util.function.Predicate;
 
 /** Reads a dataset's record versions from the stores, across compactions. Thread-safe. */
 public final class RecordScanner {
-  static final int MAX_CONCURRENT_SCAN_COUNT = 4;
+  /** A reader retains or sorts 32 MiB, and loads one more segment. */
+  private static final long MAX_SCAN_BYTE_COUNT = (32 << 20) + BlobRef.MAX_BYTE_COUNT;
+
+  private static final int FIXED_FIELD_COUNT = 6;
 
   private static final int MAX_MANIFEST_COUNT = 10;
 
   private final ClusterClients cluster;
-  private final CapacityLimit scanLimit =
-      new CapacityLimit("dataset scans", MAX_CONCURRENT_SCAN_COUNT);
 
   public RecordScanner(ClusterClients cluster) {
     this.cluster = cluster;
+  }
+
+  /** Returns the memory that the caller of a scan must reserve. */
+  public static long estimateScanBytes(DatasetInfo dataset) {
+    long fieldCount = (long) FIXED_FIELD_COUNT + dataset.schema().columns().size();
+    return Math.min(
+        MAX_SCAN_BYTE_COUNT, 2 * Long.BYTES * fieldCount * dataset.statistics().rowCount());
   }
 
   /** Reads the selected versions, by key, event time, record id and known time. */
@@ -80,17 +88,13 @@ public final class RecordScanner {
 
   /** A scan in key order loads every segment before its first row, so a repeat repeats no row. */
   private void scanSegments(DatasetInfo dataset, Consumer<List<SegmentRef>> scan) {
-    scanLimit.acquireCapacity(1);
-    try {
-      readSegments(
-          dataset,
-          segments -> {
-            scan.accept(segments);
-            return segments;
-          });
-    } finally {
-      scanLimit.releaseCapacity(1);
-    }
+
+    readSegments(
+        dataset,
+        segments -> {
+          scan.accept(segments);
+          return segments;
+        });
   }
 
   /** Repeats {@code reader} on a new manifest if compaction has retired a segment. */

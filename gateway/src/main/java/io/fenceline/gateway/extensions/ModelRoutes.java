@@ -86,7 +86,7 @@ public final class ModelRoutes implements RouteGroup {
 
   private void importVersion(Author author, String name, String model, long knownTime) {
     List<ContentHash> fileHashes = List.of(ContentHash.of(knownTime + model));
-    try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
+    try (var session = new StagingSession(context)) {
       session.stageSegment(SegmentWriter.write(ModelDataset.createVersion(model, knownTime)));
       session.commitSegments(segments ->
           new CatalogCommand.CommitImport(

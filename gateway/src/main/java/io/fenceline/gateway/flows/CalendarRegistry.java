@@ -66,7 +66,7 @@ public final class CalendarRegistry implements RouteGroup {
     return describeCalendar(name, calendar);
   }
 
-  private CalendarApi.CalendarList listCalendars() {
+  public CalendarApi.CalendarList listCalendars() {
     var calendars = new ArrayList<CalendarSummary>();
     calendars.add(
         describeCalendar(BuiltInCalendars.XNYS, findCalendar(BuiltInCalendars.XNYS).orElseThrow()));

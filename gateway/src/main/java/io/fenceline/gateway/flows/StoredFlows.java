@@ -121,7 +121,7 @@ public final class StoredFlows {
       keyCount =
           Math.max(
               keyCount,
-              input.keys() == null ? info.statistics().maxSegmentKeyCount() : input.keys().size());
+              input.keys() == null ? info.statistics().estimateKeyCount() : input.keys().size());
     }
     List<DatasetInfo> sources =
         definition.listSourceDatasets().stream()
@@ -164,7 +164,8 @@ public final class StoredFlows {
                 schedule.getWindowEnd(lastWindow),
                 schedule.getAsOfTime(firstWindow),
                 schedule.getAsOfTime(lastWindow),
-                keyCount),
+                keyCount,
+                0),
         null);
   }
 }

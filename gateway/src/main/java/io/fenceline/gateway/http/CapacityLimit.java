@@ -12,12 +12,12 @@ public final class CapacityLimit {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final String resourceName;
-  private final int capacity;
+
   private final Semaphore permits;
 
   public CapacityLimit(String resourceName, int capacity) {
     this.resourceName = resourceName;
-    this.capacity = capacity;
+
     permits = new Semaphore(capacity);
   }
 
@@ -31,17 +31,6 @@ public final class CapacityLimit {
     } catch (InterruptedException e) {
       throw Futures.toCancellation(e);
     }
-  }
-
-  /** As {@link #acquireCapacity}, but leaves {@code headroom} free for other operations. */
-  public void acquireWithHeadroom(int weight, int headroom) {
-    acquireCapacity(weight + headroom);
-    releaseCapacity(headroom);
-  }
-
-  /** Acquires capacity for optional work, only if half of it stays free. */
-  public boolean tryAcquireSpareCapacity(int weight) {
-    return permits.availablePermits() - weight >= capacity / 2 && permits.tryAcquire(weight);
   }
 
   public void releaseCapacity(int weight) {

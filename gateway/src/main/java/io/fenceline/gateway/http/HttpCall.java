@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpCall {
   private final Context context;
   private final Principal principal;
+  private final RequestMemory memory;
 
   private final Supplier<Principal> accessCheck;
   private final List<Runnable> furtherChecks = new ArrayList<>();
@@ -26,10 +27,11 @@ public final class HttpCall {
   private @Nullable String changeOutcome = "";
 
   /** Runs {@code accessCheck}, which returns the caller or throws. */
-  HttpCall(Context context, Supplier<Principal> accessCheck) {
+  HttpCall(Context context, MemoryBudget budget, Supplier<Principal> accessCheck) {
     this.context = context;
     this.accessCheck = accessCheck;
     this.principal = accessCheck.get();
+    memory = new RequestMemory(budget, principal.name());
   }
 
   /** Repeats the access check, so that an endless response ends when its token is revoked. */
@@ -56,6 +58,10 @@ public final class HttpCall {
     return context.pathParamMap();
   }
 
+  public RequestMemory getMemory() {
+    return memory;
+  }
+
   public Principal getPrincipal() {
     return principal;
   }
@@ -67,8 +73,14 @@ public final class HttpCall {
 
   /** Reads the whole body, refusing one of more than {@code maxByteCount} bytes. */
   public byte[] readRequestBody(int maxByteCount) throws IOException {
+    return readRequestBody(maxByteCount, MemoryBudget.Priority.REQUEST);
+  }
+
+  /** Fails with {@code OVERLOADED} if the body does not fit the memory of {@code priority}. */
+  public byte[] readRequestBody(int maxByteCount, MemoryBudget.Priority priority)
+      throws IOException {
     if (context.req().getContentLengthLong() <= maxByteCount) {
-      byte[] body = openRequestBody().readNBytes(maxByteCount + 1);
+      byte[] body = memory.readBody(openRequestBody(), maxByteCount + 1, priority);
       if (body.length <= maxByteCount) {
         return body;
       }

@@ -98,7 +98,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private static void reportUnknownEndpoint(Context context) {
-    new HttpCall(context, () -> Principal.ANONYMOUS)
+    new HttpCall(context, new MemoryBudget(0), () -> Principal.ANONYMOUS)
         .sendFailure(
             new FencelineException(
                 ErrorCode.NOT_FOUND,

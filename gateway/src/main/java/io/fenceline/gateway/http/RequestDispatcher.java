@@ -37,9 +37,15 @@ public final class RequestDispatcher {
   private final NodeMetrics metrics;
 
   private final RequestLimiter limiter;
+  private final MemoryBudget memory;
 
   public RequestDispatcher(
-      Authenticator authenticator, NodeMetrics metrics, TimeSource timeSource) {
+      Authenticator authenticator,
+      NodeMetrics metrics,
+      MemoryBudget memory,
+      TimeSource timeSource) {
+    this.memory = memory;
+    metrics.registerGauge("buffered_bytes", memory::getUsedByteCount);
     this.limiter = new RequestLimiter(timeSource);
     this.authenticator = authenticator;
     this.metrics = metrics;
@@ -48,12 +54,13 @@ public final class RequestDispatcher {
   <Q extends Record> void dispatchRequest(Router.Route<Q> route, Context context) {
     Endpoint<Q, ?> endpoint = route.endpoint();
     metrics.getCounter("http_requests_total").increment();
-    var call = new HttpCall(context, () -> Principal.ANONYMOUS);
+    var call = new HttpCall(context, memory, () -> Principal.ANONYMOUS);
     try {
       if (endpoint.permission() != Permission.PUBLIC) {
-        call = new HttpCall(context, () -> authorizeCaller(context, endpoint));
+        call = new HttpCall(context, memory, () -> authorizeCaller(context, endpoint));
       }
-      try (var _ = limiter.admitRequest(call.getPrincipal())) {
+      try (var _ = limiter.admitRequest(call.getPrincipal());
+          var _ = call.getMemory()) {
         byte[] jsonBody =
             endpoint.hasJsonBody() ? call.readRequestBody(MAX_JSON_BYTES) : new byte[0];
         Q request =

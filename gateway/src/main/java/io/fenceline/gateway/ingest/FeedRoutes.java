@@ -18,6 +18,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
@@ -35,13 +36,9 @@ import tools.jackson.databind.SerializationFeature;
 final class FeedRoutes implements RouteGroup {
   private static final int MAX_CONCURRENT_APPEND_COUNT = 64;
 
-  /** A decoded batch takes many times its bytes, so those in flight are limited separately. */
-  private static final int MAX_IN_FLIGHT_BYTE_COUNT = 2 * FeedApi.MAX_BATCH_BYTE_COUNT;
-
   private final IngestContext context;
   private final FeedAppender appender;
   private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
-  private final Semaphore bytePermits = new Semaphore(MAX_IN_FLIGHT_BYTE_COUNT);
 
   FeedRoutes(IngestContext context) {
     this.context = context;
@@ -89,15 +86,8 @@ final class FeedRoutes implements RouteGroup {
       throw createOverloadError();
     }
     try {
-      byte[] body = call.readRequestBody(FeedApi.MAX_BATCH_BYTE_COUNT);
-      if (!bytePermits.tryAcquire(body.length)) {
-        throw createOverloadError();
-      }
-      try {
-        return appendBatch(request, body);
-      } finally {
-        bytePermits.release(body.length);
-      }
+      return appendBatch(
+          request, call.readRequestBody(FeedApi.MAX_BATCH_BYTE_COUNT, MemoryBudget.Priority.LIVE));
     } finally {
       appendPermits.release();
     }
@@ -141,7 +131,7 @@ final class FeedRoutes implements RouteGroup {
   private static FencelineException createOverloadError() {
     return new FencelineException(
         ErrorCode.OVERLOADED,
-        "The gateway has %d appends or %d bytes in flight; send the same batch again"
-            .formatted(MAX_CONCURRENT_APPEND_COUNT, MAX_IN_FLIGHT_BYTE_COUNT));
+        "The gateway has %d appends in flight; send the same batch again"
+            .formatted(MAX_CONCURRENT_APPEND_COUNT));
   }
 }

@@ -7,6 +7,7 @@ import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.core.ContentHash;
 import io.fenceline.gateway.access.DatasetGuard;
+import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.gateway.datasets.LiveStreams;
 import io.fenceline.gateway.flows.CalendarRegistry;
@@ -31,9 +32,11 @@ import java.util.Set;
 final class HistoryRoutes implements RouteGroup {
   private final IngestContext context;
   private final LiveStreams streams;
+  private final StorageUsage usage;
   private final Importer importer;
 
-  HistoryRoutes(IngestContext context, LiveStreams streams) {
+  HistoryRoutes(IngestContext context, LiveStreams streams, StorageUsage usage) {
+    this.usage = usage;
     this.context = context;
     this.streams = streams;
     importer = new Importer(context, new CalendarRegistry(context.catalog())::findCalendar);
@@ -50,7 +53,9 @@ final class HistoryRoutes implements RouteGroup {
     Author author = DatasetGuard.createAuthor(call, request.isPrivate());
     var authority =
         new ImportAuthority(
-            author, () -> streams.releaseDataset(call.getPrincipal(), name, request.stopStreams()));
+            author,
+            byteCount -> usage.checkImport(call.getPrincipal(), name, byteCount),
+            () -> streams.releaseDataset(call.getPrincipal(), name, request.stopStreams()));
     ImportResult result = importer.importFiles(request, authority, call.openRequestBody());
     if (request.sparse()) {
       context.catalog().call(new CatalogCommand.MarkSparse(name));

@@ -4,6 +4,7 @@ import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.KafkaApi;
 import io.fenceline.gateway.access.DatasetGuard;
+import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.datasets.LiveStreams;
 import io.fenceline.gateway.extensions.ModelRoutes;
 import io.fenceline.gateway.http.RouteGroup;
@@ -19,10 +20,13 @@ public final class IngestRoutes implements RouteGroup {
   private final IngestContext context;
   private final DatasetGuard guard;
   private final LiveStreams streams;
+  private final StorageUsage usage;
   private final Compactor compactor;
   private final KafkaSupervisor kafkaSupervisor;
 
-  public IngestRoutes(NodeContext node, DatasetGuard guard, LiveStreams streams) {
+  public IngestRoutes(
+      NodeContext node, DatasetGuard guard, LiveStreams streams, StorageUsage usage) {
+    this.usage = usage;
     this.guard = guard;
     this.streams = streams;
     context = IngestContext.open(node);
@@ -32,7 +36,7 @@ public final class IngestRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    new HistoryRoutes(context, streams).registerRoutes(router);
+    new HistoryRoutes(context, streams, usage).registerRoutes(router);
     router.add(
         ImportApi.COMPACT,
         (_, request) -> new ImportApi.CompactResult(compactor.compactDataset(request.dataset())));

@@ -11,6 +11,8 @@ import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.MemoryBudget;
+import io.fenceline.gateway.http.RequestMemory;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.table.ArrowWindowWriter;
@@ -25,6 +27,9 @@ import java.util.stream.Stream;
 
 /** Serves published windows. Blobs are reached only through the gate's publications. */
 public final class ResultRoutes implements RouteGroup {
+  /** A value of a download is decoded, copied into a batch, and encoded. */
+  private static final int BYTES_PER_CELL = 3 * Double.BYTES;
+
   private final GateClient gate;
   private final SourceResolver sources;
   private final WindowReader reader;
@@ -61,7 +66,8 @@ public final class ResultRoutes implements RouteGroup {
     router.add(
         ResultApi.EXPLAIN_VALUE,
         (call, request) ->
-            explainer.explainValue(sources.resolveSource(call, request.source()), request));
+            explainer.explainValue(
+                call.getMemory(), sources.resolveSource(call, request.source()), request));
   }
 
   private void sendRows(HttpCall call, ResultApi.DownloadRequest request) throws IOException {
@@ -70,6 +76,9 @@ public final class ResultRoutes implements RouteGroup {
         gate.streamPublications(
             source.getFlowId(),
             source.selectLatestWindows(request.from(), request.to(), request.latestWindowCount()));
+    RequestMemory memory = call.getMemory();
+    memory.reserveBytes(
+        TableWriter.getBufferByteCount(request.format()), MemoryBudget.Priority.DOWNLOAD);
     RowSelection selection = RowSelection.ofKeys(request.key());
     List<TableColumn> columns = ResultTable.listColumns(source.columns());
     if (request.format() == TableFormat.ARROW) {
@@ -79,7 +88,7 @@ public final class ResultRoutes implements RouteGroup {
             source.getFlowId(),
             publications,
             selection,
-            selectKeys(request.key(), writer::addWindow));
+            selectKeys(request.key(), memory, writer::addWindow));
         writer.finishTable();
       }
     } else {
@@ -89,7 +98,7 @@ public final class ResultRoutes implements RouteGroup {
             source.getFlowId(),
             publications,
             selection,
-            selectKeys(request.key(), table::addWindow));
+            selectKeys(request.key(), memory, table::addWindow));
         table.flushWindows();
         writer.finishTable();
       }
@@ -100,9 +109,14 @@ public final class ResultRoutes implements RouteGroup {
     void addWindow(WindowResult window) throws IOException;
   }
 
-  private static WindowReader.WindowConsumer selectKeys(List<String> keys, WindowSink sink) {
+  private static WindowReader.WindowConsumer selectKeys(
+      List<String> keys, RequestMemory memory, WindowSink sink) {
     var selector = new KeySelector(keys);
-    return (blob, window) -> sink.addWindow(selector.selectRows(blob.readWindow(window)));
+    return (blob, window) -> {
+      WindowResult rows = selector.selectRows(blob.readWindow(window));
+      memory.reserveAtLeast((long) BYTES_PER_CELL * rows.getRowCount() * rows.columns().length);
+      sink.addWindow(rows);
+    };
   }
 
   private void sendHashes(HttpCall call, ResultApi.HashesRequest request) throws IOException {

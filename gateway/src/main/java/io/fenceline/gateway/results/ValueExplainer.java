@@ -20,6 +20,7 @@ import io.fenceline.flow.plan.Upstream;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.RequestMemory;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.runs.RunRoutes;
 import io.fenceline.rpc.catalog.DatasetInfo;
@@ -54,14 +55,18 @@ final class ValueExplainer {
     this.scanner = scanner;
   }
 
-  Explanation explainValue(ResultSource source, ResultApi.ExplainRequest request)
+  Explanation explainValue(
+      RequestMemory memory, ResultSource source, ResultApi.ExplainRequest request)
       throws IOException {
-    return explainValue(source, request, new HashSet<>());
+    return explainValue(memory, source, request, new HashSet<>());
   }
 
   /** {@code followedIds} has the upstream flows that are explained already. */
   private Explanation explainValue(
-      ResultSource source, ResultApi.ExplainRequest request, Set<ContentHash> followedIds)
+      RequestMemory memory,
+      ResultSource source,
+      ResultApi.ExplainRequest request,
+      Set<ContentHash> followedIds)
       throws IOException {
     int limit = Arguments.resolveLimit(request.limit());
     Publication publication = getPublication(source, request.windowEnd());
@@ -95,8 +100,8 @@ final class ValueExplainer {
       Upstream upstream = input.upstream();
       inputs.add(
           upstream != null
-              ? describeUpstream(plan, input, upstream, window, key, limit, followedIds)
-              : describeInput(plan, input, window, key, limit));
+              ? describeUpstream(memory, plan, input, upstream, window, key, limit, followedIds)
+              : describeInput(memory, plan, input, window, key, limit));
     }
     RunApi.RunFlow flow = RunRoutes.describeFlow(spec);
     return new Explanation(
@@ -150,13 +155,14 @@ final class ValueExplainer {
   }
 
   private Explanation.InputUsage describeInput(
-      Plan plan, Input input, long window, String rowKey, int limit) {
+      RequestMemory memory, Plan plan, Input input, long window, String rowKey, int limit) {
     DatasetInfo dataset = cluster.catalog().getManifest(input.datasetId()).dataset();
     String key = dataset.schema().equals(ModelDataset.SCHEMA) ? ModelDataset.KEY : rowKey;
     long from = plan.getEarliestEventTime(input, window);
     long to = plan.getSchedule().getWindowEnd(window);
     var versions = new VersionCollector(plan.getSchedule().getAsOfTime(window), limit);
     if (input.keys() == null || input.keys().contains(key)) {
+      memory.reserveAtLeast(RecordScanner.estimateScanBytes(dataset));
       scanner.readVersions(
           dataset, new RecordQuery(List.of(key), from, to, Long.MAX_VALUE), versions::addBatch);
     }
@@ -166,6 +172,7 @@ final class ValueExplainer {
   }
 
   private Explanation.InputUsage describeUpstream(
+      RequestMemory memory,
       Plan plan,
       Input input,
       Upstream upstream,
@@ -198,7 +205,7 @@ final class ValueExplainer {
       var request =
           new ResultApi.ExplainRequest(
               binding.reference(), source.getWindowEnd(newestWindow), key, null, limit);
-      explanation = explainValue(source, request, followedIds);
+      explanation = explainValue(memory, source, request, followedIds);
     }
     return versions.buildUsage(input.getLabel(), null, from, to, explanation);
   }

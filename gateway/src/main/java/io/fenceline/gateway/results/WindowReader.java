@@ -1,12 +1,11 @@
 package io.fenceline.gateway.results;
 
 import io.fenceline.core.BlobId;
-import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.gateway.ClusterClients;
-import io.fenceline.gateway.http.CapacityLimit;
+import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.rpc.blob.BlobBatches;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.WindowRange;
@@ -26,10 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the windows of publications in order, fetching blobs ahead of the consumer.
  *
- * <p>Invariant: the blobs that all readers hold fit one memory budget. Prefetching uses only the
- * first half of it, and larger fetches leave the last {@link #RESERVED_BYTES} to those of a live
- * window's size, so stalled downloads do not stop subscribers. Beyond the budget, a reader holds
- * one roll-up if it replaced blobs that the reader had listed. Thread-safe.
+ * <p>Invariant: the blobs that all readers hold are within the gateway's {@link MemoryBudget}.
+ * Prefetching has its lowest priority, and a blob of a live window's size its highest. Beyond the
+ * budget, a reader holds one roll-up if it replaced blobs that the reader had listed. Thread-safe.
  */
 final class WindowReader {
   /** More fetches would only delay the first one, which the consumer waits for. */
@@ -37,11 +35,10 @@ final class WindowReader {
 
   private static final int MAX_FETCH_BLOB_COUNT = 64;
   private static final int MAX_PREFETCH_BYTES = 64 << 20;
-  private static final int RESERVED_BYTES = 32 << 20;
 
   private final ResultStorage storage;
   private final ResultFetcher fetcher;
-  private final CapacityLimit memory;
+  private final MemoryBudget memory;
 
   /** Receives a window, which it decodes from {@code blob} as far as it needs. */
   interface WindowConsumer {
@@ -56,19 +53,13 @@ final class WindowReader {
   }
 
   WindowReader(ClusterClients cluster) {
-    this(new ResultStorage.Cluster(cluster));
+    this(new ResultStorage.Cluster(cluster), cluster.memory());
   }
 
-  WindowReader(ResultStorage storage) {
+  WindowReader(ResultStorage storage, MemoryBudget memory) {
     this.storage = storage;
     fetcher = new ResultFetcher(storage);
-    memory =
-        new CapacityLimit(
-            "result downloads",
-            Math.clamp(
-                Runtime.getRuntime().maxMemory() / 3,
-                BlobRef.MAX_BYTE_COUNT + RESERVED_BYTES,
-                Integer.MAX_VALUE));
+    this.memory = memory;
   }
 
   /** Lists the publications of the source's windows that end in (from, to]. */
@@ -131,7 +122,7 @@ final class WindowReader {
 
     @Override
     public void close() {
-      fetches.forEach(fetch -> memory.releaseCapacity(fetch.getByteCount()));
+      fetches.forEach(fetch -> memory.releaseBytes(fetch.getByteCount()));
     }
 
     /** Waits for memory only while it holds none, so readers cannot deadlock. */
@@ -139,13 +130,16 @@ final class WindowReader {
       while (!fetches.isEmpty()) {
         if (fetches.size() < MAX_PREFETCH_COUNT
             && fetches.stream().mapToInt(Fetch::getByteCount).sum() < MAX_PREFETCH_BYTES
-            && memory.tryAcquireSpareCapacity(byteCount)) {
+            && memory.tryAcquireBytes(byteCount, MemoryBudget.Priority.DOWNLOAD)) {
           return;
         }
         consumeFirstFetch();
       }
-      memory.acquireWithHeadroom(
-          byteCount, byteCount > ResultFetcher.MAX_SHARED_BLOB_BYTES ? RESERVED_BYTES : 0);
+      memory.acquireBytes(
+          byteCount,
+          byteCount > ResultFetcher.MAX_SHARED_BLOB_BYTES
+              ? MemoryBudget.Priority.REQUEST
+              : MemoryBudget.Priority.LIVE);
     }
 
     private void consumeFirstFetch() throws IOException {
@@ -158,7 +152,7 @@ final class WindowReader {
           consumeCurrentBlobs(publication.windows());
         }
       }
-      memory.releaseCapacity(fetches.removeFirst().getByteCount());
+      memory.releaseBytes(fetches.removeFirst().getByteCount());
     }
 
     /** Lists {@code windows} again, because a roll-up may have retired their blob. */

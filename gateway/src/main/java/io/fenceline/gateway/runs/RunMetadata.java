@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     repeat
  * @param notes null in a run of release 0.3.0 or earlier
  * @param links null, or empty, for a run that depends on nothing
+ * @param estimatedWindowBytes 0 in a run of release 0.3.0 or earlier
  */
 public record RunMetadata(
     String flowName,
@@ -31,7 +32,8 @@ public record RunMetadata(
     ContentHash requestHash,
     boolean hasWholeSessionDays,
     @Nullable List<String> notes,
-    @Nullable RunLinks links) {
+    @Nullable RunLinks links,
+    long estimatedWindowBytes) {
 
   static RunMetadata of(
       BoundFlow flow, ContentHash requestHash, List<String> notes, RunLinks links) {
@@ -48,7 +50,8 @@ public record RunMetadata(
         requestHash,
         schedule.hasWholeSessionDays(),
         notes,
-        links);
+        links,
+        OutputAdmission.estimateWindowBytes(flow));
   }
 
   RunMetadata withLinks(RunLinks newLinks) {
@@ -63,7 +66,8 @@ public record RunMetadata(
         requestHash,
         hasWholeSessionDays,
         List.of(),
-        newLinks);
+        newLinks,
+        estimatedWindowBytes);
   }
 
   public static RunMetadata decode(byte[] bytes) {

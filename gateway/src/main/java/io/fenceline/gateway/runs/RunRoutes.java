@@ -13,6 +13,7 @@ import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.DatasetGuard;
+import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.FlowRegistry;
@@ -58,7 +59,8 @@ public final class RunRoutes implements RouteGroup {
       CalendarRegistry calendars,
       FlowRegistry flowRegistry,
       DatasetGuard guard,
-      InputTimes inputTimes) {
+      InputTimes inputTimes,
+      StorageUsage usage) {
     this.guard = guard;
     this.cluster = cluster;
     this.calendars = calendars;
@@ -66,7 +68,7 @@ public final class RunRoutes implements RouteGroup {
     gate = cluster.gate();
     supervisor = new RunSupervisor(cluster, binder.getStoredFlows());
     planner = new RunPlanner(cluster, binder, inputTimes, supervisor.getHolds());
-    submitter = new RunSubmitter(gate);
+    submitter = new RunSubmitter(gate, new OutputAdmission(cluster, usage));
   }
 
   @Override

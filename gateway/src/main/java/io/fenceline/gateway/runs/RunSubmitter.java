@@ -18,8 +18,10 @@ import java.util.stream.Collectors;
 /** Admits planned runs against capacity and quotas, and submits each at most once. Thread-safe. */
 final class RunSubmitter {
   private final GateClient gate;
+  private final OutputAdmission output;
 
-  RunSubmitter(GateClient gate) {
+  RunSubmitter(GateClient gate, OutputAdmission output) {
+    this.output = output;
     this.gate = gate;
   }
 
@@ -36,6 +38,7 @@ final class RunSubmitter {
           "The flow needs an estimated %d MiB of memory, but the largest worker offers %d MiB. Shorten its lookback, use longer bars or narrow its keys"
               .formatted(memoryBytes >> 20, load.maxWorkerMemoryBytes() >> 20));
     }
+    output.checkOutput(user, specs);
     long activeRunCount = load.activeRunCountByOwner().getOrDefault(user.name(), 0);
     Integer maxActiveRuns = user.quota().maxActiveRuns();
     // The scheduler's count is cheap but can lag, so a refusal rests on the shards' exact one.

@@ -2,6 +2,7 @@ package io.fenceline.gateway.status;
 
 import io.fenceline.client.cluster.ClusterStatus;
 import io.fenceline.core.Times;
+import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.GateStatistics;
 import java.util.ArrayList;
@@ -24,6 +25,15 @@ final class PrometheusText {
     text.addSample("warnings", "", report.status().warnings().size());
     text.addSample("staged_bytes", "", report.status().stagedBytes());
     report.status().nodes().forEach(text::addNode);
+    for (SpacePriority priority : SpacePriority.values()) {
+      text.addSample(
+          "usable_bytes",
+          formatLabel("priority", priority.name().toLowerCase(Locale.ROOT)),
+          report.space().getUsableByteCount(priority));
+    }
+    if (report.live() != null) {
+      text.addLive(report.live());
+    }
     // A sum over only some shards would look like a counter's reset.
     if (report.completeStatistics() != null) {
       text.addGate(report.completeStatistics());
@@ -44,7 +54,34 @@ final class PrometheusText {
     metrics.forEach((name, value) -> addSample("node_" + name, labels, value));
   }
 
+  private void addLive(LiveMonitor.Observation live) {
+    for (LiveMonitor.StreamState stream : live.streams()) {
+      String labels =
+          String.join(
+              ",",
+              formatLabel("run", stream.runId()),
+              formatLabel("owner", stream.owner()),
+              formatLabel("flow", stream.flow()));
+      addSample("stream_failed", labels, stream.isFailed() ? 1 : 0);
+      addSample("stream_lag_seconds", labels, stream.lag().toMillis() / 1e3);
+    }
+    for (LiveMonitor.DatasetState dataset : live.datasets()) {
+      String label = formatLabel("dataset", dataset.name());
+      addSample("dataset_silence_seconds", label, dataset.silence().toMillis() / 1e3);
+      addSample("dataset_expects_rows", label, dataset.expectsRows() ? 1 : 0);
+    }
+    live.calendarRemainders()
+        .forEach((name, remainder) ->
+            addSample(
+                "calendar_remaining_seconds",
+                formatLabel("calendar", name),
+                remainder.toSeconds()));
+  }
+
   private void addGate(GateStatistics gate) {
+    gate.resultBytesByOwner()
+        .forEach((owner, byteCount) ->
+            addSample("result_bytes_total", formatLabel("owner", owner), byteCount));
     addSample("commits_total", "", gate.commitCount());
     addSample("published_windows_total", "", gate.publishedWindowCount());
     addSample("verified_windows_total", "", gate.verifiedWindowCount());

@@ -5,6 +5,8 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.cluster.GroupRequest;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
@@ -37,18 +39,48 @@ final class StatusCollector {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration NODE_REPLY_TIMEOUT = Duration.ofMillis(500);
 
+  private static final long MIN_FEED_BYTE_COUNT = 1 << 20;
+
   private final NodeContext context;
+  private final LiveMonitor monitor;
   private volatile List<NodeStatus> lastKnownNodes = List.of();
 
-  StatusCollector(NodeContext context) {
-    this.context = context;
+  StatusCollector(ClusterClients cluster) {
+    context = cluster.node();
+    monitor = new LiveMonitor(cluster);
   }
 
   /** The status, and the gate's counters if every shard answered. */
   record Report(
-      ClusterStatus status, @Nullable GateStatistics completeStatistics, boolean isReady) {}
+      ClusterStatus status,
+      @Nullable GateStatistics completeStatistics,
+      boolean isReady,
+      StoreSpace space,
+      LiveMonitor.@Nullable Observation live) {}
 
+  /** Adds the streams, datasets and calendars to {@link #collectNodeReport}. */
   Report collectReport() {
+    var reply =
+        limitWait(
+            CompletableFuture.supplyAsync(monitor::observeCluster, Thread::startVirtualThread),
+            REPLY_TIMEOUT);
+    Report nodes = collectNodeReport();
+    Optional<LiveMonitor.Observation> live = Futures.await(reply);
+    List<String> warnings = new ArrayList<>(nodes.status().warnings());
+    if (live.isPresent()) {
+      warnings.addAll(live.get().listWarnings());
+    } else if (nodes.completeStatistics() != null) {
+      warnings.add("The streams and live datasets could not be listed in time");
+    }
+    return new Report(
+        nodes.status().withWarnings(warnings),
+        nodes.completeStatistics(),
+        nodes.isReady(),
+        nodes.space(),
+        live.orElse(null));
+  }
+
+  Report collectNodeReport() {
     var warnings = new ArrayList<String>();
     var shardReplies = new LinkedHashMap<GroupId, Future<Optional<GateStatistics>>>();
     for (int shard = 0; shard < context.getConfig().gateShardCount(); shard++) {
@@ -56,7 +88,7 @@ final class StatusCollector {
       shardReplies.put(groupId, askGroup(new GateQuery.GetGateStatistics(groupId)));
     }
     List<NodeStatus> nodes = listNodes(warnings);
-    var gate = new GateStatistics(0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of());
+    var gate = new GateStatistics(0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of());
     for (var reply : shardReplies.entrySet()) {
       Optional<GateStatistics> shard = Futures.await(reply.getValue());
       if (shard.isEmpty()) {
@@ -77,10 +109,21 @@ final class StatusCollector {
       warnings.add(
           "%d recomputations disagreed with published windows".formatted(gate.hashMismatchCount()));
     }
+    List<ClusterStatus.Node> described = describeNodes(nodes, gate);
+    StoreSpace space = StoreSpace.ofDescribedNodes(described, context.getConfig());
+    described.stream()
+        .filter(node -> node.state() == ClusterStatus.State.UP)
+        .forEach(node -> StoreSpace.findWarning(node).ifPresent(warnings::add));
+    boolean hasSpace =
+        !space.isKnown()
+            || space.getUsableByteCount(SpacePriority.FEED, context.getConfig().getMinCopyCount())
+                >= MIN_FEED_BYTE_COUNT;
     return new Report(
-        buildStatus(describeNodes(nodes, gate), gate, warnings),
+        buildStatus(described, gate, warnings),
         completeStatistics,
-        completeStatistics != null && hasEnoughStores);
+        completeStatistics != null && hasEnoughStores && hasSpace,
+        space,
+        null);
   }
 
   private static long countUsableNodes(List<NodeStatus> nodes, NodeRole role) {

@@ -10,11 +10,11 @@ import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.OpenApiDocument;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
-import io.fenceline.rpc.cluster.NodeContext;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -25,8 +25,8 @@ public final class StatusRoutes implements RouteGroup {
   /** The readiness check needs no credential, so its cost to the cluster is bounded by a cache. */
   private final LoadingCache<Empty, Boolean> readiness;
 
-  public StatusRoutes(NodeContext context) {
-    collector = new StatusCollector(context);
+  public StatusRoutes(ClusterClients cluster) {
+    collector = new StatusCollector(cluster);
     readiness = Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build(_ -> isReady());
   }
 
@@ -66,7 +66,7 @@ public final class StatusRoutes implements RouteGroup {
 
   private boolean isReady() {
     try {
-      return collector.collectReport().isReady();
+      return collector.collectNodeReport().isReady();
     } catch (FencelineException e) {
       return false;
     }

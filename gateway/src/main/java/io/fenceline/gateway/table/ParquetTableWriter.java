@@ -32,7 +32,7 @@ import org.xerial.snappy.Snappy;
  * another thread while the caller reads the next batches.
  */
 final class ParquetTableWriter implements TableWriter {
-  private static final long ROW_GROUP_BYTES = 32 << 20;
+  static final long ROW_GROUP_BYTES = 32 << 20;
 
   private final MessageType schema;
   private final ParquetProperties properties;

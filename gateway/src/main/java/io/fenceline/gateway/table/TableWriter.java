@@ -23,6 +23,15 @@ public interface TableWriter extends AutoCloseable {
     };
   }
 
+  /** Returns the most memory that a writer holds, besides the batch that it is given. */
+  static long getBufferByteCount(@Nullable TableFormat format) {
+    return switch (TableFormat.getOrDefault(format)) {
+      case CSV, SPREADSHEET, JSONL -> 16 << 20;
+      case ARROW -> 4 << 20;
+      case PARQUET -> 2 * ParquetTableWriter.ROW_GROUP_BYTES;
+    };
+  }
+
   /** Starts the response of {@code call}, by default as CSV. */
   static TableWriter openResponse(
       HttpCall call, @Nullable TableFormat requestedFormat, List<TableColumn> columns)

@@ -106,7 +106,11 @@ class HttpServerTest {
         new Address("127.0.0.1", 0),
         tlsContext,
         router,
-        new RequestDispatcher(HttpServerTest::authenticate, new NodeMetrics(), TimeSource.SYSTEM));
+        new RequestDispatcher(
+            HttpServerTest::authenticate,
+            new NodeMetrics(),
+            MemoryBudget.createForHeap(),
+            TimeSource.SYSTEM));
   }
 
   private Size receiveUpload(HttpCall call) throws IOException {

@@ -13,6 +13,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
+import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.WindowRange;
 import java.io.IOException;
@@ -102,7 +103,7 @@ class WindowReaderTest {
 
   private List<Long> downloadValues(LongConsumer windowListener) throws IOException {
     var values = new ArrayList<Long>();
-    new WindowReader(storage)
+    new WindowReader(storage, MemoryBudget.createForHeap())
         .readWindows(
             ContentHash.ZERO,
             storage.streamPublications(ContentHash.ZERO, WindowRange.ALL),

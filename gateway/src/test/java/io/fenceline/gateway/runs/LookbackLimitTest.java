@@ -35,7 +35,7 @@ class LookbackLimitTest {
           END_TIME,
           true,
           ContentHash.ZERO,
-          new DatasetStatistics((long) LAST_WINDOW << 20, 0, END_TIME, 0, END_TIME, 100),
+          new DatasetStatistics((long) LAST_WINDOW << 20, 0, END_TIME, 0, END_TIME, 100, 0),
           null);
 
   @Test

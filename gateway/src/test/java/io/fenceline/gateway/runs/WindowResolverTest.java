@@ -32,7 +32,7 @@ class WindowResolverTest {
         frontierSecond * Times.SECOND,
         false,
         ContentHash.ZERO,
-        new DatasetStatistics(1, first, first, first, first, 1),
+        new DatasetStatistics(1, first, first, first, first, 1, 0),
         null);
   }
 

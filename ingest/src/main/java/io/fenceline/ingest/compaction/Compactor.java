@@ -7,6 +7,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.sort.TaskGroup;
+import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.Manifest;
@@ -130,7 +131,7 @@ public final class Compactor implements AutoCloseable {
   private void mergeGroup(Manifest manifest, List<SegmentRef> originals) {
     DatasetInfo dataset = manifest.dataset();
     Lease lease = context.catalog().acquireCompactionLease(dataset.name());
-    try (var session = new StagingSession(context, lease)) {
+    try (var session = new StagingSession(context, lease, SpacePriority.CONTINUOUS)) {
       // Another gateway can have retired these segments before the lease was granted.
       if (readManifest(dataset, dataset.statistics().rowCount()).compactionCount()
           == manifest.compactionCount()) {

@@ -90,7 +90,8 @@ public final class FeedAppender {
                         producer.fenceToken(),
                         sequence,
                         batch.schema(),
-                        new StagedSegment(blobs.getFirst(), segment.statistics()),
+                        new StagedSegment(
+                            blobs.getFirst(), segment.statistics(), segment.keySketch()),
                         checkpoint,
                         requestHash));
     try {

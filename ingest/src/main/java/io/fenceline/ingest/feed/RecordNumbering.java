@@ -57,8 +57,8 @@ public final class RecordNumbering {
       return SegmentWriter.writeFeedBatch(batch.withRecordIds(new long[batch.rowCount()]));
     }
     EncodedSegment segment = SegmentWriter.writeFeedBatch(batch.withRecordIds(numberRows(batch)));
-    return new EncodedSegment(
-        segment.bytes(), segment.statistics().withRecordIdOffset(SegmentStatistics.UNSTAMPED));
+    return segment.withStatistics(
+        segment.statistics().withRecordIdOffset(SegmentStatistics.UNSTAMPED));
   }
 
   private static long[] numberRows(RecordBatch batch) {

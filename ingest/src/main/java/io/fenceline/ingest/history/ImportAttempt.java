@@ -153,7 +153,7 @@ final class ImportAttempt {
       Schema schema,
       long checkedRowCount,
       ScratchSpace uploadSpace) {
-    try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
+    try (var session = new StagingSession(context)) {
       sorter.writeSegments(repeats, SEGMENT_ROW_COUNT, session::stageSegment);
       uploadSpace.verifyBlocks();
       if (repeats.needsSecondPass()) {
@@ -162,6 +162,7 @@ final class ImportAttempt {
       if (!repeats.hasNewRows()) {
         return true;
       }
+      authority.sizeCheck().accept(session.getStagedByteCount());
       // A feed's late rows would make an import of revisions start again without end.
       if (repeats.acceptsRevisions() && dataset.filter(DatasetInfo::isLive).isPresent()) {
         commitImport(session, schema, null);

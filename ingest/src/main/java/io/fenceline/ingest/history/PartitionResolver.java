@@ -133,7 +133,7 @@ final class PartitionResolver implements RepeatRules.Outcomes {
       long eventTime = partition.eventTimes()[rows.getInt(from)];
       int to = findEnd(partition, rows, from, eventTime);
       int storedTo = findEnd(stored, storedRows, storedFrom, eventTime);
-      if (to - from + storedTo - storedFrom > 1) {
+      if (storedTo > storedFrom || (to - from > 1 && !resolveWithoutValues(rows, from, to))) {
         rules.resolveRows(
             readVersions(stored, storedRows.subList(storedFrom, storedTo), true),
             readVersions(partition, rows.subList(from, to), false),
@@ -142,6 +142,36 @@ final class PartitionResolver implements RepeatRules.Outcomes {
       from = to;
       storedFrom = storedTo;
     }
+  }
+
+  /**
+   * Resolves the common repeats, which lie within one file and are no ties. Returns if it could.
+   */
+  private boolean resolveWithoutValues(IntArrayList rows, int from, int to) {
+    long[] ordinals = partition.ordinals();
+    if (rules.sources().findFileStart(ordinals[rows.getInt(to - 1)])
+        > ordinals[rows.getInt(from)]) {
+      return false;
+    }
+    return switch (rules.policy()) {
+      case REVISE_BY_RECORD_ID -> true;
+      case REFUSE_AS_AMBIGUOUS, REFUSE_DELAYED_REVISION -> false;
+      case REVISE -> {
+        int index = from + 1;
+        while (index < to
+            && partition.knownTimes()[rows.getInt(index - 1)]
+                < partition.knownTimes()[rows.getInt(index)]) {
+          index++;
+        }
+        yield index == to;
+      }
+      case NUMBER_AS_RECORD -> {
+        for (int index = from; index < to; index++) {
+          partition.recordIds()[rows.getInt(index)] = (long) index - from;
+        }
+        yield true;
+      }
+    };
   }
 
   private List<RowVersion> readVersions(RecordBatch batch, List<Integer> rows, boolean isStored) {

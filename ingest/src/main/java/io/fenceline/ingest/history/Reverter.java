@@ -40,7 +40,7 @@ public final class Reverter {
     for (int attemptCount = 1; ; attemptCount++) {
       DatasetInfo target =
           context.catalog().call(new CatalogQuery.GetRevertTarget(name, snapshotId));
-      try (var session = new StagingSession(context, context.catalog().acquireImportLease())) {
+      try (var session = new StagingSession(context)) {
         Manifest manifest = context.catalog().getManifest(target.datasetId());
         manifest.segments().forEach(segment -> trimSegment(segment, target, session));
         beforeCommit.run();

@@ -44,7 +44,9 @@ class ImporterTest {
       try {
         assertThatThrownBy(() ->
                 importer.importFiles(
-                    request, new ImportAuthority(new Author("admin", true, false), () -> {}), body))
+                    request,
+                    new ImportAuthority(new Author("admin", true, false), _ -> {}, () -> {}),
+                    body))
             .hasMessageContaining("the body ends within t.parquet");
       } finally {
         uploadEnd.complete(null);

@@ -35,7 +35,8 @@ public final class StoreProtocol {
   }
 
   /** Stores a blob durably. Fails with {@code STALE_FENCE_TOKEN} unless its token is current. */
-  public record StageBlob(BlobId blobId, Payload content) implements Transfer<Receipt> {
+  public record StageBlob(BlobId blobId, Payload content, SpacePriority priority)
+      implements Transfer<Receipt> {
     @Override
     public int byteCount() {
       return content.getByteCount();

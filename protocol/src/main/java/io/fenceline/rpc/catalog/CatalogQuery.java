@@ -3,6 +3,7 @@ package io.fenceline.rpc.catalog;
 import io.fenceline.core.ContentHash;
 import io.fenceline.rpc.catalog.CatalogCommand.AppendResult;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's linearizable reads. A {@code Get} of something absent fails with NOT_FOUND. */
@@ -40,6 +41,12 @@ public sealed interface CatalogQuery {
   /** Lists who may use each dataset, by name. */
   record ListAccess(boolean onlyPrivate)
       implements CatalogQuery, CatalogRequest<List<DatasetAccess>> {}
+
+  /** Sums the segments of each user's datasets. */
+  record CountBytesByOwner() implements CatalogQuery, CatalogRequest<OwnerBytes> {}
+
+  /** The bytes of one copy. */
+  record OwnerBytes(Map<String, Long> byteCountsByOwner) {}
 
   /** Reads the content that a revert would restore, or fails as the revert would. */
   record GetRevertTarget(String datasetName, @Nullable ContentHash snapshotId)

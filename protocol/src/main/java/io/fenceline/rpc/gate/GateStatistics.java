@@ -3,12 +3,14 @@ package io.fenceline.rpc.gate;
 import io.fenceline.core.NodeId;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Counters and gauges of one shard, or their sum over all shards. Counters are replicated state.
  *
  * @param maxRecoveryNanos the longest time from a lost lease to republication or failure
  * @param eventCounts the number of events of each type ever recorded
+ * @param resultBytesByOwner the bytes that each user's runs have published since release 0.4.0
  */
 public record GateStatistics(
     long commitCount,
@@ -18,7 +20,12 @@ public record GateStatistics(
     long maxRecoveryNanos,
     Map<AttemptEvent.Type, Long> eventCounts,
     Map<NodeId, Long> leaseCountByWorker,
-    Map<String, Long> activeRunCountByOwner) {
+    Map<String, Long> activeRunCountByOwner,
+    Map<String, Long> resultBytesByOwner) {
+  public GateStatistics {
+    resultBytesByOwner = Objects.requireNonNullElse(resultBytesByOwner, Map.of());
+  }
+
   public long getEventCount(AttemptEvent.Type type) {
     return eventCounts.getOrDefault(type, 0L);
   }
@@ -39,7 +46,8 @@ public record GateStatistics(
         Math.max(maxRecoveryNanos, other.maxRecoveryNanos),
         addCounts(eventCounts, other.eventCounts),
         addCounts(leaseCountByWorker, other.leaseCountByWorker),
-        addCounts(activeRunCountByOwner, other.activeRunCountByOwner));
+        addCounts(activeRunCountByOwner, other.activeRunCountByOwner),
+        addCounts(resultBytesByOwner, other.resultBytesByOwner));
   }
 
   private static <K> Map<K, Long> addCounts(Map<K, Long> left, Map<K, Long> right) {

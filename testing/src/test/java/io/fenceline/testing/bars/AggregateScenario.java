@@ -62,7 +62,7 @@ final class AggregateScenario {
                 .statistics()
                 .shiftOrdinals(rowCount)
                 .withKnownTime(versions.getFirst().knownTime());
-        segments.addSegment(dataset.name(), new EncodedSegment(batch.bytes(), stamped));
+        segments.addSegment(dataset.name(), batch.withStatistics(stamped));
         rowCount += versions.size();
       }
     }

@@ -209,7 +209,7 @@ class ImportIT {
   void renewsReceiptsOfAStoreThatRestartedBeforeTheCommit() {
     RecordBatch row = new RecordBatchBuilder(Schema.of()).addRow("A", 0, 0, 0, false).build();
     try (var context = IngestContext.open(cluster.getContext());
-        var session = new StagingSession(context, context.catalog().acquireImportLease())) {
+        var session = new StagingSession(context)) {
       StagingSession.encodeSegments(row, session::stageSegment);
       cluster.restartNode(cluster.getNode("store-2"));
 
@@ -257,7 +257,9 @@ class ImportIT {
 
       assertThatThrownBy(() ->
               importer.importFiles(
-                  request, new ImportAuthority(new Author("admin", true, false), () -> {}), body))
+                  request,
+                  new ImportAuthority(new Author("admin", true, false), _ -> {}, () -> {}),
+                  body))
           .hasMessageContaining("disk has damaged");
       assertThat(context.findDataset("damaged")).isEmpty();
     }

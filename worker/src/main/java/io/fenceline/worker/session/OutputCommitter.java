@@ -4,6 +4,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.rpc.blob.BlobWriter;
+import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.GateCommand.CommitOutput;
@@ -37,7 +38,13 @@ final class OutputCommitter {
     this.assignment = assignment;
     this.lease = lease;
     this.services = services;
-    writer = BlobWriter.forLease(services.blobClient(), assignment.lease());
+    writer =
+        BlobWriter.forLease(
+            services.blobClient(),
+            assignment.lease(),
+            assignment.run().mode() == RunMode.LIVE
+                ? SpacePriority.CONTINUOUS
+                : SpacePriority.BULK);
   }
 
   boolean isEmpty() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.rpc.blob.BlobWriter;
+import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
@@ -37,7 +38,8 @@ final class RollUpAttempt implements Runnable {
     this.assignment = assignment;
     this.lease = lease;
     this.services = services;
-    writer = BlobWriter.forLease(services.blobClient(), assignment.lease());
+    writer =
+        BlobWriter.forLease(services.blobClient(), assignment.lease(), SpacePriority.CONTINUOUS);
     flowId = assignment.run().flow().flowId();
   }
 

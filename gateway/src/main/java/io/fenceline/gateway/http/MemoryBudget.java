@@ -1,0 +1,113 @@
+package io.fenceline.gateway.http;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The heap that a gateway's request bodies, downloads and scans may hold together.
+ *
+ * <p>Invariant: a reservation leaves free the part that only higher priorities may fill. Whoever
+ * waits while holding memory waits at a higher priority, so the holders of one priority cannot
+ * block each other, and stalled downloads never stop feeds or subscribers. Thread-safe.
+ */
+public final class MemoryBudget {
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The kinds of buffers, from the lowest priority. */
+  public enum Priority {
+    /** What a download holds for as long as its client reads. */
+    DOWNLOAD(50),
+    /** The blobs that a download is sending, lookups of single keys, and request bodies. */
+    REQUEST(80),
+    /** Feed batches and live windows. */
+    LIVE(100);
+
+    private final int maxUsedPercent;
+
+    Priority(int maxUsedPercent) {
+      this.maxUsedPercent = maxUsedPercent;
+    }
+  }
+
+  private final long capacity;
+  private final Map<String, Long> downloadBytesByUser = new HashMap<>();
+  private long usedByteCount;
+
+  public MemoryBudget(long capacity) {
+    this.capacity = capacity;
+  }
+
+  /** Leaves the rest of the heap to imports, drift reports and the collector. */
+  public static MemoryBudget createForHeap() {
+    return new MemoryBudget(Runtime.getRuntime().maxMemory() / 5 * 2);
+  }
+
+  /** Waits briefly for memory, and then refuses with {@code OVERLOADED}. */
+  public synchronized void acquireBytes(long byteCount, Priority priority) {
+    awaitCondition(() -> tryAcquireBytes(byteCount, priority));
+  }
+
+  /** A request larger than its priority's part runs alone. */
+  public synchronized boolean tryAcquireBytes(long byteCount, Priority priority) {
+    if (usedByteCount > 0 && usedByteCount + byteCount > getLimit(priority)) {
+      return false;
+    }
+    usedByteCount += byteCount;
+    return true;
+  }
+
+  public synchronized void releaseBytes(long byteCount) {
+    usedByteCount -= byteCount;
+    notifyAll();
+  }
+
+  public synchronized long getUsedByteCount() {
+    return usedByteCount;
+  }
+
+  /** As {@link #acquireBytes}, within half of the downloads' part for each user. */
+  synchronized void acquireDownloadBytes(String user, long byteCount) {
+    awaitCondition(() -> {
+      long heldByteCount = downloadBytesByUser.getOrDefault(user, 0L);
+      return (heldByteCount == 0 || heldByteCount + byteCount <= getLimit(Priority.DOWNLOAD) / 2)
+          && tryAcquireBytes(byteCount, Priority.DOWNLOAD);
+    });
+    downloadBytesByUser.merge(user, byteCount, Long::sum);
+  }
+
+  synchronized void releaseDownloadBytes(String user, long byteCount) {
+    downloadBytesByUser.computeIfPresent(
+        user, (_, held) -> held == byteCount ? null : held - byteCount);
+    releaseBytes(byteCount);
+  }
+
+  static FencelineException createOverloadError() {
+    return new FencelineException(
+        ErrorCode.OVERLOADED,
+        "Downloads and uploads in progress hold the gateway's memory; repeat the request, or run fewer at once");
+  }
+
+  private long getLimit(Priority priority) {
+    return capacity / 100 * priority.maxUsedPercent;
+  }
+
+  private synchronized void awaitCondition(BooleanSupplier condition) {
+    long deadline = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+    try {
+      while (!condition.getAsBoolean()) {
+        if (deadline - System.nanoTime() <= 0) {
+          throw createOverloadError();
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      throw Futures.toCancellation(e);
+    }
+  }
+}

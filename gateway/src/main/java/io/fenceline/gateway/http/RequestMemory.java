@@ -1,0 +1,77 @@
+package io.fenceline.gateway.http;
+
+import io.fenceline.gateway.http.MemoryBudget.Priority;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** One request's share of the {@link MemoryBudget}, released when it ends. Not thread-safe. */
+public final class RequestMemory implements AutoCloseable {
+  private static final int BLOCK_BYTE_COUNT = 64 << 10;
+
+  /** A body is copied once, and its decoded form takes about twice its bytes. */
+  private static final int BODY_EXPANSION = 4;
+
+  private final MemoryBudget budget;
+  private final String user;
+  private long downloadByteCount;
+  private long otherByteCount;
+  private long reusableByteCount;
+
+  RequestMemory(MemoryBudget budget, String user) {
+    this.budget = budget;
+    this.user = user;
+  }
+
+  /** Waits as {@link MemoryBudget#acquireBytes} does. A download reserves its own part first. */
+  public void reserveBytes(long byteCount, Priority priority) {
+    if (priority == Priority.DOWNLOAD) {
+      budget.acquireDownloadBytes(user, byteCount);
+      downloadByteCount += byteCount;
+    } else {
+      budget.acquireBytes(byteCount, priority);
+      otherByteCount += byteCount;
+    }
+  }
+
+  /** Makes the request's reusable buffer, which has priority {@code REQUEST}, this large. */
+  public void reserveAtLeast(long byteCount) {
+    if (byteCount > reusableByteCount) {
+      reserveBytes(byteCount - reusableByteCount, Priority.REQUEST);
+      reusableByteCount = byteCount;
+    }
+  }
+
+  /**
+   * Reads up to {@code maxByteCount} bytes, reserving each block as it arrives, so that a slow
+   * client holds only what it has sent. It does not wait, because all waiters would hold memory.
+   */
+  byte[] readBody(InputStream body, int maxByteCount, Priority priority) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    while (true) {
+      byte[] block = body.readNBytes(Math.min(BLOCK_BYTE_COUNT, maxByteCount - bytes.size()));
+      if (block.length == 0) {
+        return bytes.toByteArray();
+      }
+      // A body of one block is covered by the limit on open requests, so a stop always gets
+      // through.
+      if (bytes.size() > 0) {
+        if (!budget.tryAcquireBytes((long) BODY_EXPANSION * block.length, priority)) {
+          throw MemoryBudget.createOverloadError();
+        }
+        otherByteCount += (long) BODY_EXPANSION * block.length;
+      }
+      bytes.writeBytes(block);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (downloadByteCount > 0) {
+      budget.releaseDownloadBytes(user, downloadByteCount);
+    }
+    if (otherByteCount > 0) {
+      budget.releaseBytes(otherByteCount);
+    }
+  }
+}

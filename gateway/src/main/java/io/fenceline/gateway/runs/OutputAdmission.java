@@ -1,0 +1,98 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.ByteSizes;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.access.StorageUsage;
+import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.http.Principal;
+import io.fenceline.gateway.status.StoreSpace;
+import io.fenceline.rpc.blob.SpacePriority;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.List;
+
+/** Refuses runs whose output would not fit the stores or their user's quota. Thread-safe. */
+final class OutputAdmission {
+  /** A window's header and its entry in the blob's index. */
+  private static final int WINDOW_OVERHEAD_BYTE_COUNT = 64;
+
+  private static final int MAX_SAMPLE_COUNT = 256;
+
+  private final ClusterClients cluster;
+  private final StorageUsage usage;
+
+  OutputAdmission(ClusterClients cluster, StorageUsage usage) {
+    this.cluster = cluster;
+    this.usage = usage;
+  }
+
+  /** Assumes that every key has a row in every window. */
+  static long estimateWindowBytes(BoundFlow flow) {
+    long rowCount = flow.plan().isSummary() ? 1 : flow.keyCount();
+    return WINDOW_OVERHEAD_BYTE_COUNT + Double.BYTES * rowCount * flow.plan().getOutputs().size();
+  }
+
+  void checkOutput(Principal user, List<RunSpec> specs) {
+    // A live run has no end, so it needs room for one window, in the space reserved for streams.
+    boolean isLive = specs.getFirst().mode() == RunMode.LIVE;
+    StoreSpace space =
+        StoreSpace.of(
+            cluster.node().getNodeDirectory().getNodes(NodeRole.STORE), cluster.node().getConfig());
+    long freeByteCount =
+        space.isKnown()
+            ? space.getUsableByteCount(isLive ? SpacePriority.CONTINUOUS : SpacePriority.BULK)
+            : Long.MAX_VALUE;
+    long remainingByteCount = usage.getRemainingByteCount(user.name(), user.quota());
+    double byteCount =
+        specs.stream()
+            .mapToDouble(
+                spec -> (isLive ? 1.0 : spec.windows().getWindowCount()) * getWindowBytes(spec))
+            .sum();
+    if (!isLive && byteCount > Math.min(freeByteCount, remainingByteCount)) {
+      byteCount = specs.stream().mapToDouble(this::estimateUnpublishedBytes).sum();
+    }
+    String cause = "The output is an estimated " + ByteSizes.format((long) byteCount);
+    if (byteCount > remainingByteCount) {
+      throw StorageUsage.createQuotaError(cause, user.name(), user.quota(), remainingByteCount);
+    }
+    if (byteCount > freeByteCount) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          ("%s, but the stores have room for %s. Publish fewer outputs, keys or windows, or add"
+                  + " stores. If most keys have no row, first run a short range, whose size then"
+                  + " replaces the estimate")
+              .formatted(cause, ByteSizes.format(freeByteCount)));
+    }
+  }
+
+  /** Leaves out the windows that are published, and takes the size of the others from them. */
+  private double estimateUnpublishedBytes(RunSpec spec) {
+    ContentHash flowId = spec.flow().flowId();
+    long publishedCount =
+        cluster
+            .gate()
+            .streamPublications(flowId, spec.windows())
+            .mapToLong(each -> each.windows().getWindowCount())
+            .sum();
+    List<Publication> samples =
+        cluster.gate().streamPublications(flowId, WindowRange.ALL).limit(MAX_SAMPLE_COUNT).toList();
+    // The first windows of a flow can be empty, so the largest sample counts.
+    double windowBytes =
+        samples.stream()
+            .mapToDouble(each -> (double) each.blob().byteCount() / each.windows().getWindowCount())
+            .max()
+            .orElse(Double.MAX_VALUE);
+    return (spec.windows().getWindowCount() - publishedCount)
+        * Math.min(windowBytes, getWindowBytes(spec));
+  }
+
+  private static double getWindowBytes(RunSpec spec) {
+    return (double) RunMetadata.decode(spec.metadata()).estimatedWindowBytes();
+  }
+}

@@ -1,0 +1,62 @@
+package io.fenceline.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Futures;
+import io.fenceline.gateway.http.MemoryBudget.Priority;
+import java.io.ByteArrayInputStream;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class MemoryBudgetTest {
+  private static final int MEGABYTE = 1_000_000;
+
+  private final MemoryBudget budget = new MemoryBudget(100 * MEGABYTE);
+
+  @Test
+  void leavesMemoryToEachHigherPriority() {
+    assertThat(budget.tryAcquireBytes(50 * MEGABYTE, Priority.DOWNLOAD)).isTrue();
+    assertThat(budget.tryAcquireBytes(1, Priority.DOWNLOAD)).isFalse();
+    assertThat(budget.tryAcquireBytes(30 * MEGABYTE, Priority.REQUEST)).isTrue();
+    assertThat(budget.tryAcquireBytes(1, Priority.REQUEST)).isFalse();
+    assertThat(budget.tryAcquireBytes(20 * MEGABYTE, Priority.LIVE)).isTrue();
+    assertThat(budget.tryAcquireBytes(1, Priority.LIVE)).isFalse();
+  }
+
+  @Test
+  void makesOnlyTheUserWaitWhoseDownloadsHoldTheirShare() {
+    var first = new RequestMemory(budget, "alice");
+    first.reserveBytes(20 * MEGABYTE, Priority.DOWNLOAD);
+    var second =
+        new FutureTask<>(
+            () -> new RequestMemory(budget, "alice").reserveBytes(20 * MEGABYTE, Priority.DOWNLOAD),
+            true);
+    Thread thread = Thread.ofPlatform().start(second);
+    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+
+    new RequestMemory(budget, "bob").reserveBytes(20 * MEGABYTE, Priority.DOWNLOAD);
+    assertThat(second.isDone()).isFalse();
+    first.close();
+
+    assertThat(Futures.await(second)).isTrue();
+  }
+
+  @Test
+  void stopsReadingABodyThatExceedsTheBudget() {
+    var body = new ByteArrayInputStream(new byte[30 * MEGABYTE]);
+
+    try (var memory = new RequestMemory(budget, "alice")) {
+      assertThatThrownBy(() -> memory.readBody(body, Integer.MAX_VALUE, Priority.LIVE))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OVERLOADED);
+    }
+
+    assertThat(body.available()).isGreaterThan(4 * MEGABYTE);
+    assertThat(budget.getUsedByteCount()).isZero();
+  }
+}

@@ -1,0 +1,79 @@
+"""HTTP connections that soon notice a host that drops packets."""
+
+import socket
+import ssl
+from collections.abc import Iterator
+from typing import Any
+
+import urllib3
+from urllib3 import Timeout
+from urllib3.connection import HTTPConnection, HTTPSConnection
+
+from fenceline.config import ClientConfig
+
+_MAX_IDLE_CONNECTION_COUNT = 16
+_CONNECT_TIMEOUT_SECONDS = 3
+_SILENCE_TIMEOUT_MILLIS = 5_000
+
+
+def create_pool(config: ClientConfig) -> urllib3.PoolManager:
+    pool = urllib3.PoolManager(
+        headers={"Authorization": f"Bearer {config.token}"},
+        maxsize=_MAX_IDLE_CONNECTION_COUNT,
+        retries=False,
+        socket_options=_list_socket_options(),
+        ssl_context=ssl.create_default_context(cadata=config.ca_certificate)
+        if config.ca_certificate
+        else None,
+    )
+    pool.pool_classes_by_scheme = {"http": _Pool, "https": _TlsPool}
+    return pool
+
+
+class _PromptConnection(HTTPConnection):
+    """Limits the time to connect, including a TLS handshake, separately from that of a write."""
+
+    def connect(self) -> None:
+        write_timeout = self.timeout
+        self.timeout = _CONNECT_TIMEOUT_SECONDS
+        try:
+            super().connect()
+        finally:
+            self.timeout = write_timeout
+        if self.sock:
+            self.sock.settimeout(Timeout.resolve_default_timeout(write_timeout))
+
+    def request(self, method: str, url: str, body: Any = None, *args: Any, **kwargs: Any) -> None:
+        """Limit how long sent bytes stay unacknowledged, unless an upload can make them wait."""
+        if self.sock and hasattr(socket, "TCP_USER_TIMEOUT"):
+            millis = 0 if isinstance(body, Iterator) else _SILENCE_TIMEOUT_MILLIS
+            self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, millis)
+        super().request(method, url, body, *args, **kwargs)
+
+
+class _PromptTlsConnection(_PromptConnection, HTTPSConnection):
+    pass
+
+
+class _Pool(urllib3.HTTPConnectionPool):
+    ConnectionCls = _PromptConnection
+
+
+class _TlsPool(urllib3.HTTPSConnectionPool):
+    ConnectionCls = _PromptTlsConnection
+
+
+def _list_socket_options() -> list[tuple[int, int, int]]:
+    """Make the kernel close a connection whose peer acknowledges nothing for 5 seconds."""
+    tcp_options = {
+        "TCP_NODELAY": 1,
+        "TCP_KEEPIDLE": 2,
+        "TCP_KEEPALIVE": 2,  # The name of TCP_KEEPIDLE on macOS.
+        "TCP_KEEPINTVL": 1,
+        "TCP_KEEPCNT": 3,
+    }
+    return [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
+        (socket.IPPROTO_TCP, getattr(socket, name), value)
+        for name, value in tcp_options.items()
+        if hasattr(socket, name)
+    ]

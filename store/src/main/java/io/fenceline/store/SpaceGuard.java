@@ -1,0 +1,54 @@
+package io.fenceline.store;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ByteSizes;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.rpc.blob.SpacePriority;
+import io.fenceline.rpc.transport.Ack;
+import io.fenceline.store.disk.BlobDisk;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Admits writes by their {@link SpacePriority}, counting those in progress. Thread-safe. */
+final class SpaceGuard {
+  private final BlobDisk disk;
+  private final Inventory inventory;
+  private final AtomicLong pendingByteCount = new AtomicLong();
+
+  SpaceGuard(BlobDisk disk, Inventory inventory) {
+    this.disk = disk;
+    this.inventory = inventory;
+  }
+
+  /** Starts a write, or throws {@code DISK_FULL}. A repeat of a stored blob needs no space. */
+  CompletableFuture<Ack> addBlob(
+      BlobId blobId, byte[] content, BlobDisk.WriteKind kind, SpacePriority priority) {
+    long earlierByteCount = pendingByteCount.getAndAdd(content.length);
+    try {
+      if (!disk.getBlobIds().contains(blobId)) {
+        checkSpace(content.length, earlierByteCount, priority);
+      }
+      return inventory
+          .addBlob(blobId, content, kind)
+          .whenComplete((_, _) -> pendingByteCount.addAndGet(-content.length));
+    } catch (RuntimeException e) {
+      pendingByteCount.addAndGet(-content.length);
+      throw e;
+    }
+  }
+
+  private void checkSpace(int byteCount, long earlierByteCount, SpacePriority priority) {
+    long freeByteCount = disk.getFreeByteCount();
+    long usableByteCount = priority.getUsableByteCount(disk.getStoredByteCount(), freeByteCount);
+    if (byteCount + earlierByteCount > usableByteCount) {
+      throw new FencelineException(
+          ErrorCode.DISK_FULL,
+          "The disk is full: the write has %s, and may use %s of the %s that are free"
+              .formatted(
+                  ByteSizes.format(byteCount),
+                  ByteSizes.format(Math.max(0, usableByteCount - earlierByteCount)),
+                  ByteSizes.format(freeByteCount)));
+    }
+  }
+}
