@@ -1,5 +1,8 @@
 package io.fenceline.core.record;
 
+import java.util.stream.IntStream;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +20,8 @@ public final class RecordBatchBuilder {
   private final StringDictionary[] dictionaries;
   private final long[][] values;
   private final boolean[][] nulls;
-  private int[] keyCodes = {};
+  private final Map<Schema, int[]> sourceIndexes = new IdentityHashMap<>();
+ private int[] keyCodes = {};
   private long[] eventTimes = {};
   private long[] recordIds = {};
   private long[] knownTimes = {};
@@ -108,9 +112,9 @@ public final class RecordBatchBuilder {
     System.arraycopy(source.knownTimes(), fromRow, knownTimes, rowCount, count);
     System.arraycopy(source.ordinals(), fromRow, ordinals, rowCount, count);
     System.arraycopy(source.deleted(), fromRow, deleted, rowCount, count);
-    for (int index = 0; index < values.length; index++) {
-      Arrays.fill(nulls[index], rowCount, rowCount + count, true);
-      int sourceIndex = source.schema().indexOf(schema.columns().get(index).name());
+    int[] indexes = sourceIndexes.computeIfAbsent(source.schema(), this::matchColumns);
+for (int index = 0; index < values.length; index++) { Arrays.fill(nulls[index], rowCount, rowCount + count, true);
+      int sourceIndex = indexes[index];
       if (sourceIndex >= 0) {
         copyValues(index, source.columns().get(sourceIndex), fromRow, count);
       }
@@ -138,6 +142,13 @@ public final class RecordBatchBuilder {
         ordinals,
         deleted,
         columns);
+  }
+
+  /** Returns each column's index in {@code source}, or -1. */
+  private int[] matchColumns(Schema source) {
+    return source.equals(schema)
+        ? IntStream.range(0, types.length).toArray()
+        : schema.columns().stream().mapToInt(column -> source.indexOf(column.name())).toArray();
   }
 
   private void copyValues(int columnIndex, ValueColumn source, int fromRow, int count) {

@@ -85,6 +85,22 @@ public record StringTable(MemorySegment memory) {
     return hash;
   }
 
+  /** Returns a table of the strings at {@code indexes}. */
+  public StringTable selectStrings(int[] indexes) {
+    int[] offsets = new int[indexes.length + 1];
+    offsets[0] = Integer.BYTES * offsets.length;
+    for (int index = 0; index < indexes.length; index++) {
+      offsets[index + 1] = offsets[index] + getOffset(indexes[index] + 1) - getOffset(indexes[index]);
+    }
+    byte[] bytes = new byte[offsets[indexes.length]];
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(offsets);
+    for (int index = 0; index < indexes.length; index++) {
+      int length = offsets[index + 1] - offsets[index];
+      MemorySegment.copy(memory, JAVA_BYTE, getOffset(indexes[index]), bytes, offsets[index], length);
+    }
+    return new StringTable(MemorySegment.ofArray(bytes));
+  }
+
   /**
    * Returns the union of two tables that are sorted by {@link KeyOrder}, and writes the new index
    * of each of their strings to {@code indexes} and {@code otherIndexes}.

@@ -32,10 +32,10 @@ public final class BarBlockComputer {
   public static List<BarBlock> computeBlocks(
       BarBlockGroup group, SegmentLoader loader, LongConsumer reserver) {
     BarRange range = group.createRange();
-    KeyBucket bucket = group.extent().bucket();
+    
     Map<String, List<Segment>> segments = loadSegments(group, range, loader);
     KeyUnion union =
-        KeyUnion.of(
+        new KeyFilter(group.aggregates().getFirst().input(), group.extent().bucket()).computeUnion(
             segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
     reserver.accept(BarBlockPlanner.estimateByteCount(group, union.keys()));
     var indexedRange = new IndexedRange(range);
@@ -57,10 +57,10 @@ public final class BarBlockComputer {
                 new SegmentReader(
                     requireNonNull(cursors.get(input.name())),
                     indexedRange,
-                    findIncludedSlots(input, union.keys(), bucket),
+                    findIncludedSlots(input, union.keys()),
                     strings));
     aggregator.foldKeys(
-        findIncludedSlots(group.aggregates().getFirst().input(), union.keys(), bucket), range);
+        findIncludedSlots(group.aggregates().getFirst().input(), union.keys()), range);
     return builders.stream().map(BarBlockBuilder::build).toList();
   }
 
@@ -90,10 +90,10 @@ public final class BarBlockComputer {
     return cursors;
   }
 
-  private static BitSet findIncludedSlots(Input input, StringTable keys, KeyBucket bucket) {
+  private static BitSet findIncludedSlots(Input input, StringTable keys) {
     BitSet slots = keys.findIndexes(requireNonNullElse(input.keys(), List.of()));
     slots.set(0, input.keys() == null ? keys.size() : 0);
-    bucket.retainKeys(keys, slots);
+    
     return slots;
   }
 }

@@ -18,7 +18,10 @@ public record KeyBucket(int index, int count) {
     for (int key = indexes.nextSetBit(0);
         key >= 0 && count > 1;
         key = indexes.nextSetBit(key + 1)) {
-      indexes.set(key, (HashCommon.murmurHash3(keys.hashString(key)) & (count - 1)) == index);
+      indexes.set(key, containsHash(keys.hashString(key)));
     }
   }
+
+/** Tells whether it holds the keys with a {@link StringTable#hashString} of {@code hash}. */
+boolean containsHash(int hash) { return (HashCommon.murmurHash3(hash) & (count - 1)) == index; }
 }

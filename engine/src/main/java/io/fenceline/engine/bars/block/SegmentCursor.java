@@ -36,17 +36,22 @@ final class SegmentCursor {
   /** The first row of each of those bars in the current run. */
   private final int[] barStarts;
 
-  private int keyIndex;
+  /** Whether the scan reads most of the keys, and so the rows that follow a run. */
+ final boolean readsMostKeys;
+
+ private int keyIndex;
   private int nextEntry;
   private int prefetchedRow;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching reads.
   private long prefetchResult;
 
-  SegmentCursor(Segment segment, int[] slots, IndexedRange range) {
+  /** {@code slots} has a negative element for each key that the scan omits. */
+ SegmentCursor(Segment segment, int[] slots, IndexedRange range) {
     this.segment = segment;
     this.slots = slots;
     this.range = range;
+ readsMostKeys = 2 * countSelectedKeys(slots) > slots.length;
     eventTimes = segment.getEventTimes();
     revisions = segment.getRevisionIndex();
     long endTime = range.bars.getEndTime();
@@ -72,6 +77,7 @@ final class SegmentCursor {
     int keyStart = segment.getKeyStart(keyIndex);
     if (barCount > 1 && keyStart >= prefetchedRow) {
       prefetchedRow = Math.min(segment.getStatistics().rowCount(), keyStart + PREFETCH_ROW_COUNT);
+ prefetchedRow = readsMostKeys ? prefetchedRow : Math.min(prefetchedRow, segment.getKeyStart(keyIndex + 1));
       prefetchResult = eventTimes.prefetch(keyStart, prefetchedRow);
     }
     int fromRow = segment.findFirstRowAfter(keyIndex, afterTime);
@@ -169,5 +175,13 @@ final class SegmentCursor {
           range.findStep(revisions.getHiddenTime(entry)));
     }
     nextEntry = entry;
+  }
+
+private static int countSelectedKeys(int[] slots) {
+    int count = 0;
+    for (int slot : slots) {
+      count += ~slot >>> 31;
+    }
+    return count;
   }
 }

@@ -99,7 +99,7 @@ final class SegmentReader extends RecordReader {
       Run run = runs.get(index);
       int cursorIndex = runCursorIndexes.getInt(index);
       if (windows[cursorIndex] == null) {
-        windows[cursorIndex] = new ColumnWindow(run.getSegment(), name, strings, decodeBuffer);
+        windows[cursorIndex] = new ColumnWindow(run.cursor(), name, strings, decodeBuffer);
       }
       windows[cursorIndex].read(run.fromRow(), run.toRow(), values, run.offset());
     }
