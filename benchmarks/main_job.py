@@ -4,6 +4,9 @@ The cluster and Polars are pinned to the same cores and run alternately. A run i
 HTTP submission until its last window is durably published. Each timed run has a flow id of its
 own, so it reuses no published window. Only the command line and the HTTP API are used.
 
+The case "new expression" is an analyst's third run and the next ones on a new cluster. Each has a
+record expression that no earlier run had, and is timed as a whole `fenceline run` process.
+
 The data generator and the peers are in comparison/.
 """
 
@@ -31,6 +34,7 @@ FLOW_NAMES = ["intraday", "daily"]
 TINY_FLOW = "flow tiny\ninput tiny\nbar 1d\nparam n = 1\noutput x = last(tiny.price) * n\n"
 TINY_RUN_COUNT = 200
 CLI_CALL_COUNT = 10
+TURNOVER = "ticks.price * ticks.size"
 
 JsonObject = dict[str, Any]
 Timings = defaultdict[str, list[float]]
@@ -48,6 +52,12 @@ def run_command(*arguments: object) -> str:
     if result.returncode != 0:
         sys.exit(f"{result.args} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
     return result.stdout.strip()
+
+
+def check_run(run: JsonObject) -> str:
+    if run["state"] != "succeeded" or run["computed_window_count"] != run["window_count"]:
+        sys.exit(f"The run failed or reused windows: {run}")
+    return str(run["run_id"])
 
 
 class Cluster:
@@ -82,9 +92,7 @@ class Cluster:
         run = self.call_api("/v1/runs", request | bounds)
         while run["state"] == "running":
             run = self.call_api(f"/v1/runs/{run['run_id']}?wait_millis=30000")
-        if run["state"] != "succeeded" or run["computed_window_count"] != run["window_count"]:
-            sys.exit(f"The run failed or reused windows: {run}")
-        return str(run["run_id"])
+        return check_run(run)
 
 
 @contextlib.contextmanager
@@ -122,7 +130,8 @@ class FlowBenchmark:
     def run_polars(self, query: Any) -> None:
         self.peer.run_query(query, True, self.output_directory / "expected.parquet")
 
-    def run_fenceline(self, query: Any) -> None:
+    def create_run(self, query: Any) -> tuple[str, str, JsonObject]:
+        """Return the text of a new flow, the prefix of its last output, and its range."""
         text = (COMPARISON_DIRECTORY / "flows" / f"{self.flow_name}.flow").read_text()
         head, _, tail = text.rpartition("output ")
         prefix = f"run{next(self.run_numbers)}_"
@@ -130,8 +139,23 @@ class FlowBenchmark:
             name: datetime.fromtimestamp(bar * query.bar_duration // 10**9, UTC).isoformat()
             for name, bar in [("from", query.first_bar - 1), ("to", query.last_bar)]
         }
-        run_id = self.cluster.run_flow(f"{head}output {prefix}{tail}", query.lookback, bounds)
+        return f"{head}output {prefix}{tail}", prefix, bounds
+
+    def run_fenceline(self, query: Any) -> None:
+        text, prefix, bounds = self.create_run(query)
+        run_id = self.cluster.run_flow(text, query.lookback, bounds)
         self.last_runs[query.lookback] = (run_id, prefix)
+
+    def run_new_expression(self, query: Any, durations: list[float]) -> None:
+        """Add a condition that every record meets, so that the answer stays comparable."""
+        text, prefix, bounds = self.create_run(query)
+        condition = f"where = ticks.size > -{next(self.run_numbers)}"
+        flow_path = self.output_directory / "new.flow"
+        flow_path.write_text(text.replace(TURNOVER, f"{TURNOVER}, {condition}"))
+        range_options = [f"--{name}={value}" for name, value in bounds.items()]
+        with record_duration(durations):
+            output = self.cluster.run_cli("run", flow_path, "--json", *range_options)
+        self.last_runs[query.lookback] = (check_run(json.loads(output)), prefix)
 
     def run_round(self, query: Any, other_query: Any, timings: Timings) -> None:
         with record_duration(timings[f"{self.flow_name} polars"]):
@@ -166,6 +190,10 @@ class FlowBenchmark:
         with record_duration(timings[f"{self.flow_name} cold"]):
             self.run_fenceline(query)
         os.sync()
+        self.run_new_expression(query, [])
+        for _ in range(self.options.rounds):
+            self.run_new_expression(query, timings[f"{self.flow_name} new expression"])
+        self.check_answer(query)
         for _ in range(self.options.warm_ups):
             self.run_round(query, other_query, defaultdict(list))
         for _ in range(self.options.rounds):

@@ -1,11 +1,11 @@
 package io.fenceline.core.record;
 
-import java.util.stream.IntStream;
-import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Builds one {@link RecordBatch} row by row. {@link #addRow} starts a row whose values are all
@@ -21,7 +21,7 @@ public final class RecordBatchBuilder {
   private final long[][] values;
   private final boolean[][] nulls;
   private final Map<Schema, int[]> sourceIndexes = new IdentityHashMap<>();
- private int[] keyCodes = {};
+  private int[] keyCodes = {};
   private long[] eventTimes = {};
   private long[] recordIds = {};
   private long[] knownTimes = {};
@@ -113,7 +113,8 @@ public final class RecordBatchBuilder {
     System.arraycopy(source.ordinals(), fromRow, ordinals, rowCount, count);
     System.arraycopy(source.deleted(), fromRow, deleted, rowCount, count);
     int[] indexes = sourceIndexes.computeIfAbsent(source.schema(), this::matchColumns);
-for (int index = 0; index < values.length; index++) { Arrays.fill(nulls[index], rowCount, rowCount + count, true);
+    for (int index = 0; index < values.length; index++) {
+      Arrays.fill(nulls[index], rowCount, rowCount + count, true);
       int sourceIndex = indexes[index];
       if (sourceIndex >= 0) {
         copyValues(index, source.columns().get(sourceIndex), fromRow, count);

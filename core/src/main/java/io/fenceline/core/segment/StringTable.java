@@ -90,13 +90,15 @@ public record StringTable(MemorySegment memory) {
     int[] offsets = new int[indexes.length + 1];
     offsets[0] = Integer.BYTES * offsets.length;
     for (int index = 0; index < indexes.length; index++) {
-      offsets[index + 1] = offsets[index] + getOffset(indexes[index] + 1) - getOffset(indexes[index]);
+      offsets[index + 1] =
+          offsets[index] + getOffset(indexes[index] + 1) - getOffset(indexes[index]);
     }
     byte[] bytes = new byte[offsets[indexes.length]];
     ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(offsets);
     for (int index = 0; index < indexes.length; index++) {
       int length = offsets[index + 1] - offsets[index];
-      MemorySegment.copy(memory, JAVA_BYTE, getOffset(indexes[index]), bytes, offsets[index], length);
+      MemorySegment.copy(
+          memory, JAVA_BYTE, getOffset(indexes[index]), bytes, offsets[index], length);
     }
     return new StringTable(MemorySegment.ofArray(bytes));
   }

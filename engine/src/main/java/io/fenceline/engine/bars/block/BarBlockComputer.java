@@ -32,11 +32,12 @@ public final class BarBlockComputer {
   public static List<BarBlock> computeBlocks(
       BarBlockGroup group, SegmentLoader loader, LongConsumer reserver) {
     BarRange range = group.createRange();
-    
+
     Map<String, List<Segment>> segments = loadSegments(group, range, loader);
     KeyUnion union =
-        new KeyFilter(group.aggregates().getFirst().input(), group.extent().bucket()).computeUnion(
-            segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
+        new KeyFilter(group.aggregates().getFirst().input(), group.extent().bucket())
+            .computeUnion(
+                segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
     reserver.accept(BarBlockPlanner.estimateByteCount(group, union.keys()));
     var indexedRange = new IndexedRange(range);
     Map<String, List<SegmentCursor>> cursors =
@@ -93,7 +94,7 @@ public final class BarBlockComputer {
   private static BitSet findIncludedSlots(Input input, StringTable keys) {
     BitSet slots = keys.findIndexes(requireNonNullElse(input.keys(), List.of()));
     slots.set(0, input.keys() == null ? keys.size() : 0);
-    
+
     return slots;
   }
 }

@@ -25,7 +25,8 @@ final class ColumnWindow {
   private int firstRow;
   private int endRow;
 
-  ColumnWindow(SegmentCursor cursor, String name, StringDictionary strings, DecodeBuffer buffer) { Segment segment = cursor.segment;
+  ColumnWindow(SegmentCursor cursor, String name, StringDictionary strings, DecodeBuffer buffer) {
+    Segment segment = cursor.segment;
     this.buffer = buffer;
     column = segment.findColumn(name);
     stringCodes =
@@ -34,7 +35,10 @@ final class ColumnWindow {
             : new StringCodes(column.getDictionary(), strings::intern);
     segmentRowCount = segment.getStatistics().rowCount();
     window =
-        new double[Math.min(cursor.readsMostKeys ? DecodeBuffer.ROW_COUNT : 0, segmentRowCount / MIN_WINDOWS_PER_SEGMENT)];
+        new double
+            [Math.min(
+                cursor.readsMostKeys ? DecodeBuffer.ROW_COUNT : 0,
+                segmentRowCount / MIN_WINDOWS_PER_SEGMENT)];
   }
 
   void read(int fromRow, int toRow, double[] target, int offset) {

@@ -22,6 +22,8 @@ public record KeyBucket(int index, int count) {
     }
   }
 
-/** Tells whether it holds the keys with a {@link StringTable#hashString} of {@code hash}. */
-boolean containsHash(int hash) { return (HashCommon.murmurHash3(hash) & (count - 1)) == index; }
+  /** Tells whether it holds the keys with a {@link StringTable#hashString} of {@code hash}. */
+  boolean containsHash(int hash) {
+    return (HashCommon.murmurHash3(hash) & (count - 1)) == index;
+  }
 }

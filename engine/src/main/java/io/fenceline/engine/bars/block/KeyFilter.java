@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the keys that a scan's blocks list: those of its bucket and its input. It compares hashes,
- * so it can also select a few others. Immutable.
+ * Selects the keys that a scan's blocks list: those of its bucket and its input. It compares
+ * hashes, so it can also select a few others. Immutable.
  */
 final class KeyFilter {
   private final KeyBucket bucket;

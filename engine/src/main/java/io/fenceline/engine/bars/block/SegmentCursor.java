@@ -37,9 +37,9 @@ final class SegmentCursor {
   private final int[] barStarts;
 
   /** Whether the scan reads most of the keys, and so the rows that follow a run. */
- final boolean readsMostKeys;
+  final boolean readsMostKeys;
 
- private int keyIndex;
+  private int keyIndex;
   private int nextEntry;
   private int prefetchedRow;
 
@@ -47,11 +47,11 @@ final class SegmentCursor {
   private long prefetchResult;
 
   /** {@code slots} has a negative element for each key that the scan omits. */
- SegmentCursor(Segment segment, int[] slots, IndexedRange range) {
+  SegmentCursor(Segment segment, int[] slots, IndexedRange range) {
     this.segment = segment;
     this.slots = slots;
     this.range = range;
- readsMostKeys = 2 * countSelectedKeys(slots) > slots.length;
+    readsMostKeys = 2 * countSelectedKeys(slots) > slots.length;
     eventTimes = segment.getEventTimes();
     revisions = segment.getRevisionIndex();
     long endTime = range.bars.getEndTime();
@@ -77,7 +77,10 @@ final class SegmentCursor {
     int keyStart = segment.getKeyStart(keyIndex);
     if (barCount > 1 && keyStart >= prefetchedRow) {
       prefetchedRow = Math.min(segment.getStatistics().rowCount(), keyStart + PREFETCH_ROW_COUNT);
- prefetchedRow = readsMostKeys ? prefetchedRow : Math.min(prefetchedRow, segment.getKeyStart(keyIndex + 1));
+      prefetchedRow =
+          readsMostKeys
+              ? prefetchedRow
+              : Math.min(prefetchedRow, segment.getKeyStart(keyIndex + 1));
       prefetchResult = eventTimes.prefetch(keyStart, prefetchedRow);
     }
     int fromRow = segment.findFirstRowAfter(keyIndex, afterTime);
@@ -177,7 +180,7 @@ final class SegmentCursor {
     nextEntry = entry;
   }
 
-private static int countSelectedKeys(int[] slots) {
+  private static int countSelectedKeys(int[] slots) {
     int count = 0;
     for (int slot : slots) {
       count += ~slot >>> 31;
