@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -20,7 +19,7 @@ public final class RecordBatchBuilder {
   private final StringDictionary[] dictionaries;
   private final long[][] values;
   private final boolean[][] nulls;
-  private final Map<Schema, int[]> sourceIndexes = new IdentityHashMap<>();
+  private final IdentityHashMap<Schema, int[]> sourceIndexes = new IdentityHashMap<>();
   private int[] keyCodes = {};
   private long[] eventTimes = {};
   private long[] recordIds = {};
