@@ -35,6 +35,7 @@ class LanguageVersionTest {
           bar 1d; output x = sum(t.price, where = t.price or 0)     | false
           bar 1d; output x = ts_corr(c, c, 3)                       | false
           bar 1d; output x = cs_corr(c, c)                          | false
+          bar 1d; output x = panel_forecast(c, [c], 9)              | false
           bar 1d; output x = c; calendar XNYS                       | true
           bar 1h; output x = c; calendar FX                         | true
           bar 1d; output x = c; calendar FX                         | false

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /** Applies a cross-sectional kernel to each group of one bar. */
-final class CrossSectionState extends GroupedState {
+class CrossSectionState extends GroupedState {
   private final CrossSectionKernel kernel;
   private final BitSet revisedGroups = new BitSet();
 
@@ -31,7 +31,7 @@ final class CrossSectionState extends GroupedState {
     } else {
       Arrays.fill(result, Double.NaN);
       for (int group = 1; group <= getGroupCount(); group++) {
-        computeGroup(group, result);
+        computeGroup(bar, group, result);
       }
     }
   }
@@ -39,9 +39,7 @@ final class CrossSectionState extends GroupedState {
   /** Recomputes only the groups of the changed slots, unless those can have changed their group. */
   @Override
   void reviseBar(long bar, SlotSet changedSlots) {
-    if (!isGrouped
-        || changedSlots.isFull()
-        || arguments[arguments.length - 1].changes.hasBar(bar)) {
+    if (!isGrouped || changedSlots.isFull() || hasChangedGroups(bar)) {
       super.reviseBar(bar, changedSlots);
       return;
     }
@@ -61,7 +59,7 @@ final class CrossSectionState extends GroupedState {
         reviseStatistic(bar, slots, computeStatistic(statistic, members.gatherValues(slots)));
       } else {
         fillSlots(slots, Double.NaN, values);
-        computeGroup(group, values);
+        computeGroup(bar, group, values);
         copyChangedValues(slots, values, row, changes.openBar(bar));
       }
     }
@@ -87,7 +85,7 @@ final class CrossSectionState extends GroupedState {
   }
 
   /** Writes the values of one group to {@code result}, in which its slots are null. */
-  private void computeGroup(int group, double[] result) {
+  void computeGroup(long bar, int group, double[] result) {
     IntArrayList slots = getGroupSlots(group);
     double[][] values = members.gatherValues(slots);
     int count = members.getCount();

@@ -36,6 +36,11 @@ abstract class GroupedState extends DerivedState {
     return isGrouped ? partition.getSlots(group) : IntArrayList.wrap(context.keys.getSortedSlots());
   }
 
+  /** Returns whether the last step changed a key's group at {@code bar}. */
+  final boolean hasChangedGroups(long bar) {
+    return isGrouped && arguments[arguments.length - 1].changes.hasBar(bar);
+  }
+
   final int getGroupCount() {
     return isGrouped ? partition.getGroupCount() : 1;
   }

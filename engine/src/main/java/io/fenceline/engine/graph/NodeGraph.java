@@ -4,6 +4,8 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.RankKernel;
+import io.fenceline.flow.kernel.TopKernel;
+import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.ForwardFillKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.QuantileKernel;
@@ -110,7 +112,11 @@ public final class NodeGraph {
       case Node.TimeSeries call when storage == RowStorage.SHIFTED ->
           new LagState(spec, call.options().getInt("n"), call.options().getScope());
       case Node.TimeSeries call -> createTimeSeriesState(call, spec);
-      case Node.Panel call -> new PanelState(spec, call.options());
+      case Node.Panel call ->
+          new PanelState(
+              spec,
+              call.operator().createKernel(call.options(), PanelKernel.class),
+              call.options());
       case Node.CrossSection call -> createCrossSectionState(call, spec);
       case Node.FirstRelease _ -> new FirstReleaseState(spec);
       case Node.AdjustmentFactor _ -> new AdjustmentFactorState(spec);
@@ -131,10 +137,11 @@ public final class NodeGraph {
   }
 
   private static NodeState createCrossSectionState(Node.CrossSection call, NodeSpec spec) {
-    Kernel kernel = call.operator().createKernel(call.options(), Kernel.class);
-    return kernel instanceof RankKernel rank
-        ? new RankState(spec, call, rank)
-        : new CrossSectionState(spec, call, (CrossSectionKernel) kernel);
+    return switch (call.operator().createKernel(call.options(), Kernel.class)) {
+      case RankKernel kernel -> new RankState(spec, call, kernel);
+      case TopKernel kernel -> new TopState(spec, call, kernel);
+      case Kernel kernel -> new CrossSectionState(spec, call, (CrossSectionKernel) kernel);
+    };
   }
 
   /** Moves to the window whose last bar is {@code windowBar}, which must be later than the last. */

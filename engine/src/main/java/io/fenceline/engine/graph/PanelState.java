@@ -3,31 +3,65 @@ package io.fenceline.engine.graph;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.Regression;
 import io.fenceline.flow.kernel.Workspace;
+import io.fenceline.flow.kernel.panel.BarMoments;
+import io.fenceline.flow.kernel.panel.BucketSummarizer;
+import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.operator.Options;
 import java.util.Arrays;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The pooled forecast: merges the moments of each bar's cross-section, from the oldest bar on. */
 final class PanelState extends DerivedState {
-
+  private final PanelKernel kernel;
   private final Lookback lookback;
   private final Moments moments;
   private final Regression.Model model;
-  private final Workspace workspace = Workspace.createScalar();
-  private final NavigableMap<Long, double[]> statesByBar = new TreeMap<>();
+  private final BucketSummarizer summarizer;
 
-  PanelState(NodeSpec spec, Options options) {
+  // By bar modulo their length: the bar, its components unless they are stale, and its sums.
+  private final long[] bars;
+  private final double[][] samples;
+  private final @Nullable BarMoments[] sums;
+
+  PanelState(NodeSpec spec, PanelKernel kernel, Options options) {
     super(spec);
+    this.kernel = kernel;
     lookback = Lookback.of(options);
     moments = new Moments(arguments.length);
     model = Regression.Model.of(options);
+    summarizer = new BucketSummarizer(arguments.length);
+    bars = new long[retention + lookback.barCount()];
+    samples = new double[bars.length][];
+    sums = new BarMoments[bars.length];
+  }
+
+  @Override
+  void widenRows() {
+    super.widenRows();
+    Arrays.fill(samples, null);
+    Arrays.fill(sums, null);
   }
 
   @Override
   void invalidateCaches() {
-    forEachChangedObservation(lookback.horizon(), (_, bar) -> statesByBar.remove(bar));
+    forEachChangedObservation(lookback.horizon(), this::markStale);
+  }
+
+  private void markStale(SlotSet slots, long bar) {
+    int index = Math.floorMod(bar, bars.length);
+    BarMoments barSums = sums[index];
+    if (bars[index] != bar) {
+      return;
+    }
+    Arrays.fill(samples, index, index + 1, null);
+    if (barSums != null && slots.isFull()) {
+      barSums.markAllStale();
+    } else if (barSums != null) {
+      for (int position = 0; position < slots.getCount(); position++) {
+        barSums.markStale(slots.getSlot(position));
+      }
+    }
   }
 
   @Override
@@ -37,22 +71,45 @@ final class PanelState extends DerivedState {
 
   @Override
   void computeRow(long bar, double[] result) {
-    statesByBar.headMap(bar - retention - lookback.barCount()).clear();
     double[] merged = new double[moments.getComponentCount()];
     for (long each = bar - lookback.barCount() + 1; each <= bar; each++) {
-      moments.mergeSample(merged, statesByBar.computeIfAbsent(each, this::summarizeBar));
+      moments.mergeSample(merged, getSample(each));
     }
-    double[][] state = Moments.createState(merged);
-    if (state[0][0] < lookback.minCount()) {
+    if (merged[0] < lookback.minCount()) {
       Arrays.fill(result, Double.NaN);
     } else {
-      new Regression(model, moments, state, workspace)
+      new Regression(model, moments, Moments.createState(merged), Workspace.createScalar())
           .predictFromFirstSample(getKeyRows(bar, 0), result, result.length);
     }
   }
 
-  private double[] summarizeBar(long bar) {
-    context.members.setRows(getKeyRows(bar, lookback.horizon()));
+  private double[] getSample(long bar) {
+    int index = Math.floorMod(bar, bars.length);
+    if (bars[index] != bar || samples[index] == null) {
+      double[][] rows = getKeyRows(bar, lookback.horizon());
+      samples[index] =
+          kernel == PanelKernel.ORDERED_SUMS
+              ? summarizeMembers(rows)
+              : refreshSums(index, bar, rows);
+      bars[index] = bar;
+    }
+    return samples[index];
+  }
+
+  private double[] summarizeMembers(double[][] rows) {
+    context.members.setRows(rows);
     return moments.summarizeSample(context.members.gatherAllValues(), context.members.getCount());
+  }
+
+  private double[] refreshSums(int index, long bar, double[][] rows) {
+    BarMoments barSums = sums[index];
+    if (barSums == null) {
+      barSums = new BarMoments(arguments.length, context.keys.getWidth());
+      sums[index] = barSums;
+    } else if (bars[index] != bar) {
+      barSums.markAllStale();
+    }
+    barSums.refreshSums(rows, context.keys.getSortedSlots(), summarizer);
+    return barSums.getComponents();
   }
 }

@@ -101,7 +101,7 @@ final class RankState extends GroupedState {
     selection.selectSlots(changedSlots);
     if (order == null
         || changedSlots.isFull()
-        || (isGrouped && arguments[1].changes.hasBar(bar))
+        || hasChangedGroups(bar)
         || changedSlots.getCount() > maxMovedCount
         || !reviseOrder(order, bar)) {
       super.reviseBar(bar, changedSlots);

@@ -2,9 +2,7 @@ package io.fenceline.flow.kernel;
 
 import io.fenceline.flow.kernel.CrossSectionKernel.Fit;
 import io.fenceline.flow.kernel.CrossSectionKernel.Statistic;
-import io.fenceline.flow.kernel.CrossSectionKernel.Transform;
 import io.fenceline.flow.operator.Options;
-import java.util.Arrays;
 
 /** Creates the cross-sectional kernels. A reduction's order depends only on the members' order. */
 public final class CrossSectionKernels {
@@ -89,35 +87,5 @@ public final class CrossSectionKernels {
         }
       };
     };
-  }
-
-  public static Transform createTop(Options options) {
-    int n = options.getInt("n");
-    return (members, result, count) -> {
-      if (n == 0 || n >= count) {
-        Arrays.fill(result, 0, count, Math.min(n, 1));
-      } else {
-        markGreatest(members[0], n, result, count);
-      }
-    };
-  }
-
-  private static void markGreatest(double[] x, int n, double[] result, int count) {
-    System.arraycopy(x, 0, result, 0, count);
-    OrderStatistics.sortPositions(result, count, count - n, count - n + 1);
-    double threshold = result[count - n];
-    int tiedCount = n;
-    for (int index = count - n; index < count; index++) {
-      tiedCount -= OrderStatistics.countIfLess(threshold, result[index]);
-    }
-    for (int index = 0; index < count; index++) {
-      result[index] = Math.max(Math.signum(x[index] - threshold), 0);
-    }
-    for (int index = 0; tiedCount > 0; index++) {
-      if (x[index] == threshold) {
-        result[index] = 1;
-        tiedCount--;
-      }
-    }
   }
 }

@@ -1,5 +1,7 @@
 package io.fenceline.flow.kernel;
 
+import java.util.Arrays;
+
 /**
  * The exponential function, the hyperbolic tangent and powers. Like {@link LogarithmKernel}, they
  * give the same bits everywhere. Not thread-safe.
@@ -43,6 +45,10 @@ public final class ExponentialKernels {
   public void computePower(double[][] arguments, double[] result, int count) {
     double[] x = arguments[0];
     double[] y = arguments[1];
+    if (count > 0 && isSmallInteger(y[0]) && Arrays.equals(y, 0, count - 1, y, 1, count)) {
+      multiplyRepeatedly(x, (int) y[0], result, count);
+      return;
+    }
     logarithm.apply(arguments, result, count);
     ArithmeticKernels.multiply(new double[][] {result, y}, result, count);
     computeExp(new double[][] {result}, result, count);
@@ -55,13 +61,24 @@ public final class ExponentialKernels {
     }
   }
 
+  private static boolean isSmallInteger(double y) {
+    return y == (int) y && y >= 1 && y <= MAX_MULTIPLIED_EXPONENT;
+  }
+
+  /** Equals {@link #raiseToPower} for one exponent, as in {@code pow(x, 2)}. */
+  private static void multiplyRepeatedly(double[] x, int exponent, double[] result, int count) {
+    Arrays.fill(result, 0, count, 1);
+    for (int factorCount = 0; factorCount < exponent; factorCount++) {
+      ArithmeticKernels.multiply(new double[][] {result, x}, result, count);
+    }
+  }
+
   private static double raiseToPower(double x, double y) {
-    int exponent = (int) y;
-    if (exponent != y || exponent < 1 || exponent > MAX_MULTIPLIED_EXPONENT) {
+    if (!isSmallInteger(y)) {
       return Double.isNaN(x) ? x : StrictMath.pow(x, y);
     }
     double power = x;
-    for (int factorCount = 1; factorCount < exponent; factorCount++) {
+    for (int factorCount = 1; factorCount < y; factorCount++) {
       power *= x;
     }
     return power;

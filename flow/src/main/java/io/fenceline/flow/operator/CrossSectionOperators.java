@@ -4,6 +4,7 @@ import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.CrossSectionKernels;
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.RankKernel;
+import io.fenceline.flow.kernel.TopKernel;
 import java.util.List;
 
 /** Defines the operators that read all keys of one bar. */
@@ -50,7 +51,7 @@ final class CrossSectionOperators {
                   "cs_top",
                   "1 for the n greatest, with ties resolved by ascending key; 0 for the other members.",
                   "x")
-              .kernel(CrossSectionKernels::createTop)
+              .kernel(options -> new TopKernel(options.getInt("n")))
               .parameters(Parameter.integer("n", 0, Integer.MAX_VALUE)),
           defineTransform("cs_residual", "The residual of the regression of y on the x.", "y")
               .kernel(CrossSectionKernels::createResidual)

@@ -10,8 +10,9 @@ public enum LanguageVersion {
   /** Releases up to 0.3.0. */
   V1(1),
   /**
-   * Three-valued {@code and} and {@code or}, correlations within [-1, 1], one {@code 1d} bar in a
-   * session of any length, and the refusal of stale adjusted values and of unspecified JDK methods.
+   * Three-valued {@code and} and {@code or}, correlations within [-1, 1], integer sums in a panel,
+   * one {@code 1d} bar in a session of any length, and the refusal of stale adjusted values and of
+   * unspecified JDK methods.
    */
   V2(2);
 

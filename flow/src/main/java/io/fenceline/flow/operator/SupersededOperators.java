@@ -4,6 +4,7 @@ import io.fenceline.flow.kernel.CrossSectionKernels;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.LogicKernels;
 import io.fenceline.flow.kernel.MomentStatistic;
+import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.MomentKernel;
 import java.util.List;
 
@@ -17,6 +18,9 @@ final class SupersededOperators {
               .kernel(_ -> (ElementwiseKernel) LogicKernels::testEitherOrNull),
           TimeSeriesOperators.defineRolling("ts_corr", "Can exceed 1 by rounding.", "x", "y")
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.UNCLAMPED_CORRELATION)),
+          TimeSeriesOperators.defineForecast(Family.PANEL, "panel_forecast", "Sums in key order.")
+              .kernel(_ -> PanelKernel.ORDERED_SUMS)
+              .typing(TypingRule.ANY_REGRESSOR),
           CrossSectionOperators.defineStatistic("cs_corr", "Can exceed 1 by rounding.", "x", "y")
               .kernel(_ ->
                   CrossSectionKernels.createMomentStatistic(

@@ -2,6 +2,7 @@ package io.fenceline.flow.operator;
 
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.Quantile;
+import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.ExponentialDecayKernel;
 import io.fenceline.flow.kernel.series.ExtremeAgeKernel;
 import io.fenceline.flow.kernel.series.ForwardFillKernel;
@@ -81,6 +82,8 @@ final class TimeSeriesOperators {
                   Family.PANEL,
                   "panel_forecast",
                   "Like `ts_forecast`, with one fit over the rows of all keys. min_count counts rows, and y must be key-bound.")
+              .since(LanguageVersion.V2)
+              .kernel(_ -> PanelKernel.INTEGER_SUMS)
               .typing(TypingRule.ANY_REGRESSOR));
 
   private TimeSeriesOperators() {}
@@ -100,8 +103,7 @@ final class TimeSeriesOperators {
         .reach(options -> options.getInt("n") - 1);
   }
 
-  private static OperatorDefinition.Builder defineForecast(
-      Family family, String name, String description) {
+  static OperatorDefinition.Builder defineForecast(Family family, String name, String description) {
     return OperatorDefinition.define(family, name, description)
         .values("y")
         .parameters(Parameter.REGRESSORS, Parameter.N, Parameter.HORIZON, Parameter.MIN_COUNT)

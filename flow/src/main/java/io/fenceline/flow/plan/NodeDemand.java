@@ -1,6 +1,7 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.flow.kernel.RankKernel;
+import io.fenceline.flow.kernel.panel.BucketSummarizer;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.ReductionKernel;
@@ -39,10 +40,23 @@ record NodeDemand(
     return switch (node) {
       case Node.TimeSeries call -> estimateTimeSeries(call, retention);
       case Node.CrossSection call -> estimateCrossSection(call, retention);
-      case Node.Panel _ -> new NodeDemand(2, argumentCount, MEMBER_NANOS * argumentCount);
+      case Node.Panel panel -> estimatePanel(panel, retention);
       case Node.Aggregate _, Node.Column _ -> new NodeDemand(0, 0, 3 * CELL_NANOS);
       default -> new NodeDemand(0, argumentCount, CELL_NANOS);
     };
+  }
+
+  /** A revision sums only its bucket again. */
+  private static NodeDemand estimatePanel(Node.Panel panel, int retention) {
+    int argumentCount = panel.arguments().size();
+    long productCount = BucketSummarizer.countProducts(argumentCount);
+    long barCount = (long) retention + Lookback.of(panel.options()).barCount();
+    return new NodeDemand(
+        Math.ceilDiv(
+            barCount * (productCount + argumentCount / 4 + 1), BucketSummarizer.SLOT_COUNT),
+        argumentCount,
+        MEMBER_NANOS * argumentCount,
+        CELL_NANOS * argumentCount);
   }
 
   private static NodeDemand estimateCrossSection(Node.CrossSection call, int retention) {

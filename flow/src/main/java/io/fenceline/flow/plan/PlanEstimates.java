@@ -26,7 +26,7 @@ final class PlanEstimates {
 
   // Storing and merging one component of a panel's moments of one bar, whatever the key count.
   private static final int PANEL_COMPONENT_BYTES = 40;
-  private static final int PANEL_COMPONENT_NANOS = 40;
+  private static final int PANEL_COMPONENT_NANOS = 2;
 
   /** A task holds two blocks of each aggregate. The smallest has one bar, and a table of keys. */
   private static final int BLOCK_ROW_COUNT = 3;
@@ -99,7 +99,7 @@ final class PlanEstimates {
               * demand.barNanos();
       if (readsAllKeys || readsMixedKeys) {
         mixesKeys.set(id);
-        // A panel also summarizes the revised bars of its own lookback again.
+        // A panel also revises the bars of its own lookback again.
         int revisedAge = retentions[id] + (node instanceof Node.Panel ? plan.getReach(id) : 0);
         keyNanos +=
             Math.clamp(revisedAge + 1L - barsPerWindow, 0, REVISED_BAR_COUNT)

@@ -7,6 +7,8 @@ import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.PresenceBits;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
+import io.fenceline.flow.kernel.panel.BarMoments;
+import io.fenceline.flow.kernel.panel.BucketSummarizer;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -41,6 +43,8 @@ public final class KernelWarmUp {
             new ExtremeAgeKernel(1));
     List<SimpleReduction> simpleKernels = List.of(SimpleReduction.values());
     var presence = new PresenceBits();
+    var barMoments = new BarMoments(arguments.length, WIDTH);
+    var summarizer = new BucketSummarizer(arguments.length);
     var logarithm = new LogarithmKernel();
     for (int round = 0; round < ROUND_COUNT; round++) {
       boolean skipsNulls = round % 4 < 2;
@@ -53,6 +57,8 @@ public final class KernelWarmUp {
       for (int count = WIDTH - 3; count <= WIDTH; count++) {
         SimpleReduction.nullifyEmptySums(state[1], WIDTH);
         Rows.canonicalizeValues(new double[count]);
+        barMoments.markAllStale();
+        barMoments.refreshSums(arguments, new int[] {1}, summarizer);
         logarithm.apply(arguments, state[0], count);
         LogicKernels.selectBranch(arguments, state[0], count);
         LogicKernels.coalesce(arguments, state[0], count);
