@@ -24,6 +24,7 @@ _SILENCE_TIMEOUT_SECONDS = 3
 _RESUME_TIMEOUT_SECONDS = 300
 _RESUME_BACKOFF_SECONDS = 0.1
 _FIRST_OUTPUT_INDEX = 3
+_MAX_READ_BYTE_COUNT = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -92,7 +93,8 @@ def _receive_events(transport: Transport, source: str, query: Json) -> Iterator[
     with transport.open_stream(Request(path, query, None, _SILENCE_TIMEOUT_SECONDS)) as response:
         line = bytearray()
         try:
-            for chunk in response.stream():
+            # `stream` waits for the end of an HTTP chunk, which arrives only with the next one.
+            while chunk := response.read1(_MAX_READ_BYTE_COUNT):
                 for piece in io.BytesIO(chunk):
                     line += piece
                     if piece.endswith(b"\n"):

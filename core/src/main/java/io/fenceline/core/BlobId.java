@@ -5,8 +5,8 @@ package io.fenceline.core;
  * bytes are different blobs. An id never names two contents.
  *
  * @param groupId the group that granted the lease and decides whether the blob is kept
- * @param resource the leased resource: a task, stream, import, producer or compaction. Where
- *     several processes share the lease, the content's hash follows
+ * @param resource the leased resource: a task, stream, import, producer or compaction. A suffix
+ *     after {@code #} can add the content's hash or a placement key
  * @param part the blob's number within the attempt
  */
 public record BlobId(GroupId groupId, String resource, long fenceToken, long part) {

@@ -6,17 +6,21 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.rpc.blob.Receipt;
-import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.blob.StoreProtocol.StageBlobs;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.transport.Ack;
+import io.fenceline.rpc.transport.Payload;
 import io.fenceline.store.disk.BlobDisk;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
- * Signs a receipt once a blob is durable, hashed and confirmed by its group. The three steps run
+ * Signs receipts once blobs are durable, hashed and confirmed by their group. The three steps run
  * concurrently. A rejected blob is left to the collector, because a late duplicate of a request can
  * arrive after its commit. Thread-safe.
  */
@@ -37,8 +41,9 @@ final class StagingService {
     this.diskExecutor = diskExecutor;
   }
 
-  CompletableFuture<Receipt> stageBlob(StageBlob request) {
-    BlobId blobId = request.blobId();
+  CompletableFuture<List<Receipt>> stageBlobs(StageBlobs request) {
+    List<BlobId> blobIds = request.blobIds();
+    BlobId blobId = blobIds.getFirst();
     TokenChecker tokenChecker = tokenCheckers.get(blobId.groupId());
     if (tokenChecker == null) {
       throw new FencelineException(
@@ -47,25 +52,47 @@ final class StagingService {
     if (context.isDraining()) {
       throw new FencelineException(ErrorCode.UNAVAILABLE, "The store is draining");
     }
-    byte[] content = request.content().getBytes();
-    int byteCount = content.length;
+    List<byte[]> contents = request.contents().stream().map(Payload::getBytes).toList();
     // First, so that a full store reports that, and not the lease that expired during the retries.
-    CompletableFuture<Ack> write =
-        space.addBlob(blobId, content, BlobDisk.WriteKind.STAGING, request.priority());
-    CompletableFuture<Long> epoch = tokenChecker.confirmToken(blobId);
-    CompletableFuture<ContentHash> hash =
+    var writes = new CompletableFuture<?>[blobIds.size()];
+    Arrays.setAll(
+        writes,
+        index ->
+            space.addBlob(
+                blobIds.get(index),
+                contents.get(index),
+                BlobDisk.WriteKind.STAGING,
+                request.priority()));
+    CompletableFuture<Long> epoch = tokenChecker.confirmTokens(blobIds);
+    CompletableFuture<List<StagedBlob>> hashed =
         CompletableFuture.supplyAsync(
-            () -> ContentHash.of(content), request.isBulk() ? diskExecutor : Runnable::run);
+            () -> describeBlobs(blobIds, contents),
+            request.isBulk() ? diskExecutor : Runnable::run);
+    return CompletableFuture.allOf(epoch, CompletableFuture.allOf(writes), hashed)
+        .thenApply(
+            _ -> hashed.join().stream().map(blob -> signReceipt(blob, epoch.join())).toList());
+  }
+
+  private static List<StagedBlob> describeBlobs(List<BlobId> blobIds, List<byte[]> contents) {
+    return IntStream.range(0, blobIds.size())
+        .mapToObj(index ->
+            new StagedBlob(
+                blobIds.get(index),
+                ContentHash.of(contents.get(index)),
+                contents.get(index).length,
+                List.of()))
+        .toList();
+  }
+
+  private Receipt signReceipt(StagedBlob blob, long epoch) {
     NodeInfo store = context.getNodeInfo();
-    return CompletableFuture.allOf(epoch, write, hash)
-        .thenApply(_ ->
-            Receipt.sign(
-                context.getCredentials().secret(),
-                store.nodeId(),
-                store.failureDomain(),
-                epoch.join(),
-                blobId,
-                hash.join(),
-                byteCount));
+    return Receipt.sign(
+        context.getCredentials().secret(),
+        store.nodeId(),
+        store.failureDomain(),
+        epoch,
+        blob.blobId(),
+        blob.contentHash(),
+        blob.byteCount());
   }
 }

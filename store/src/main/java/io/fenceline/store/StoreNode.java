@@ -13,7 +13,7 @@ import io.fenceline.rpc.blob.StoreProtocol.IsRepaired;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
-import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
+import io.fenceline.rpc.blob.StoreProtocol.StageBlobs;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeMetrics;
 import io.fenceline.rpc.cluster.PeriodicTask;
@@ -93,7 +93,7 @@ public final class StoreNode implements AutoCloseable {
   private void registerHandlers(RequestRouter router) {
     var space = new SpaceGuard(disk, inventory);
     var staging = new StagingService(context, space, tokenCheckers, diskExecutor);
-    router.registerAsync(StageBlob.class, (request, _) -> staging.stageBlob(request));
+    router.registerAsync(StageBlobs.class, (request, _) -> staging.stageBlobs(request));
     router.registerAsync(
         CopyBlob.class,
         (request, _) ->

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * no answer predates its check. The store's epoch is raised before the first. Thread-safe.
  */
 final class TokenChecker {
-  private record Check(BlobId blobId, CompletableFuture<Long> epoch) {}
+  private record Check(List<BlobId> blobIds, CompletableFuture<Long> epoch) {}
 
   private final GroupClient groupClient;
   private final GroupId groupId;
@@ -34,9 +34,12 @@ final class TokenChecker {
     this.store = store;
   }
 
-  /** Completes with the store's epoch, or fails with {@code STALE_FENCE_TOKEN}. */
-  CompletableFuture<Long> confirmToken(BlobId blobId) {
-    var check = new Check(blobId, new CompletableFuture<>());
+  /**
+   * Completes with the store's epoch, or fails with {@code STALE_FENCE_TOKEN} if any token is
+   * stale.
+   */
+  CompletableFuture<Long> confirmTokens(List<BlobId> blobIds) {
+    var check = new Check(blobIds, new CompletableFuture<>());
     if (addCheck(check)) {
       sendChecks();
     }
@@ -74,7 +77,9 @@ final class TokenChecker {
     if (checks.isEmpty()) {
       return;
     }
-    var request = new CheckTokens(groupId, checks.stream().map(Check::blobId).toList());
+    var request =
+        new CheckTokens(
+            groupId, checks.stream().flatMap(check -> check.blobIds().stream()).toList());
     CompletableFuture.runAsync(
             this::acquireEpoch, epoch == 0 ? Thread::startVirtualThread : Runnable::run)
         .thenCompose(_ -> groupClient.send(request))
@@ -95,18 +100,22 @@ final class TokenChecker {
   }
 
   private void answerChecks(List<Check> checks, List<Boolean> answers) {
-    for (int index = 0; index < checks.size(); index++) {
-      Check check = checks.get(index);
-      if (answers.get(index)) {
+    int startIndex = 0;
+    for (Check check : checks) {
+      int staleIndex =
+          answers.subList(startIndex, startIndex + check.blobIds().size()).indexOf(false);
+      startIndex += check.blobIds().size();
+      if (staleIndex < 0) {
         check.epoch().complete(epoch);
       } else {
+        BlobId blobId = check.blobIds().get(staleIndex);
         check
             .epoch()
             .completeExceptionally(
                 new FencelineException(
                     ErrorCode.STALE_FENCE_TOKEN,
                     "Staging rejected: fenceToken=%d is not the current token of %s"
-                        .formatted(check.blobId().fenceToken(), check.blobId().resource())));
+                        .formatted(blobId.fenceToken(), blobId.resource())));
       }
     }
   }

@@ -13,7 +13,7 @@ import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.blob.StoreProtocol.DiskStall;
 import io.fenceline.rpc.blob.StoreProtocol.GetDiskStall;
-import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
+import io.fenceline.rpc.blob.StoreProtocol.StageBlobs;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.NodeRole;
@@ -167,10 +167,10 @@ class StagingFailoverTest {
       context
           .getRouter()
           .registerAsync(
-              StageBlob.class,
+              StageBlobs.class,
               (request, _) -> {
                 writeCount.incrementAndGet();
-                return sync.thenApply(_ -> signReceipt(request));
+                return sync.thenApply(_ -> List.of(signReceipt(request)));
               });
       context
           .getRouter()
@@ -196,14 +196,14 @@ class StagingFailoverTest {
       return receipt.storeId().equals(context.getNodeId());
     }
 
-    private Receipt signReceipt(StageBlob request) {
+    private Receipt signReceipt(StageBlobs request) {
       return Receipt.sign(
           context.getCredentials().secret(),
           context.getNodeId(),
           context.getNodeInfo().failureDomain(),
           1,
-          request.blobId(),
-          ContentHash.of(request.content().getBytes()),
+          request.blobIds().getFirst(),
+          ContentHash.of(request.contents().getFirst().getBytes()),
           request.byteCount());
     }
   }

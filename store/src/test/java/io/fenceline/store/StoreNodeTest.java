@@ -6,12 +6,14 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.rpc.blob.BlobClient;
+import io.fenceline.rpc.blob.BlobPlacement;
 import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.blob.Receipt;
@@ -22,11 +24,13 @@ import io.fenceline.rpc.blob.StoreProtocol.FindBlobs;
 import io.fenceline.rpc.blob.StoreProtocol.ReadBlob;
 import io.fenceline.rpc.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.ClusterSecret;
 import io.fenceline.rpc.transport.Payload;
 import io.fenceline.store.disk.PackDamage;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -34,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
@@ -259,6 +264,70 @@ class StoreNodeTest {
     assertThat(committed)
         .extracting(blob -> client.read(blob.toBlobRef()))
         .containsExactly(CONTENT, new byte[3]);
+  }
+
+  @Test
+  void stagesTheBlobsOfSeveralWritersOnTheStoresThatEachIdSelects() throws IOException {
+    fixture.startStore("d", "d");
+    fixture.startStore("e", "e");
+    List<byte[]> contents =
+        IntStream.range(0, 8).mapToObj(index -> Arrays.copyOf(CONTENT, 9_000 * index + 1)).toList();
+    List<NodeInfo> stores =
+        Stream.of("a", "b", "c", "d", "e")
+            .map(name -> fixture.getContext(name).getNodeInfo())
+            .toList();
+
+    List<StagedBlob> blobs =
+        BlobWriter.stageTogether(
+            IntStream.range(0, 8)
+                .mapToObj(index -> createWriter(index, StoreFixture.CURRENT_TOKEN))
+                .toList(),
+            contents);
+
+    assertThat(client.readAll(blobs.stream().map(StagedBlob::toBlobRef).toList()))
+        .containsExactlyElementsOf(contents);
+    ClusterSecret secret = fixture.coordinator.getCredentials().secret();
+    assertThat(blobs).allMatch(blob -> Receipt.findInvalidReceipt(blob, secret).isEmpty());
+    assertThat(
+            blobs.stream().map(blob -> BlobPlacement.rankStores(blob.blobId(), stores)).distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void signsNoReceiptForABatchWithAStaleToken() {
+    List<BlobWriter> writers =
+        List.of(
+            createWriter(0, StoreFixture.CURRENT_TOKEN),
+            createWriter(1, StoreFixture.CURRENT_TOKEN - 1));
+
+    assertThatThrownBy(() -> BlobWriter.stageTogether(writers, List.of(CONTENT, CONTENT)))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.STALE_FENCE_TOKEN)
+        .hasMessageContaining("task-1");
+  }
+
+  @Test
+  void readsRangesPastACorruptCopy() throws IOException {
+    byte[] content = new byte[600_000];
+    new SplittableRandom(1).nextBytes(content);
+    BlobRef blob = client.stage(BLOB_ID, content).toBlobRef();
+    List<ByteRange> ranges =
+        List.of(new ByteRange(2, 5), new ByteRange(1_000, 300_000), new ByteRange(599_999, 1));
+    var expected = new ByteArrayOutputStream();
+    ranges.forEach(range -> expected.write(content, range.offset(), range.byteCount()));
+    PackDamage.flipBit(fixture.getContext("a").getDataDirectory().resolve("blobs"), content, 3);
+
+    for (int readCount = 0; readCount < 20; readCount++) {
+      assertThat(
+              client.readRanges(blob, ranges, copy -> Arrays.equals(copy, expected.toByteArray())))
+          .isEqualTo(expected.toByteArray());
+    }
+  }
+
+  private BlobWriter createWriter(int taskId, long fenceToken) {
+    return BlobWriter.forLease(
+        client,
+        new Lease(GroupId.CATALOG, "task-" + taskId, LEASE.holder(), fenceToken),
+        SpacePriority.BULK);
   }
 
   @Test

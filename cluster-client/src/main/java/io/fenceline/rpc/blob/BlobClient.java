@@ -54,7 +54,12 @@ public final class BlobClient {
           "Blob %s has %d bytes; the limit is %d"
               .formatted(blobId, content.getByteCount(), BlobRef.MAX_BYTE_COUNT));
     }
-    var request = new StoreProtocol.StageBlob(blobId, content, priority);
+    return stageAll(new StoreProtocol.StageBlobs(List.of(blobId), List.of(content), priority))
+        .getFirst();
+  }
+
+  /** Stages blobs that {@link BlobPlacement#colocate} has named. It fails as a whole. */
+  List<StagedBlob> stageAll(StoreProtocol.StageBlobs request) {
     ClusterConfig config = context.getConfig();
     var policy = new StagingPolicy(config.copyCount(), config.getMinCopyCount(), request.isBulk());
     return callStores(stores ->
@@ -64,7 +69,7 @@ public final class BlobClient {
                 policy,
                 context.getCredentials().secret(),
                 request)
-            .stageBlob(stores));
+            .stageBlobs(stores));
   }
 
   /**

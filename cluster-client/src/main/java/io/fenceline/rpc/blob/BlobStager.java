@@ -7,10 +7,11 @@ import io.fenceline.rpc.blob.StagingPolicy.Decision;
 import io.fenceline.rpc.blob.StagingPolicy.DeferredStores;
 import io.fenceline.rpc.blob.StagingPolicy.RequestState;
 import io.fenceline.rpc.blob.StagingPolicy.StoreState;
-import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
+import io.fenceline.rpc.blob.StoreProtocol.StageBlobs;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.rpc.transport.Payload;
 import io.fenceline.rpc.transport.Transport;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,10 +25,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to collect a blob's receipts from distinct failure domains. Confined to one thread.
+ * One attempt to collect the receipts of colocated blobs from distinct failure domains. Confined to
+ * one thread.
  */
 final class BlobStager {
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
@@ -38,8 +41,8 @@ final class BlobStager {
   private final StallDetector stallDetector;
   private final StagingPolicy policy;
   private final ClusterSecret secret;
-  private final StageBlob request;
-  private final Map<String, Receipt> receiptsByDomain = new LinkedHashMap<>();
+  private final StageBlobs request;
+  private final Map<String, List<Receipt>> receiptsByDomain = new LinkedHashMap<>();
   private @Nullable FirstReceipt firstReceipt;
 
   BlobStager(
@@ -47,7 +50,7 @@ final class BlobStager {
       StallDetector stallDetector,
       StagingPolicy policy,
       ClusterSecret secret,
-      StageBlob request) {
+      StageBlobs request) {
     this.transport = transport;
     this.policy = policy;
     this.secret = secret;
@@ -55,17 +58,17 @@ final class BlobStager {
     this.request = request;
   }
 
-  StagedBlob stageBlob(List<NodeStatus> stores) {
+  List<StagedBlob> stageBlobs(List<NodeStatus> stores) {
     List<NodeStatus> activeStores = stores.stream().filter(store -> !store.isDraining()).toList();
     List<NodeInfo> upStores =
         activeStores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
     List<NodeInfo> candidates = rankCandidates(activeStores, upStores);
     try (var call = new HedgedCall<>(transport, request, candidates, HEDGE_DELAY)) {
       boolean expectsReceipt = startAttempts(call, upStores);
-      var expected =
-          new StagedBlob(request.blobId(), computeHash(), request.byteCount(), List.of());
+      List<StagedBlob> expected =
+          IntStream.range(0, request.blobIds().size()).mapToObj(this::describeBlob).toList();
       while (expectsReceipt) {
-        call.pollReply().ifPresent(reply -> recordReceipt(call, reply, expected));
+        call.pollReply().ifPresent(reply -> recordReceipts(call, reply, expected));
         probeLateStores(call);
         expectsReceipt = startAttempts(call, upStores);
       }
@@ -76,17 +79,21 @@ final class BlobStager {
                 : ErrorCode.UNAVAILABLE,
             "Blob %s got %d of the required %d receipts from %d stores: %s"
                 .formatted(
-                    request.blobId(),
+                    request.blobIds().getFirst(),
                     receiptsByDomain.size(),
                     policy.minCopyCount(),
                     candidates.size(),
                     call.describeFailures()));
       }
-      return new StagedBlob(
-          expected.blobId(),
-          expected.contentHash(),
-          expected.byteCount(),
-          List.copyOf(receiptsByDomain.values()));
+      return IntStream.range(0, expected.size())
+          .mapToObj(index ->
+              expected
+                  .get(index)
+                  .withReceipts(
+                      receiptsByDomain.values().stream()
+                          .map(receipts -> receipts.get(index))
+                          .toList()))
+          .toList();
     }
   }
 
@@ -94,13 +101,13 @@ final class BlobStager {
   private List<NodeInfo> rankCandidates(List<NodeStatus> stores, List<NodeInfo> upStores) {
     Set<NodeInfo> ranked =
         new LinkedHashSet<>(
-            BlobPlacement.selectStores(request.blobId(), upStores, upStores.size()));
+            BlobPlacement.selectStores(request.blobIds().getFirst(), upStores, upStores.size()));
     stores.forEach(store -> ranked.add(store.node()));
     return List.copyOf(ranked);
   }
 
   /** Observes each store once, and returns whether another receipt is expected. */
-  private boolean startAttempts(HedgedCall<Receipt> call, List<NodeInfo> upStores) {
+  private boolean startAttempts(HedgedCall<List<Receipt>> call, List<NodeInfo> upStores) {
     if (receiptsByDomain.size() >= policy.copyCount()) {
       return false;
     }
@@ -120,12 +127,13 @@ final class BlobStager {
     return decision.expectsReceipt();
   }
 
-  private StoreState observeStore(HedgedCall<Receipt> call, NodeInfo store, RequestState state) {
+  private StoreState observeStore(
+      HedgedCall<List<Receipt>> call, NodeInfo store, RequestState state) {
     return new StoreState(store, state, call.isResponsive(store), stallDetector.isStalled(store));
   }
 
   private DeferredStores observeDeferred(
-      HedgedCall<Receipt> call, List<NodeInfo> deferredStores, List<NodeInfo> upStores) {
+      HedgedCall<List<Receipt>> call, List<NodeInfo> deferredStores, List<NodeInfo> upStores) {
     // An overloaded writer briefly suspects every store, which must not cost it a copy.
     boolean ignoresSuspicion = call.getElapsedNanos() < HEDGE_DELAY.toNanos();
     for (NodeInfo store : deferredStores) {
@@ -137,7 +145,7 @@ final class BlobStager {
     return deferredStores.isEmpty() ? DeferredStores.NONE : DeferredStores.UNHEALTHY;
   }
 
-  private void probeLateStores(HedgedCall<Receipt> call) {
+  private void probeLateStores(HedgedCall<List<Receipt>> call) {
     if (firstReceipt != null
         && call.isDelayed()
         && call.getElapsedNanos() > StallDetector.MAX_DELAY_RATIO * firstReceipt.elapsedNanos()) {
@@ -147,12 +155,16 @@ final class BlobStager {
     }
   }
 
-  private void recordReceipt(
-      HedgedCall<Receipt> call, HedgedCall.Reply<Receipt> reply, StagedBlob expected) {
-    Receipt receipt = reply.value();
-    if (receipt.isValidFor(expected, secret)) {
-      receiptsByDomain.putIfAbsent(receipt.failureDomain(), receipt);
-      call.excludeStores(store -> store.failureDomain().equals(receipt.failureDomain()));
+  private void recordReceipts(
+      HedgedCall<List<Receipt>> call,
+      HedgedCall.Reply<List<Receipt>> reply,
+      List<StagedBlob> expected) {
+    List<Receipt> receipts = reply.value();
+    if (IntStream.range(0, expected.size())
+        .allMatch(index -> receipts.get(index).isValidFor(expected.get(index), secret))) {
+      String domain = receipts.getFirst().failureDomain();
+      receiptsByDomain.putIfAbsent(domain, receipts);
+      call.excludeStores(store -> store.failureDomain().equals(domain));
       if (firstReceipt == null) {
         firstReceipt = new FirstReceipt(reply.store(), call.getElapsedNanos());
         // A slow first receipt shows a busy cluster, which a hedge would only load further.
@@ -162,17 +174,23 @@ final class BlobStager {
       call.recordFailure(
           reply.store(),
           new FencelineException(
-              ErrorCode.INVALID_RECEIPT, "The receipt is not for hash " + expected.contentHash()));
+              ErrorCode.INVALID_RECEIPT,
+              "A receipt is not for the hash of the bytes that were sent"));
     }
   }
 
-  private ContentHash computeHash() {
+  private StagedBlob describeBlob(int index) {
+    Payload content = request.contents().get(index);
     MessageDigest digest = ContentHash.createDigest();
     try {
-      request.content().writeTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+      content.writeTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return ContentHash.fromDigest(digest);
+    return new StagedBlob(
+        request.blobIds().get(index),
+        ContentHash.fromDigest(digest),
+        content.getByteCount(),
+        List.of());
   }
 }

@@ -9,6 +9,7 @@ import io.fenceline.rpc.transport.Payload;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Stages and commits the blobs of one lease. Every task, roll-up, import, feed batch and compaction
@@ -50,6 +51,21 @@ public final class BlobWriter {
   /** Blocks until {@code content} is durable, and fails as {@link BlobClient#stage} does. */
   public StagedBlob stageBlob(byte[] content) {
     return blobs.stage(idAllocator.apply(content), Payload.of(content), priority);
+  }
+
+  /**
+   * Stages one content for each of {@code writers}, whose leases are of one group and priority,
+   * with one request to each store. It fails as a whole, also for one stale token.
+   */
+  public static List<StagedBlob> stageTogether(List<BlobWriter> writers, List<byte[]> contents) {
+    List<BlobId> blobIds =
+        IntStream.range(0, writers.size())
+            .mapToObj(index -> writers.get(index).idAllocator.apply(contents.get(index)))
+            .toList();
+    BlobWriter first = writers.getFirst();
+    List<Payload> payloads = contents.stream().map(Payload::of).toList();
+    return first.blobs.stageAll(
+        new StoreProtocol.StageBlobs(BlobPlacement.colocate(blobIds), payloads, first.priority));
   }
 
   /**

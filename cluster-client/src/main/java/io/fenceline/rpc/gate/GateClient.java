@@ -128,6 +128,14 @@ public final class GateClient {
     return callShard(new ReadRun(runId, windows, limit, wait.toMillis()));
   }
 
+  /**
+   * Waits up to {@code wait} until any of one shard's {@code reads} has an answer, and returns all.
+   */
+  public List<GateBatch.ReadyPage> readRuns(List<ReadRun> reads, Duration wait) {
+    return groupClient.call(
+        new GateBatch.ReadRuns(reads.getFirst().groupId(), reads, wait.toMillis()));
+  }
+
   /** Streams a flow's publications in window order, clipped to {@code windows}, page by page. */
   public Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows) {
     GroupId groupId = findShard(flowId, shardCount);

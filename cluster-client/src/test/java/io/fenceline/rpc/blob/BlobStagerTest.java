@@ -6,7 +6,7 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
-import io.fenceline.rpc.blob.StoreProtocol.StageBlob;
+import io.fenceline.rpc.blob.StoreProtocol.StageBlobs;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.NodeRole;
@@ -44,11 +44,15 @@ class BlobStagerTest {
             new StallDetector(transport),
             new StagingPolicy(3, 2, false),
             SECRET,
-            new StageBlob(BLOB_ID, Payload.of(CONTENT), SpacePriority.BULK));
+            new StageBlobs(List.of(BLOB_ID), List.of(Payload.of(CONTENT)), SpacePriority.BULK));
 
     StagedBlob blob =
-        stager.stageBlob(
-            stores.stream().map(store -> new NodeStatus(store, true, false, 0, Map.of())).toList());
+        stager
+            .stageBlobs(
+                stores.stream()
+                    .map(store -> new NodeStatus(store, true, false, 0, Map.of()))
+                    .toList())
+            .getFirst();
 
     assertThat(blob.receipts())
         .extracting(Receipt::storeId)
@@ -71,21 +75,22 @@ class BlobStagerTest {
     @Override
     @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> send(Address address, Request<R> request) {
-      if (address.equals(silentStore.address()) || !(request instanceof StageBlob)) {
+      if (address.equals(silentStore.address()) || !(request instanceof StageBlobs)) {
         return new CompletableFuture<>();
       }
       NodeInfo store =
           stores.stream().filter(node -> node.address().equals(address)).findFirst().orElseThrow();
       return CompletableFuture.completedFuture(
           (R)
-              Receipt.sign(
-                  SECRET,
-                  store.nodeId(),
-                  store.failureDomain(),
-                  1,
-                  BLOB_ID,
-                  ContentHash.of(CONTENT),
-                  CONTENT.length));
+              List.of(
+                  Receipt.sign(
+                      SECRET,
+                      store.nodeId(),
+                      store.failureDomain(),
+                      1,
+                      BLOB_ID,
+                      ContentHash.of(CONTENT),
+                      CONTENT.length)));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.fenceline.coordinator.state.ReplicatedGroup;
 import io.fenceline.rpc.cluster.GroupRequest;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.PeriodicTask;
+import io.fenceline.rpc.gate.GateBatch;
 import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.GateQuery;
 import java.time.Duration;
@@ -36,7 +37,12 @@ public final class GateService implements AutoCloseable {
       NodeContext context, List<? extends ReplicatedGroup<GateEntry, GateMachine>> groups) {
     var service = new GateService(groups.stream().map(GateShard::new).toList());
     for (Class<?> requestType :
-        List.of(GateCommand.class, GateQuery.class, WatchWork.class, DispatchWork.class)) {
+        List.of(
+            GateCommand.class,
+            GateQuery.class,
+            GateBatch.class,
+            WatchWork.class,
+            DispatchWork.class)) {
       context
           .getRouter()
           .registerFamily(

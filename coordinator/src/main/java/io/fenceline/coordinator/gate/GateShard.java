@@ -14,7 +14,11 @@ import io.fenceline.rpc.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.rpc.cluster.GroupRequest;
+import io.fenceline.rpc.gate.GateBatch.CommitOutcome;
+import io.fenceline.rpc.gate.GateBatch.CommitOutputs;
+import io.fenceline.rpc.gate.GateBatch.ReadRuns;
 import io.fenceline.rpc.gate.GateCommand;
+import io.fenceline.rpc.gate.GateCommand.CommitResult;
 import io.fenceline.rpc.gate.GateCommand.FailAttempt;
 import io.fenceline.rpc.gate.GateQuery;
 import io.fenceline.rpc.gate.RunFailure;
@@ -35,6 +39,7 @@ public final class GateShard implements FencedGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(GateShard.class);
 
   private final ReplicatedGroup<GateEntry, GateMachine> group;
+  private final RunWatches runWatches = new RunWatches();
   private final AtomicBoolean isTickInFlight = new AtomicBoolean();
 
   /** Non-null while this replica leads. Guarded by the group's lock. */
@@ -43,6 +48,7 @@ public final class GateShard implements FencedGroup {
   public GateShard(ReplicatedGroup<GateEntry, GateMachine> group) {
     this.group = group;
     group.addListener(new LeadershipListener());
+    group.addListener(runWatches);
   }
 
   /** Answers any request to this shard. A rejection can also be thrown. */
@@ -50,6 +56,11 @@ public final class GateShard implements FencedGroup {
     return switch (request) {
       case GateCommand command -> applyCommand(command);
       case GateQuery query -> answerQuery(query);
+      case CommitOutputs batch -> commitOutputs(batch);
+      case ReadRuns batch ->
+          group
+              .read((machine, now) -> runWatches.readRuns(machine, batch, now))
+              .thenCompose(reply -> reply);
       case WatchWork watch -> watchWork(watch);
       case DispatchWork dispatch -> dispatchWork(dispatch);
       case RenewLeases renewal -> renewLeases(renewal);
@@ -71,6 +82,20 @@ public final class GateShard implements FencedGroup {
           failure.message());
     }
     return group.propose(new GateEntry.Command(command));
+  }
+
+  private CompletableFuture<List<CommitOutcome>> commitOutputs(CommitOutputs batch) {
+    if (!group.isLeader()) {
+      throw createNotLeaderException();
+    }
+    List<CompletableFuture<CommitOutcome>> outcomes =
+        group
+            .proposeAll(batch.commits().stream().<GateEntry>map(GateEntry.Command::new).toList())
+            .stream()
+            .map(reply -> reply.handle((result, _) -> new CommitOutcome((CommitResult) result)))
+            .toList();
+    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> outcomes.stream().map(CompletableFuture::join).toList());
   }
 
   private CompletableFuture<Object> answerQuery(GateQuery query) {
@@ -140,6 +165,7 @@ public final class GateShard implements FencedGroup {
             && group.readLocal((machine, now) -> {
               if (longPolls != null) {
                 longPolls.answerExpiredRequests(now);
+                runWatches.answerWatches(machine, now);
               }
               return machine.isTickDue(now);
             });

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Packs one group's commands into log entries, in order. A command gets its own entry at once while
@@ -33,6 +34,7 @@ final class ProposalQueue {
   private final Consumer<Task> appender;
   private final Queue<Command> waitingCommands = new ArrayDeque<>();
   private int replicatingEntryCount;
+  private int openBatchCount;
 
   /** {@code appender} must not block, and must commit or fail each task's {@link Proposal}. */
   ProposalQueue(GroupId groupId, Consumer<Task> appender) {
@@ -59,8 +61,27 @@ final class ProposalQueue {
     }
     var command = new Command(bytes, term, new CompletableFuture<>());
     waitingCommands.add(command);
-    appendEntries();
+    if (openBatchCount == 0) {
+      appendEntries();
+    }
     return command.reply();
+  }
+
+  /**
+   * Lets the commands that {@code adder} adds share an entry, by appending them after it returns.
+   */
+  <R> R addTogether(Supplier<R> adder) {
+    synchronized (this) {
+      openBatchCount++;
+    }
+    try {
+      return adder.get();
+    } finally {
+      synchronized (this) {
+        openBatchCount--;
+        appendEntries();
+      }
+    }
   }
 
   private synchronized void finishReplication() {

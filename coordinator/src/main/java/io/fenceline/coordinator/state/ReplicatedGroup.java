@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.state;
 
 import io.fenceline.core.GroupId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,6 +25,11 @@ public interface ReplicatedGroup<C, M extends StateMachine<C>> {
    * logged, and {@code TIMEOUT} that its outcome is unknown.
    */
   CompletableFuture<Object> propose(C command);
+
+  /** Proposes each of {@code commands}, in as few log entries as possible. */
+  default List<CompletableFuture<Object>> proposeAll(List<C> commands) {
+    return commands.stream().map(this::propose).toList();
+  }
 
   /** Runs a linearizable read on the leader, or fails with {@code NOT_LEADER}. */
   <R> CompletableFuture<R> read(Query<M, R> query);

@@ -8,6 +8,7 @@ import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.ResultIndex;
+import io.fenceline.rpc.blob.BlobBatches;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.WindowRange;
 import java.time.Duration;
@@ -61,6 +62,22 @@ final class ResultFetcher {
     return sharedBlobs != null
         ? sharedBlobs
         : blobs.completeAsync(() -> readIfPresent(() -> readBlobs(List.of(blob))), executor);
+  }
+
+  /** Reads those of {@code pages} that are shared windows together, and caches them. */
+  void prefetchWindows(List<List<Publication>> pages) {
+    List<BlobRef> missing =
+        pages.stream()
+            .filter(ResultFetcher::isShared)
+            .map(page -> page.getFirst().blob())
+            .distinct()
+            .filter(blob -> recentBlobs.getIfPresent(blob) == null)
+            .toList();
+    for (List<BlobRef> batch : BlobBatches.splitBlobs(missing, BlobRef::byteCount)) {
+      Iterator<ResultBlob> blobs = readBlobs(batch).iterator();
+      batch.forEach(
+          blob -> recentBlobs.put(blob, CompletableFuture.completedFuture(List.of(blobs.next()))));
+    }
   }
 
   List<ResultBlob> readBlobs(List<BlobRef> blobs) {

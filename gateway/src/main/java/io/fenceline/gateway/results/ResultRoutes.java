@@ -33,6 +33,7 @@ public final class ResultRoutes implements RouteGroup {
   private final GateClient gate;
   private final SourceResolver sources;
   private final WindowReader reader;
+  private final StreamPoller poller;
   private final ValueExplainer explainer;
   private final DriftMeter driftMeter;
 
@@ -45,6 +46,7 @@ public final class ResultRoutes implements RouteGroup {
     gate = cluster.gate();
     sources = new SourceResolver(gate, calendars, flowRegistry, guard);
     reader = new WindowReader(cluster);
+    poller = new StreamPoller(gate, reader.getFetcher());
     explainer = new ValueExplainer(cluster, reader, scanner);
     driftMeter = new DriftMeter(cluster, reader);
   }
@@ -61,7 +63,7 @@ public final class ResultRoutes implements RouteGroup {
         ResultApi.SUBSCRIBE,
         (call, request) ->
             new SubscriptionSession(
-                    gate, reader, sources.resolveSource(call, request.source()), request)
+                    gate, reader, poller, sources.resolveSource(call, request.source()), request)
                 .serveSubscriber(call));
     router.add(
         ResultApi.EXPLAIN_VALUE,

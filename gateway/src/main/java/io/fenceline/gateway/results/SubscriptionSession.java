@@ -6,12 +6,12 @@ import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.client.runs.Run;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.rpc.gate.GateQuery.ReadRun;
 import io.fenceline.rpc.gate.GateQuery.RunPage;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunFailure;
@@ -35,12 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubscriptionSession {
 
-  private static final Duration POLL_PAUSE = Duration.ofMillis(250);
   private static final int PAGE_SIZE = 64;
   private static final int BUFFER_BYTE_COUNT = 128 << 10;
 
   private final GateClient gate;
   private final WindowReader reader;
+  private final StreamPoller poller;
   private final ResultSource source;
   private final ResultApi.SubscribeRequest request;
   private final RowSelection selection;
@@ -51,10 +51,12 @@ final class SubscriptionSession {
   SubscriptionSession(
       GateClient gate,
       WindowReader reader,
+      StreamPoller poller,
       ResultSource source,
       ResultApi.SubscribeRequest request) {
     this.gate = gate;
     this.reader = reader;
+    this.poller = poller;
     this.source = source;
     this.request = request;
     WindowRange requested =
@@ -137,14 +139,8 @@ final class SubscriptionSession {
   }
 
   private void followRun(HttpCall call, EventWriter events) throws IOException {
-    RunId runId = source.run().runId();
     while (nextWindow < endWindow) {
-      RunPage page =
-          gate.readRun(
-              runId,
-              new WindowRange(nextWindow, endWindow),
-              PAGE_SIZE,
-              EventWriter.HEARTBEAT_INTERVAL);
+      RunPage page = readNextPage();
       sendContiguousWindows(events, page.publications().stream());
       if (page.state() != RunState.RUNNING
           && nextWindow >= page.cursor()
@@ -157,9 +153,6 @@ final class SubscriptionSession {
       }
       events.flushEvents();
       call.recheckAccess();
-      if (!page.publications().isEmpty()) {
-        pauseBeforeNextPoll();
-      }
     }
   }
 
@@ -178,16 +171,24 @@ final class SubscriptionSession {
         failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
   }
 
-  /** All streams publish just after an as-of time, so the polls for the next one can wait. */
-  private void pauseBeforeNextPoll() {
-    if (source.run().mode() == RunMode.LIVE
-        && nextWindow < Math.min(endWindow, source.schedule().getLastWindow())) {
-      double remainingNanos =
-          (double) source.schedule().getAsOfTime(nextWindow) - TimeSource.SYSTEM.getWallNanos();
-      if (remainingNanos > 2 * POLL_PAUSE.toNanos()) {
-        Futures.sleep(POLL_PAUSE);
-      }
+  private RunPage readNextPage() {
+    RunId runId = source.run().runId();
+    var windows = new WindowRange(nextWindow, endWindow);
+    if (!canJoinPoll()) {
+      return gate.readRun(runId, windows, PAGE_SIZE, EventWriter.HEARTBEAT_INTERVAL);
     }
+    return poller
+        .awaitPage(
+            new ReadRun(runId, windows, PAGE_SIZE, EventWriter.HEARTBEAT_INTERVAL.toMillis()))
+        .orElseGet(() -> gate.readRun(runId, windows, PAGE_SIZE, Duration.ZERO));
+  }
+
+  /** A stream publishes only after an as-of time, so until then a later poll costs no lag. */
+  private boolean canJoinPoll() {
+    return source.run().mode() == RunMode.LIVE
+        && nextWindow < source.schedule().getLastWindow()
+        && (double) source.schedule().getAsOfTime(nextWindow) - TimeSource.SYSTEM.getWallNanos()
+            > 2 * StreamPoller.JOIN_DELAY.toNanos();
   }
 
   private void sendPublishedWindows(EventWriter events, long end) throws IOException {

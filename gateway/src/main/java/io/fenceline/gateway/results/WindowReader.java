@@ -62,6 +62,10 @@ final class WindowReader {
     this.memory = memory;
   }
 
+  ResultFetcher getFetcher() {
+    return fetcher;
+  }
+
   /** Lists the publications of the source's windows that end in (from, to]. */
   Stream<Publication> streamPublications(
       ResultSource source, @Nullable Instant from, @Nullable Instant to) {

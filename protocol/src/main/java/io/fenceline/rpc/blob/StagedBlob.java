@@ -13,7 +13,11 @@ public record StagedBlob(
   public StagedBlob withoutSignatures() {
     List<Receipt> unsignedReceipts = new ArrayList<>(receipts);
     unsignedReceipts.replaceAll(Receipt::withoutSignature);
-    return new StagedBlob(blobId, contentHash, byteCount, unsignedReceipts);
+    return withReceipts(unsignedReceipts);
+  }
+
+  public StagedBlob withReceipts(List<Receipt> otherReceipts) {
+    return new StagedBlob(blobId, contentHash, byteCount, otherReceipts);
   }
 
   public BlobRef toBlobRef() {

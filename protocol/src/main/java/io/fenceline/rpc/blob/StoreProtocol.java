@@ -34,12 +34,15 @@ public final class StoreProtocol {
     }
   }
 
-  /** Stores a blob durably. Fails with {@code STALE_FENCE_TOKEN} unless its token is current. */
-  public record StageBlob(BlobId blobId, Payload content, SpacePriority priority)
-      implements Transfer<Receipt> {
+  /**
+   * Stores blobs of one group durably, and returns a receipt for each. Fails with {@code
+   * STALE_FENCE_TOKEN} unless every blob's token is current.
+   */
+  public record StageBlobs(List<BlobId> blobIds, List<Payload> contents, SpacePriority priority)
+      implements Transfer<List<Receipt>> {
     @Override
     public int byteCount() {
-      return content.getByteCount();
+      return contents.stream().mapToInt(Payload::getByteCount).sum();
     }
   }
 

@@ -16,7 +16,7 @@ public record Lease(GroupId groupId, String resource, NodeId holder, long fenceT
   /** The time from a grant or renewal to expiry. */
   public static final Duration DURATION = Duration.ofSeconds(10);
 
-  private static final String HASH_SEPARATOR = "#";
+  private static final String SUFFIX_SEPARATOR = "#";
   private static final int HASH_DIGIT_COUNT = 32;
 
   /** Returns the id of a blob staged under this lease. Parts commit in increasing order. */
@@ -26,15 +26,15 @@ public record Lease(GroupId groupId, String resource, NodeId holder, long fenceT
 
   /** Returns an id for {@code part} that differs for each content, by 128 bits of its hash. */
   public BlobId getBlobId(long part, ContentHash contentHash) {
-    String suffix = HASH_SEPARATOR + contentHash.toString().substring(0, HASH_DIGIT_COUNT);
+    String suffix = SUFFIX_SEPARATOR + contentHash.toString().substring(0, HASH_DIGIT_COUNT);
     return new BlobId(groupId, resource + suffix, fenceToken, part);
   }
 
-  /** Returns whether {@code blobId} is one of this lease's ids, of either form. */
+  /** Returns whether {@code blobId} is one of this lease's ids, with or without a suffix. */
   public boolean ownsBlob(BlobId blobId) {
     return blobId.fenceToken() == fenceToken
         && blobId.groupId().equals(groupId)
         && (blobId.resource().equals(resource)
-            || blobId.resource().startsWith(resource + HASH_SEPARATOR));
+            || blobId.resource().startsWith(resource + SUFFIX_SEPARATOR));
   }
 }

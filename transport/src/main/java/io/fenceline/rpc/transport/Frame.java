@@ -5,6 +5,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.codec.CompactCodec;
 import io.fenceline.rpc.codec.CompactReader;
 import io.fenceline.rpc.codec.CompactWriter;
+import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -21,6 +22,8 @@ record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
   static final String FAILURE = "-";
   static final int MAX_BYTE_COUNT = 128 << 20;
   private static final int MAX_PAYLOAD_COUNT = 65_535;
+
+  private static final int MAX_GATHERED_BYTE_COUNT = 128 << 10;
 
   /** Covers the header and one TLS record. */
   private static final int OVERHEAD_BYTE_COUNT = 128;
@@ -92,8 +95,16 @@ record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
       output.writeInt(payload.getByteCount());
     }
     output.write(body);
-    for (Payload payload : payloads) {
-      payload.writeTo(output);
+    if (payloads.size() == 1) {
+      payloads.getFirst().writeTo(output);
+    } else if (!payloads.isEmpty()) {
+      // Each payload above the size of the connection's buffer would cost a system call.
+      var buffer =
+          new BufferedOutputStream(output, Math.clamp(getByteCount(), 1, MAX_GATHERED_BYTE_COUNT));
+      for (Payload payload : payloads) {
+        payload.writeTo(buffer);
+      }
+      buffer.flush();
     }
   }
 

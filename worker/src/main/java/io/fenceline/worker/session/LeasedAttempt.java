@@ -4,6 +4,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.GateCommand.ConfirmCaughtUp;
 import io.fenceline.rpc.gate.InputState;
+import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -19,6 +20,9 @@ final class LeasedAttempt implements TaskAttempt {
     this.assignment = assignment;
     this.lease = lease;
     committer = new OutputCommitter(assignment, lease, services);
+    if (assignment.run().mode() == RunMode.LIVE) {
+      services.streamPublisher().addStream(assignment.lease().groupId(), lease);
+    }
     isRecovering = new AtomicBoolean(assignment.attemptIndex() > 0);
   }
 

@@ -2,7 +2,6 @@ package io.fenceline.worker.session;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
-import io.fenceline.core.result.ResultIndex;
 import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.blob.StagedBlob;
@@ -25,12 +24,10 @@ import java.util.concurrent.Executor;
  */
 final class OutputCommitter {
 
-  private record Part(WindowRange windows, byte[] content, InputState inputs) {}
-
   private final Assignment assignment;
   private final AttemptLease lease;
   private final SessionServices services;
-  private final List<Part> parts = new ArrayList<>();
+  private final List<ResultPart> parts = new ArrayList<>();
   private final List<CompletableFuture<StagedBlob>> stagedParts = new ArrayList<>();
   private final BlobWriter writer;
 
@@ -52,7 +49,7 @@ final class OutputCommitter {
   }
 
   void addPart(WindowRange windows, byte[] content, InputState inputs) {
-    var part = new Part(windows, content, inputs);
+    var part = new ResultPart(windows, content, inputs);
     parts.add(part);
     if (!assignment.isPublished()) {
       // A live stream usually commits its newest part at once, and stages it on the same thread.
@@ -77,31 +74,37 @@ final class OutputCommitter {
 
   /** Starts staging those of the first {@code partCount} parts that it has not started. */
   private void stageParts(int partCount, Executor executor) {
-    for (Part part : parts.subList(stagedParts.size(), partCount)) {
+    for (ResultPart part : parts.subList(stagedParts.size(), partCount)) {
       stagedParts.add(CompletableFuture.supplyAsync(() -> stagePart(part), executor));
     }
   }
 
-  private StagedBlob stagePart(Part part) {
+  private StagedBlob stagePart(ResultPart part) {
     StagedBlob blob = writer.stageBlob(part.content());
     lease.addProgress(blob.byteCount());
     return blob;
   }
 
   private List<WindowRange> publishParts() {
+    if (stagedParts.isEmpty() && !lease.isRevoked()) {
+      // This is a live stream's only part.
+      StreamPublisher.Progress progress =
+          services.streamPublisher().publishPart(assignment.lease(), writer, parts.getFirst());
+      if (progress.result() != null) {
+        return progress.result().overlaps();
+      }
+      if (progress.blob() != null) {
+        stagedParts.add(CompletableFuture.completedFuture(progress.blob()));
+      }
+    }
     stageParts(parts.size(), Runnable::run);
     return writer.commitBlobs(stagedParts.stream().map(Futures::await).toList(), this::sendCommit);
   }
 
   private List<WindowRange> sendCommit(List<StagedBlob> blobs) {
     List<OutputPart> outputParts = new ArrayList<>();
-    for (Part part : parts) {
-      outputParts.add(
-          new OutputPart(
-              part.windows(),
-              blobs.get(outputParts.size()),
-              part.inputs(),
-              ResultIndex.createReference(part.content())));
+    for (ResultPart part : parts) {
+      outputParts.add(part.toOutputPart(blobs.get(outputParts.size())));
     }
     var commit = new CommitOutput(assignment.lease(), outputParts);
     return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
@@ -117,7 +120,7 @@ final class OutputCommitter {
 
   private void verifyPublication(ContentHash flowId, Publication publication) {
     byte[] publishedBlob = null;
-    for (Part part : parts) {
+    for (ResultPart part : parts) {
       WindowRange commonWindows = part.windows().intersect(publication.windows());
       if (!commonWindows.isEmpty() && !publication.blob().hasContent(part.content())) {
         if (publishedBlob == null) {

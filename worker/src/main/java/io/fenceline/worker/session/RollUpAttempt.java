@@ -85,7 +85,7 @@ final class RollUpAttempt implements Runnable {
   }
 
   private RollUp mergeGroup(List<Publication> group) {
-    List<ResultSlice> slices = group.stream().map(this::readSlice).toList();
+    List<ResultSlice> slices = readSlices(group);
     byte[] mergedBlob = ResultSlice.mergeSlices(slices);
     for (ResultSlice slice : slices) {
       new ResultSlice(slice.windows(), mergedBlob).verifyWindows(slice.blob());
@@ -99,10 +99,16 @@ final class RollUpAttempt implements Runnable {
         ResultIndex.createReference(mergedBlob));
   }
 
-  private ResultSlice readSlice(Publication publication) {
-    byte[] blob = services.publicationReader().readResultBlob(flowId, publication);
-    lease.addProgress(blob.length);
-    return new ResultSlice(publication.windows(), blob);
+  /** Only this task's commit can retire these blobs. */
+  private List<ResultSlice> readSlices(List<Publication> group) {
+    Iterator<byte[]> blobs =
+        services.blobClient().readAll(group.stream().map(Publication::blob).toList()).iterator();
+    List<ResultSlice> slices = new ArrayList<>();
+    for (Publication publication : group) {
+      slices.add(new ResultSlice(publication.windows(), blobs.next()));
+      lease.addProgress(publication.blob().byteCount());
+    }
+    return slices;
   }
 
   private Ack sendCommit(List<RollUp> rollUps, Iterator<StagedBlob> blobs) {

@@ -11,14 +11,17 @@ record SessionServices(
     GateClient gateClient,
     BlobClient blobClient,
     PublicationReader publicationReader,
-    LatencyHistogram commitLatencies) {
+    LatencyHistogram commitLatencies,
+    StreamPublisher streamPublisher) {
   static SessionServices create(NodeContext context) {
     var gateClient = new GateClient(context);
     var blobClient = new BlobClient(context);
+    var commitLatencies = new LatencyHistogram(context.getMetrics(), "commit");
     return new SessionServices(
         gateClient,
         blobClient,
         new PublicationReader(gateClient, blobClient),
-        new LatencyHistogram(context.getMetrics(), "commit"));
+        commitLatencies,
+        new StreamPublisher(context.getGroupClient(), commitLatencies));
   }
 }

@@ -30,12 +30,10 @@ final class StandbyAttempt implements TaskAttempt {
    */
   private static final int MIN_PART_COUNT = 4;
 
-  private record Part(WindowRange windows, byte[] content, InputState inputs) {}
-
   private final Assignment assignment;
   private final CompletableFuture<@Nullable Void> revocation = new CompletableFuture<>();
   private final CountDownLatch promotion = new CountDownLatch(1);
-  private final Deque<Part> parts = new ArrayDeque<>();
+  private final Deque<ResultPart> parts = new ArrayDeque<>();
 
   /**
    * Serializes the blocking calls to the leased attempt. The monitor of this object guards the
@@ -95,7 +93,7 @@ final class StandbyAttempt implements TaskAttempt {
 
   @Override
   public void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs) {
-    retainPart(new Part(windows, resultBlob, inputs));
+    retainPart(new ResultPart(windows, resultBlob, inputs));
     forwardParts(_ -> {});
   }
 
@@ -144,7 +142,7 @@ final class StandbyAttempt implements TaskAttempt {
     return Optional.ofNullable(leasedAttempt);
   }
 
-  private synchronized void retainPart(Part part) {
+  private synchronized void retainPart(ResultPart part) {
     parts.add(part);
     while (leasedAttempt == null
         && parts.size() > MIN_PART_COUNT
@@ -155,7 +153,7 @@ final class StandbyAttempt implements TaskAttempt {
     }
   }
 
-  private synchronized @Nullable Part takePart() {
+  private synchronized @Nullable ResultPart takePart() {
     return parts.poll();
   }
 
@@ -165,7 +163,7 @@ final class StandbyAttempt implements TaskAttempt {
       return;
     }
     synchronized (publicationLock) {
-      for (Part part = takePart(); part != null; part = takePart()) {
+      for (ResultPart part = takePart(); part != null; part = takePart()) {
         WindowRange windows = part.windows().intersect(attempt.getAssignment().windows());
         if (windows.equals(part.windows())) {
           attempt.stagePart(windows, part.content(), part.inputs());

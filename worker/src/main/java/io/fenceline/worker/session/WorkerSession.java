@@ -146,6 +146,7 @@ public final class WorkerSession implements AutoCloseable {
       if (assignment.kind() == TaskKind.ROLL_UP) {
         Thread.ofPlatform()
             .daemon()
+            .priority(Thread.MIN_PRIORITY)
             .name("roll-up")
             .start(new RollUpAttempt(assignment, attemptLease, services));
       } else {

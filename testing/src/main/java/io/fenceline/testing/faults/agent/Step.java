@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /** The methods before and after which {@link FaultAgent} can crash or pause a node. */
 public enum Step {
-  WORKER_STAGE("rpc.blob.BlobStager", "stageBlob"),
+  WORKER_STAGE("rpc.blob.BlobStager", "stageBlobs"),
   WORKER_COMMIT("worker.session.OutputCommitter", "commitParts"),
   WORKER_GATE_CALL("worker.session.AttemptLease", "callGate"),
   STORE_WRITE("store.disk.PackWriter", "writeFully"),
@@ -16,7 +16,7 @@ public enum Step {
   STORE_DELETE("store.disk.BlobDisk", "deleteBlob"),
   STORE_PACK_REWRITE("store.disk.PackRewriter", "moveSurvivors"),
   STORE_REPAIR("store.Replicator", "sendCopy"),
-  GATEWAY_STAGE("rpc.blob.BlobStager", "stageBlob"),
+  GATEWAY_STAGE("rpc.blob.BlobStager", "stageBlobs"),
   GATEWAY_APPEND("ingest.feed.FeedAppender", "appendSegment"),
   GATEWAY_IMPORT("ingest.history.ImportAttempt", "commitImport"),
   GATEWAY_COMPACTION_STAGE("ingest.compaction.Compaction", "stageSegment"),

@@ -1,0 +1,89 @@
+package io.fenceline.gateway.results;
+
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.cluster.Batcher;
+import io.fenceline.rpc.gate.GateBatch.ReadyPage;
+import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.rpc.gate.GateQuery.ReadRun;
+import io.fenceline.rpc.gate.GateQuery.RunPage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Waits for the next windows of many live subscribers with one long poll for each shard, and reads
+ * the windows that are published together with one request. Thread-safe.
+ */
+final class StreamPoller {
+  /** Subscribers arrive as they finish a step's windows, and have this long to join a poll. */
+  static final Duration JOIN_DELAY = Duration.ofMillis(250);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StreamPoller.class);
+  private static final int MAX_READ_COUNT = 1_000;
+
+  /** {@code page} becomes empty if the subscriber should ask the gate itself. */
+  private record Waiter(ReadRun read, CompletableFuture<Optional<RunPage>> page) {}
+
+  private final GateClient gate;
+  private final ResultFetcher fetcher;
+  private final Batcher<GroupId, Waiter> batcher = new Batcher<>(JOIN_DELAY);
+
+  StreamPoller(GateClient gate, ResultFetcher fetcher) {
+    this.gate = gate;
+    this.fetcher = fetcher;
+  }
+
+  /** Returns the answer to {@code read}, or nothing if its wait ended first or the poll failed. */
+  Optional<RunPage> awaitPage(ReadRun read) {
+    var waiter = new Waiter(read, new CompletableFuture<>());
+    List<Waiter> batch =
+        batcher.joinBatch(read.groupId(), waiter, waiters -> waiters.size() >= MAX_READ_COUNT);
+    if (!batch.isEmpty()) {
+      Thread.startVirtualThread(() -> pollRuns(batch, read.waitMillis()));
+    }
+    return Futures.await(waiter.page());
+  }
+
+  private void pollRuns(List<Waiter> batch, long waitMillis) {
+    long deadlineNanos = System.nanoTime() + waitMillis * Times.MILLISECOND;
+    List<Waiter> waiters = new ArrayList<>(batch);
+    try {
+      while (!waiters.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
+        List<ReadyPage> pages =
+            gate.readRuns(
+                waiters.stream().map(Waiter::read).toList(),
+                Duration.ofNanos(deadlineNanos - System.nanoTime()));
+        if (pages.isEmpty()) {
+          return;
+        }
+        Map<Waiter, RunPage> answers = new LinkedHashMap<>();
+        pages.forEach(ready -> answers.put(waiters.get(ready.index()), ready.page()));
+        Thread.startVirtualThread(() -> deliverPages(answers));
+        waiters.removeIf(answers::containsKey);
+      }
+    } catch (FencelineException e) {
+      LOGGER.info("The poll for {} subscribers failed: {}", waiters.size(), e.getMessage());
+    } finally {
+      waiters.forEach(waiter -> waiter.page().complete(Optional.empty()));
+    }
+  }
+
+  private void deliverPages(Map<Waiter, RunPage> answers) {
+    try {
+      fetcher.prefetchWindows(answers.values().stream().map(RunPage::publications).toList());
+    } catch (FencelineException e) {
+      LOGGER.info("{} subscribers read separately: {}", answers.size(), e.getMessage());
+    } finally {
+      answers.forEach((waiter, page) -> waiter.page().complete(Optional.of(page)));
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package io.fenceline.worker.session;
+
+import io.fenceline.core.result.ResultIndex;
+import io.fenceline.rpc.blob.StagedBlob;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.rpc.gate.OutputPart;
+import io.fenceline.rpc.gate.WindowRange;
+
+/** A result blob that holds exactly {@code windows}. */
+record ResultPart(WindowRange windows, byte[] content, InputState inputs) {
+  OutputPart toOutputPart(StagedBlob blob) {
+    return new OutputPart(windows, blob, inputs, ResultIndex.createReference(content));
+  }
+}
