@@ -70,13 +70,11 @@ public final class DeskBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClientConfig config = options.prepareCluster();
-    if (!isImportOnly) {
-      runTrial(config);
-    }
-    return errors.isEmpty() ? 0 : 1;
+    return isImportOnly || runTrial(config) ? 0 : 1;
   }
 
-  private void runTrial(ClientConfig config) {
+  /** Returns whether every run, stream and check succeeded. */
+  private boolean runTrial(ClientConfig config) {
     var admin = new FencelineClient(config);
     ContentHash snapshotId = DeskOptions.sealTables(admin, options.listBatchClasses());
     var analysts = new Analysts(config, options.serialNumber);
@@ -133,22 +131,22 @@ public final class DeskBenchmark implements Callable<Integer> {
                 .formatted(report.countFinishedRuns() * 3600.0 / duration / coreCount, coreCount));
     addFailures(outcomes, live.getStreams());
     report.formatDetails().forEach(System.out::println);
-    if (!skipsChecks) {
-      try (var checks = new TrialChecks(admin, options.data, random)) {
-        checks.checkRuns(
-            outcomes, generator, new RunExecutor(snapshotId, clock, Double.POSITIVE_INFINITY));
-        if (isLive) {
-          checks.checkStreams(live.getStreams());
-        }
-        addResult("checks", () -> checks.awaitChecks(errors));
-      }
-    }
     TrialReport.formatErrors(errors.stream()).forEach(System.out::println);
     report.formatRuns().forEach(System.out::println);
     if (!live.getStreams().isEmpty()) {
       report.formatStreams().forEach(System.out::println);
     }
     summary.forEach(System.out::println);
+    if (!skipsChecks) {
+      try (var checks = new TrialChecks(admin, options.data, random)) {
+        checks.checkRuns(outcomes, generator, new RunExecutor(snapshotId, clock, Double.POSITIVE_INFINITY));
+        if (isLive) {
+          checks.checkStreams(live.getStreams());
+        }
+        return checks.awaitChecks() && errors.isEmpty();
+      }
+    }
+    return errors.isEmpty();
   }
 
   private List<CompletableFuture<Outcome>> scheduleRuns(
@@ -165,13 +163,7 @@ public final class DeskBenchmark implements Callable<Integer> {
                     options.data.getFirstSession(Table.MINUTE_BARS), generated.sessionCount())
                 : generated;
         FencelineClient analyst = analysts.drawAnalyst(random);
-        double dueSecond = dueSeconds[index];
-        outcomes.add(
-            executor
-                .clock()
-                .scheduleTask(dueSecond, () -> {})
-                .thenApplyAsync(
-                    _ -> executor.executeRun(analyst, run, dueSecond), Thread::startVirtualThread));
+        outcomes.add(executor.scheduleRun(analyst, run, dueSeconds[index]));
       }
     }
     return outcomes;

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,14 @@ record RunExecutor(ContentHash snapshotId, TrialClock clock, double deadlineSeco
 
   private record Download(Run run, long byteCount, double seconds) {}
 
+  /** The outcome is a failure at the deadline, also if the cluster no longer answers. */
+  CompletableFuture<Outcome> scheduleRun(FencelineClient client, GeneratedRun submission, double dueSecond) {
+    var outcome = new CompletableFuture<Outcome>();
+    var _ = clock.scheduleTask(dueSecond, () -> outcome.complete(executeRun(client, submission, dueSecond)));
+    var _ = clock.scheduleTask(deadlineSecond, () -> outcome.complete(createFailure(submission, dueSecond, "Not read by the deadline")));
+    return outcome;
+  }
+
   Outcome executeRun(FencelineClient client, GeneratedRun submission, double dueSecond) {
     try {
       RunRequest request = submission.createRequest(snapshotId);
@@ -62,9 +71,12 @@ record RunExecutor(ContentHash snapshotId, TrialClock clock, double deadlineSeco
           downloads.stream().mapToLong(Download::byteCount).sum(),
           null);
     } catch (RuntimeException e) {
-      return new Outcome(
-          submission, dueSecond, Double.POSITIVE_INFINITY, 0, List.of(), 0, e.toString());
+      return createFailure(submission, dueSecond, e.toString());
     }
+  }
+
+  private static Outcome createFailure(GeneratedRun submission, double dueSecond, String error) {
+    return new Outcome(submission, dueSecond, Double.POSITIVE_INFINITY, 0, List.of(), 0, error);
   }
 
   private List<Download> readSweep(FencelineClient client, List<Run> runs) {

@@ -6,18 +6,23 @@ import io.fenceline.benchmarks.desk.data.Table;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /** Samples a trial's runs and streams, and checks them in parallel. */
 final class TrialChecks implements AutoCloseable {
   private static final int THREAD_COUNT = 4;
+  private static final Duration TIMEOUT = Duration.ofMinutes(4);
   private static final int POOLED_KEY_COUNT = 30;
 
   /** {@code count} is the number of rows or windows that were compared. */
@@ -79,23 +84,26 @@ final class TrialChecks implements AutoCloseable {
         });
   }
 
-  /** Describes the checks that passed, and adds the others to {@code errors}. */
-  String awaitChecks(List<String> errors) {
+  /** Prints the outcomes, and returns whether all checks passed. */
+  boolean awaitChecks() {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     List<String> passed = new ArrayList<>();
     for (Check check : checks) {
       try {
-        passed.add(check.name() + " " + Futures.await(check.count()));
-      } catch (RuntimeException e) {
-        errors.add("The check of a %s run failed: %s".formatted(check.name(), e));
+        passed.add(check.name() + " " + check.count().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+      } catch (InterruptedException e) {
+ throw Futures.toCancellation(e);
+} catch (ExecutionException | TimeoutException e) {
+        System.out.printf("The check of a %s run failed: %s%n", check.name(), e);
       }
     }
-    return "%d of %d passed (rows or windows: %s)"
-        .formatted(passed.size(), checks.size(), String.join(", ", passed));
+    System.out.printf("checks            %d of %d passed (rows or windows: %s)%n", passed.size(), checks.size(), String.join(", ", passed));
+ return passed.size() == checks.size();
   }
 
   @Override
   public void close() {
-    executor.close();
+    executor.shutdownNow();
   }
 
   private void addCheck(String name, IntSupplier check) {
