@@ -139,7 +139,8 @@ public final class DeskBenchmark implements Callable<Integer> {
     summary.forEach(System.out::println);
     if (!skipsChecks) {
       try (var checks = new TrialChecks(admin, options.data, random)) {
-        checks.checkRuns(outcomes, generator, new RunExecutor(snapshotId, clock, Double.POSITIVE_INFINITY));
+        checks.checkRuns(
+            outcomes, generator, new RunExecutor(snapshotId, clock, Double.POSITIVE_INFINITY));
         if (isLive) {
           checks.checkStreams(live.getStreams());
         }

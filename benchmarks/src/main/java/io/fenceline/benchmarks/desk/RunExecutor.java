@@ -48,10 +48,17 @@ record RunExecutor(ContentHash snapshotId, TrialClock clock, double deadlineSeco
   private record Download(Run run, long byteCount, double seconds) {}
 
   /** The outcome is a failure at the deadline, also if the cluster no longer answers. */
-  CompletableFuture<Outcome> scheduleRun(FencelineClient client, GeneratedRun submission, double dueSecond) {
+  CompletableFuture<Outcome> scheduleRun(
+      FencelineClient client, GeneratedRun submission, double dueSecond) {
     var outcome = new CompletableFuture<Outcome>();
-    var _ = clock.scheduleTask(dueSecond, () -> outcome.complete(executeRun(client, submission, dueSecond)));
-    var _ = clock.scheduleTask(deadlineSecond, () -> outcome.complete(createFailure(submission, dueSecond, "Not read by the deadline")));
+    var _ =
+        clock.scheduleTask(
+            dueSecond, () -> outcome.complete(executeRun(client, submission, dueSecond)));
+    var _ =
+        clock.scheduleTask(
+            deadlineSecond,
+            () ->
+                outcome.complete(createFailure(submission, dueSecond, "Not read by the deadline")));
     return outcome;
   }
 

@@ -90,15 +90,20 @@ final class TrialChecks implements AutoCloseable {
     List<String> passed = new ArrayList<>();
     for (Check check : checks) {
       try {
-        passed.add(check.name() + " " + check.count().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+        passed.add(
+            check.name()
+                + " "
+                + check.count().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
       } catch (InterruptedException e) {
- throw Futures.toCancellation(e);
-} catch (ExecutionException | TimeoutException e) {
+        throw Futures.toCancellation(e);
+      } catch (ExecutionException | TimeoutException e) {
         System.out.printf("The check of a %s run failed: %s%n", check.name(), e);
       }
     }
-    System.out.printf("checks            %d of %d passed (rows or windows: %s)%n", passed.size(), checks.size(), String.join(", ", passed));
- return passed.size() == checks.size();
+    System.out.printf(
+        "checks            %d of %d passed (rows or windows: %s)%n",
+        passed.size(), checks.size(), String.join(", ", passed));
+    return passed.size() == checks.size();
   }
 
   @Override
