@@ -3,7 +3,6 @@ package io.fenceline.ingest.history;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.client.ingest.ImportApi.Repeats;
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -20,14 +19,9 @@ import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.ImportDetails;
-import io.fenceline.rpc.catalog.ImportedFile;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +47,8 @@ final class ImportAttempt {
   private final ImportRules rules;
   private final Optional<DatasetInfo> dataset;
   private final Deferral deferral;
-  private final List<Upload> newUploads = new ArrayList<>();
-  private final List<String> skippedFileNames = new ArrayList<>();
+  private final FileSelection files;
   private final Set<String> notes = new LinkedHashSet<>();
-  private boolean hasUnconfirmedFiles;
 
   ImportAttempt(
       IngestContext context,
@@ -69,6 +61,7 @@ final class ImportAttempt {
     this.request = request;
     rules = ImportRules.of(request, timeContext);
     dataset = context.findDataset(request.dataset());
+    files = new FileSelection(context.catalog(), request, rules);
     Duration margin =
         Duration.ofSeconds(1L << Math.min(attemptCount - 1, MAX_MARGIN_DOUBLING_COUNT));
     deferral =
@@ -84,15 +77,16 @@ final class ImportAttempt {
     // Listed before the files are looked up: a concurrent import of the same file is then either
     // skipped or a conflict, and never mistaken for repeated rows.
     List<SegmentRef> storedSegments = listSegments(dataset);
-    selectNewFiles(uploads);
-    if (newUploads.isEmpty()) {
+    files.selectNewFiles(uploads);
+    notes.addAll(files.listNotes());
+    if (files.getNewUploads().isEmpty()) {
       return createResult(0, 0, Schema.of());
     }
     try {
       return importNewFiles(storedSegments, uploadSpace);
     } catch (RuntimeException e) {
       // A broken upload is the real cause, and a known file is skipped whatever its rows are.
-      confirmNewFiles();
+      files.confirmNewFiles();
       throw e;
     }
   }
@@ -108,7 +102,10 @@ final class ImportAttempt {
     try (TaskGroup tasks = context.workspace().createTaskGroup()) {
       sources =
           new ImportSources(
-              newUploads.stream().map(Upload::file).toList(), rules, datasetSchema, tasks);
+              files.getNewUploads().stream().map(Upload::file).toList(),
+              rules,
+              datasetSchema,
+              tasks);
     }
     Repeats meaning =
         request.repeats() == null
@@ -127,7 +124,7 @@ final class ImportAttempt {
       long startNanos = System.nanoTime();
       long readRowCount = sorter.readRows();
       notes.addAll(sources.getNotes());
-      confirmNewFiles();
+      files.confirmNewFiles();
       long readNanos = System.nanoTime();
       long checkedRowCount = countRows(storedSegments);
       while (!storeRows(sorter, repeats, sources.getSchema(), checkedRowCount, uploadSpace)) {
@@ -171,57 +168,6 @@ final class ImportAttempt {
       }
       return true;
     }
-  }
-
-  /** Assumes that a file is new while it is still arriving. */
-  private void selectNewFiles(List<Upload> uploads) {
-    if (!uploads.stream().allMatch(upload -> upload.contentHash().isDone())) {
-      newUploads.addAll(uploads);
-      hasUnconfirmedFiles = true;
-      return;
-    }
-    Map<ContentHash, ImportedFile> filesById = new HashMap<>();
-    findImportedFiles(uploads).forEach(file -> filesById.put(file.fileId(), file));
-    Set<ContentHash> newIds = new HashSet<>();
-    for (Upload upload : uploads) {
-      ContentHash fileId = rules.computeFileId(upload);
-      ImportedFile earlier = filesById.get(fileId);
-      if (earlier != null) {
-        checkSameFlags(upload.file().name(), earlier.details());
-      }
-      if (earlier == null && newIds.add(fileId)) {
-        newUploads.add(upload);
-      } else {
-        skippedFileNames.add(upload.file().name());
-      }
-    }
-  }
-
-  private void checkSameFlags(String fileName, @Nullable ImportDetails earlier) {
-    if (earlier == null) {
-      notes.add(
-          "A skipped file was imported by a release that recorded no flags. If they were wrong,"
-              + " run `dataset revert` and import it again");
-    } else {
-      ImportFlags.of(request).checkSameFlags(earlier.flags(), request.dataset(), fileName);
-    }
-  }
-
-  private void confirmNewFiles() {
-    if (hasUnconfirmedFiles && !findImportedFiles(newUploads).isEmpty()) {
-      throw new FencelineException(ErrorCode.SEQUENCE_CONFLICT, "The file is already imported");
-    }
-    hasUnconfirmedFiles = false;
-  }
-
-  private List<ImportedFile> findImportedFiles(List<Upload> uploads) {
-    return context
-        .catalog()
-        .call(new CatalogQuery.FindImportedFiles(request.dataset(), listFileIds(uploads)));
-  }
-
-  private List<ContentHash> listFileIds(List<Upload> uploads) {
-    return uploads.stream().map(rules::computeFileId).toList();
   }
 
   /** Commits past concurrent appends, as long as they have other keys or event times. */
@@ -274,7 +220,7 @@ final class ImportAttempt {
             request.dataset(),
             schema,
             segments,
-            listFileIds(newUploads),
+            files.listNewFileIds(),
             isBackfill,
             rules.knownDelayNanos(),
             expectedRowCount,
@@ -298,8 +244,8 @@ final class ImportAttempt {
     return new ImportResult(
         request.dataset(),
         rowCount,
-        newUploads.size(),
-        skippedFileNames,
+        files.getNewUploads().size(),
+        files.getSkippedFileNames(),
         schema.columns(),
         List.copyOf(notes),
         skippedRowCount);
