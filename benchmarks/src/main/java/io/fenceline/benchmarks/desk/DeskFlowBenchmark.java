@@ -156,7 +156,9 @@ public final class DeskFlowBenchmark implements Runnable {
           Locale.ROOT,
           "%6.2f s (planned %.2f), %4d windows, %4d keys, %s, n=%.0f: %s%n",
           seconds,
-          fragment.estimateWindowCost() * (last - first + 1) / 1e9,
+          (fragment.estimateWindowCost() * (last - first + 1)
+                  + fragment.estimateWarmUpCost() * Math.ceilDiv(last - first + 1, taskWindowCount))
+              / 1e9,
           last - first + 1,
           keyCount,
           describeColumns(fragment),

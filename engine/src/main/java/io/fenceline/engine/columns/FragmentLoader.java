@@ -65,7 +65,7 @@ public final class FragmentLoader {
     Plan plan = fragment.plan();
     Schedule schedule = plan.getSchedule();
     List<Integer> columnIds = plan.listColumnIds();
-    List<LongFunction<List<List<BarBlock>>>> columns = new ArrayList<>();
+    List<LongFunction<FragmentBlocks.ColumnBlocks>> columns = new ArrayList<>();
     for (int index = 0; index < columnIds.size(); index++) {
       columns.add(
           requestColumn(
@@ -96,7 +96,7 @@ public final class FragmentLoader {
   }
 
   /** Returns what waits for the blocks of each bucket, up to a given bar. */
-  private LongFunction<List<List<BarBlock>>> requestColumn(
+  private LongFunction<FragmentBlocks.ColumnBlocks> requestColumn(
       Column column,
       Schedule readerSchedule,
       int history,
@@ -114,10 +114,10 @@ public final class FragmentLoader {
     if (column.purpose() == Column.Purpose.MASKING) {
       return lastBar -> {
         var range = new ColumnRange(firstWindow, findWindow(schedule, lastBar), KeyBucket.ALL);
-        return List.of(
-            List.of(
-                provider.computeColumnBlock(
-                    column, range, loadColumnSource(column, range, bounds))));
+        BarBlock block =
+            provider.computeColumnBlock(column, range, loadColumnSource(column, range, bounds));
+        return new FragmentBlocks.ColumnBlocks(
+            List.of(List.of(block)), firstWindow, range.lastWindow());
       };
     }
     long lastWindow =
@@ -147,9 +147,12 @@ public final class FragmentLoader {
     return lastBar -> {
       long blockCount =
           Math.floorDiv(findWindow(schedule, lastBar), size) - Math.floorDiv(firstWindow, size) + 1;
-      return buckets.stream()
-          .map(blocks -> blocks.stream().limit(blockCount).map(Supplier::get).toList())
-          .toList();
+      return new FragmentBlocks.ColumnBlocks(
+          buckets.stream()
+              .map(blocks -> blocks.stream().limit(blockCount).map(Supplier::get).toList())
+              .toList(),
+          firstWindow,
+          findWindow(schedule, lastBar));
     };
   }
 

@@ -31,10 +31,10 @@ public record Fragment(
     return new Fragment(plan, List.of(), keyCount, false);
   }
 
-  /** Returns the bars through which a task warms up. */
-  public int countLookbackBars() {
-    return plan.getLookbackBars()
-        + streamMasks().mapToInt(Fragment::countLookbackBars).max().orElse(0);
+  /** Estimates the CPU nanoseconds of a task before its first window. Its masks start earlier. */
+  public long estimateWarmUpCost() {
+    return (long) (plan.estimateWarmUpCost(keyCount) * (isNarrow ? Masks.SELECTED_FRACTION : 1))
+        + streamMasks().mapToLong(Fragment::estimateWarmUpCost).sum();
   }
 
   /** Returns the columns that it reads, however indirectly, each once. */

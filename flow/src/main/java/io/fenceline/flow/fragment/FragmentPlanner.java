@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Cuts a plan into fragments. No cut changes a result. Not thread-safe. */
 public final class FragmentPlanner {
   private static final int MIN_BLOCK_WINDOW_COUNT = 128;
+  private static final int UNSPLIT_LOOKBACK_RATIO = 4;
 
   /** Bounds the rows of all buckets of one block. */
   private static final long MAX_BLOCK_BYTE_COUNT = 64 << 20;
@@ -129,7 +130,7 @@ public final class FragmentPlanner {
               id,
               finalPurpose,
               planned.fragment(),
-              chooseBlockWindowCount(planned.fragment().plan()),
+              chooseBlockWindowCount(planned),
               planned.bucketCount());
       columnsById.put(id, column);
     }
@@ -144,14 +145,22 @@ public final class FragmentPlanner {
     return rounded;
   }
 
-  /** A block is at least as long as its warm-up, unless it would be too large. */
-  private int chooseBlockWindowCount(Plan plan) {
+  /**
+   * A block takes longer than its warm-up, unless it would be too large. Buckets already run in
+   * parallel, so their blocks can be longer.
+   */
+  private int chooseBlockWindowCount(PlannedFragment planned) {
+    Plan plan = planned.fragment().plan();
     long width = plan.isSummary() ? 1 : keyCount;
     int maxCount =
         Integer.highestOneBit(
             Math.clamp(MAX_BLOCK_BYTE_COUNT / (Double.BYTES * width), 1, 1 << 16));
     int lookbackWindowCount = plan.getLookbackBars() / plan.getSchedule().getMaxBarsPerWindow();
     return Math.min(
-        maxCount, HashCommon.nextPowerOfTwo(Math.max(MIN_BLOCK_WINDOW_COUNT, lookbackWindowCount)));
+        maxCount,
+        HashCommon.nextPowerOfTwo(
+            Math.max(
+                MIN_BLOCK_WINDOW_COUNT,
+                lookbackWindowCount / (planned.bucketCount() == 1 ? UNSPLIT_LOOKBACK_RATIO : 1))));
   }
 }

@@ -240,6 +240,11 @@ public final class Plan {
     return PlanEstimates.estimateMemoryBytes(this, keyCount);
   }
 
+  /** Estimates the CPU nanoseconds before the first window of a range. */
+  public long estimateWarmUpCost(long keyCount) {
+    return PlanEstimates.estimateWarmUpCost(this, keyCount);
+  }
+
   /** Estimates the heap that each node needs, by node id. */
   public long[] estimateNodeBytes(long keyCount) {
     return PlanEstimates.estimateNodeBytes(this, keyCount);

@@ -3,6 +3,7 @@ package io.fenceline.flow.plan;
 import io.fenceline.flow.kernel.Moments;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * The evaluator's memory and CPU models, for admission and task sizing. No result depends on them.
@@ -13,7 +14,10 @@ final class PlanEstimates {
   private static final int OUTPUT_VALUE_NANOS = 12;
 
   /** The bars that a typical window revises. After a cross-section, all their keys change. */
-  private static final int REVISED_BAR_COUNT = 4;
+  private static final int REVISED_BAR_COUNT = 24;
+
+  /** A bar of a warm-up takes no revision and no cross-section of the newest bar. */
+  private static final double WARM_UP_BAR_FRACTION = 0.1;
 
   /** The scratch rows, key order and result rows that every evaluator has. */
   private static final int FIXED_ROW_COUNT = 24;
@@ -78,15 +82,13 @@ final class PlanEstimates {
     double[] nanos = new double[plan.getNodes().size()];
     long barsPerWindow = plan.getSchedule().getMaxBarsPerWindow();
     int[] retentions = Retentions.computeRetentions(plan);
-    var mixesKeys = new BitSet();
+
     BitSet periodicIds = BarDemand.findPeriodicNodes(plan);
     for (int id = 0; id < retentions.length; id++) {
       Node node = plan.getNodes().get(id);
       NodeDemand demand = NodeDemand.estimateDemand(node, 0);
       boolean readsAllKeys = node instanceof Node.CrossSection || node instanceof Node.Panel;
-      boolean readsMixedKeys =
-          !(node instanceof Node.FirstRelease)
-              && node.arguments().stream().anyMatch(mixesKeys::get);
+
       long valueCount = periodicIds.get(id) ? 1 : Math.min(barsPerWindow, plan.getHistory(id) + 1L);
       nanos[id] +=
           (double) valueCount
@@ -97,17 +99,52 @@ final class PlanEstimates {
       double keyNanos =
           (valueCount + Math.min(barsPerWindow - valueCount, plan.getReach(id)) / 2.0)
               * demand.barNanos();
-      if (readsAllKeys || readsMixedKeys) {
-        mixesKeys.set(id);
-        // A panel also revises the bars of its own lookback again.
-        int revisedAge = retentions[id] + (node instanceof Node.Panel ? plan.getReach(id) : 0);
-        keyNanos +=
-            Math.clamp(revisedAge + 1L - barsPerWindow, 0, REVISED_BAR_COUNT)
-                * (readsMixedKeys ? demand.barNanos() : demand.sparseRevisionNanos());
-      }
+      keyNanos += estimateRevisionNanos(plan, id, demand, periodicIds.get(id) ? 0 : retentions[id]);
       nanos[id] += keyNanos * (plan.getTyping(id).global() && !readsAllKeys ? 1 : keyCount);
     }
     return nanos;
+  }
+
+  static long estimateWarmUpCost(Plan plan, long keyCount) {
+    int releaseHistory =
+        IntStream.range(0, plan.getNodes().size())
+            .filter(id -> plan.getNodes().get(id) instanceof Node.FirstRelease)
+            .map(plan::getHistory)
+            .max()
+            .orElse(0);
+    double barNanos =
+        Arrays.stream(estimateNodeNanos(plan, keyCount)).sum()
+            / plan.getSchedule().getMaxBarsPerWindow();
+    return (long)
+        (barNanos * (releaseHistory / 2.0 + WARM_UP_BAR_FRACTION * plan.getLookbackBars()));
+  }
+
+  /** Returns the time that the revisions of one window take, for each key. */
+  private static double estimateRevisionNanos(Plan plan, int id, NodeDemand demand, int retention) {
+    if (plan.getRevisions(id) == Revisions.NONE) {
+      return 0;
+    }
+    Node node = plan.getNodes().get(id);
+    int barCount = Math.min(retention, REVISED_BAR_COUNT);
+    boolean changesAllKeys =
+        node.arguments().stream()
+            .anyMatch(argument ->
+                plan.getRevisions(argument) == Revisions.DENSE
+                    || (plan.getRevisions(argument) == Revisions.SPARSE
+                        && plan.getTyping(argument).global()));
+    if (changesAllKeys) {
+      // A reduction also merges the revised bars of its own lookback again.
+      return (barCount + Math.min(plan.getReach(id), 2 * REVISED_BAR_COUNT) / 8.0)
+          * demand.barNanos();
+    }
+    if (node.readsOtherKeys() && !Revisions.isCondition(node)) {
+      return Math.min(retention + plan.getReach(id), REVISED_BAR_COUNT)
+          * demand.sparseRevisionNanos();
+    }
+    // A revised key changes every later bar that a lookback reaches.
+    return plan.getReach(id) == 0
+        ? barCount * demand.barNanos() / REVISED_BAR_COUNT
+        : (0.5 + barCount / 8.0) * demand.barNanos();
   }
 
   /** Returns 0 unless the node is a panel. */

@@ -76,15 +76,13 @@ public record BoundFlow(
             .sum();
     boolean isReplay = mode == RunMode.REPLAY;
     long scanNanos = recordCount * (isReplay ? REPLAY_NANOS_PER_RECORD : BATCH_NANOS_PER_RECORD);
-    // No task computes outputs for its lookback, and only a replay task scans it by itself.
-    long warmUpNanos =
-        evaluationNanos / 3 + (isReplay ? recordCount * REPLAY_LOOKBACK_NANOS_PER_RECORD : 0);
+    // Only a replay task scans its lookback by itself.
+    double lookbackWindowCount = (double) plan.getLookbackBars() / schedule.getMaxBarsPerWindow();
     long setupNanos =
-        (long)
-            ((double) warmUpNanos
-                * fragment.countLookbackBars()
-                * schedule.getBarDuration()
-                / schedule.getWindowDuration());
+        fragment.estimateWarmUpCost()
+            + (isReplay
+                ? (long) (lookbackWindowCount * recordCount * REPLAY_LOOKBACK_NANOS_PER_RECORD)
+                : 0);
     return new CostEstimate(
         setupNanos, evaluationNanos + scanNanos, fragment.estimateMemoryBytes());
   }

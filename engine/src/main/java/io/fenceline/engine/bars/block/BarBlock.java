@@ -1,7 +1,6 @@
 package io.fenceline.engine.bars.block;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.segment.BinarySearch;
@@ -19,7 +18,7 @@ import java.util.Iterator;
  * docs/formats/bar-blocks.md specifies. Immutable and thread-safe.
  */
 public final class BarBlock {
-  static final SectionFormat FORMAT = new SectionFormat("FLBB", 4);
+  static final SectionFormat FORMAT = new SectionFormat("FLBB", 5);
 
   /** The bars of an aggregate's block are at most 2^BAR_BITS. */
   static final int BAR_BITS = 7;
@@ -38,8 +37,7 @@ public final class BarBlock {
   /** A cell's position is {@code key index * 2^barBits + bar - firstRevisedBar}, unsigned. */
   private final int barBits;
 
-  private final MemorySegment valueKeys;
-  private final MemorySegment trueKeys;
+  private final BlockSection keyUsage;
   private final BlockKeys keys;
   private final int keyCount;
   private final StringTable strings;
@@ -64,8 +62,7 @@ public final class BarBlock {
             ContentHash.fromBytes(sections.next().toArray(JAVA_BYTE)));
     keyCount = keys.table().size();
     strings = new StringTable(sections.next());
-    valueKeys = sections.next();
-    trueKeys = sections.next();
+    keyUsage = new BlockSection(sections.next());
     rowStarts = new BlockSection(sections.next());
     steps = new BlockSection(sections.next());
     stepStarts = new BlockSection(sections.next());
@@ -102,10 +99,16 @@ public final class BarBlock {
   }
 
   /**
-   * Returns the keys for which a column's block has a value, or one other than 0 if {@code isTrue}.
+   * Returns at least the keys for which a column has a value, or one other than 0 if {@code
+   * isTrue}, at the steps [firstStep, lastStep].
    */
-  BitSet findKeys(boolean isTrue) {
-    return BitSet.valueOf((isTrue ? trueKeys : valueKeys).toArray(JAVA_LONG_UNALIGNED));
+  BitSet findKeys(long firstStep, long lastStep, boolean isTrue) {
+    return KeyUsage.findKeys(
+        keyUsage,
+        keyCount,
+        Math.max(firstStep, firstBar) - firstBar,
+        Math.min(lastStep, lastBar) - firstBar,
+        isTrue);
   }
 
   /** Tells whether a bar after the first stores only the cells that differ from the bar before. */

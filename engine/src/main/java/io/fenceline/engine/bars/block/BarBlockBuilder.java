@@ -6,7 +6,6 @@ import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Node;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +70,7 @@ final class BarBlockBuilder implements CellSink {
             StringTable.encode(usedStrings.toArray()),
             rowStarts,
             revisions,
-            new BitSet(),
-            new BitSet())
+            new long[0])
         .encodeBlock(section -> rows.writeRows(rowStarts, section));
   }
 

@@ -57,12 +57,12 @@ public final class BlockBarSource implements BarSource {
             .addBlock(block, sourceKeys.getSlotMap(block), strings);
       }
     }
-    Iterator<List<List<BarBlock>>> columns = blocks.columnBlocks().iterator();
+    Iterator<FragmentBlocks.ColumnBlocks> columns = blocks.columns().iterator();
     for (int id : plan.listColumnIds()) {
       windowColumns.set(seriesByIndex.size(), plan.getHistory(id) == 0);
       boolean isGlobal = plan.getTyping(id).global();
       seriesByIndex.add(
-          columns.next().stream()
+          columns.next().buckets().stream()
               .map(bucketBlocks -> createColumnSeries(bucketBlocks, isGlobal, sourceKeys))
               .toList());
     }

@@ -2,7 +2,6 @@ package io.fenceline.engine.bars.block;
 
 import io.fenceline.core.segment.StringTable;
 import java.lang.foreign.MemorySegment;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -10,8 +9,7 @@ import java.util.function.Consumer;
  * The parts of a {@link BarBlock} before they are encoded.
  *
  * @param rowStarts each bar's first word, and then the word count
- * @param valueKeys in a column's block, the keys that have a value in any row or revision
- * @param trueKeys those of {@code valueKeys} that have one other than 0
+ * @param keyUsage the words of {@link KeyUsage}; empty for an aggregate
  */
 record BlockContent(
     long firstBar,
@@ -20,8 +18,7 @@ record BlockContent(
     StringTable strings,
     int[] rowStarts,
     RevisionEncoder revisions,
-    BitSet valueKeys,
-    BitSet trueKeys) {
+    long[] keyUsage) {
   /** {@code rowWriter} fills the section of the rows, which starts as zeros. */
   BarBlock encodeBlock(Consumer<BlockSection> rowWriter) {
     int[] steps = revisions.listSteps();
@@ -34,8 +31,7 @@ record BlockContent(
             keys.table().memory(),
             MemorySegment.ofArray(keys.hash().toBytes()),
             strings.memory(),
-            MemorySegment.ofArray(valueKeys.toLongArray()),
-            MemorySegment.ofArray(trueKeys.toLongArray()),
+            MemorySegment.ofArray(keyUsage),
             MemorySegment.ofArray(rowStarts),
             MemorySegment.ofArray(steps),
             MemorySegment.ofArray(revisions.computeStepStarts(steps)));

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -30,8 +29,7 @@ public final class ColumnBuilder {
   private final List<double[]> rows = new ArrayList<>();
   private final IntArrayList rowStarts = IntArrayList.of(0);
 
-  /** For each key, the union of the bits of its values, with the sign bit set once it has one. */
-  private final long[] valueBits;
+  private final KeyUsage usage;
 
   /** In a cumulative block, the previous row. */
   private final double[] baseRow;
@@ -51,7 +49,7 @@ public final class ColumnBuilder {
     this.isCumulative = isCumulative;
     bitmapLength = Math.ceilDiv(keys.length, Long.SIZE);
     revisions = new RevisionEncoder(retention, stepCount);
-    valueBits = new long[keys.length];
+    usage = new KeyUsage(keys.length);
     baseRow = new double[keys.length];
     Arrays.fill(baseRow, Double.NaN);
     differingKeys = new int[keys.length];
@@ -60,13 +58,20 @@ public final class ColumnBuilder {
   /** Appends the first release of the next step. Elements past the keys are ignored. */
   public void addRow(double[] row) {
     int count = isCumulative ? listDifferences(row) : listValues(row);
+    if (rows.size() % KeyUsage.SPAN_STEP_COUNT == 0) {
+      // A cumulative row lists only its changes.
+      usage.addRow(row);
+    }
     for (int index = 0; index < count; index++) {
-      recordValue(differingKeys[index], row[differingKeys[index]]);
+      usage.addValue(differingKeys[index], row[differingKeys[index]]);
     }
     boolean isDense =
         !isCumulative && count > 0 && RowEncoder.prefersDenseRow(bitmapLength + count, keys.length);
     rows.add(isDense ? Arrays.copyOf(row, keys.length) : encodeSparseRow(row, count));
     rowStarts.add(rowStarts.topInt() + rows.getLast().length);
+    if (rows.size() % KeyUsage.SPAN_STEP_COUNT == 0) {
+      usage.finishSpan();
+    }
     long byteCount =
         (long) Double.BYTES * rowStarts.topInt()
             + (long) REVISION_BYTE_COUNT * revisions.getRevisionCount();
@@ -80,17 +85,12 @@ public final class ColumnBuilder {
 
   /** Adds a revision at the step of the next row. */
   public void addRevision(long bar, int slot, double value) {
-    recordValue(slot, value);
+    usage.addValue(slot, value);
     revisions.addRevision(slot, (int) (bar - firstStep), rows.size(), value);
   }
 
   public BarBlock build() {
-    var valueKeys = new BitSet();
-    var trueKeys = new BitSet();
-    for (int key = 0; key < keys.length; key++) {
-      valueKeys.set(key, valueBits[key] != 0);
-      trueKeys.set(key, valueBits[key] << 1 != 0);
-    }
+    usage.finishSpan();
     var content =
         new BlockContent(
             firstStep,
@@ -99,18 +99,12 @@ public final class ColumnBuilder {
             StringTable.encode(new String[0]),
             rowStarts.toIntArray(),
             revisions,
-            valueKeys,
-            trueKeys);
+            usage.toWords());
     return content.encodeBlock(section -> {
       for (int index = 0; index < rows.size(); index++) {
         section.writeDoubles(rowStarts.getInt(index), rows.get(index), rows.get(index).length);
       }
     });
-  }
-
-  private void recordValue(int key, double value) {
-    long bits = Double.doubleToRawLongBits(value);
-    valueBits[key] |= (bits | Long.MIN_VALUE) & Nulls.getPresenceMask(bits);
   }
 
   private int listValues(double[] row) {

@@ -16,7 +16,7 @@ import java.util.Map;
 
 /** The keys of a fragment's blocks on which its outputs depend, in key order. Not thread-safe. */
 final class SourceKeys implements KeyDemand.Leaves {
-  private final Map<Integer, List<BarBlock>> blocksByColumnId = new HashMap<>();
+  private final Map<Integer, FragmentBlocks.ColumnBlocks> blocksByColumnId = new HashMap<>();
   private final Map<ContentHash, Integer> tableIndexes = new HashMap<>();
   private final Map<ContentHash, SlotMap> slotMaps = new HashMap<>();
   private final KeyUnion union;
@@ -26,12 +26,12 @@ final class SourceKeys implements KeyDemand.Leaves {
   SourceKeys(Plan plan, FragmentBlocks blocks, KeyBucket bucket) {
     List<StringTable> tables = new ArrayList<>();
     blocks.barBlocks().forEach(group -> addTables(group, tables));
-    Iterator<List<List<BarBlock>>> columns = blocks.columnBlocks().iterator();
+    Iterator<FragmentBlocks.ColumnBlocks> columns = blocks.columns().iterator();
     for (int id : plan.listColumnIds()) {
-      List<BarBlock> columnBlocks = columns.next().stream().flatMap(List::stream).toList();
+      FragmentBlocks.ColumnBlocks columnBlocks = columns.next();
       if (!plan.getTyping(id).global()) {
         blocksByColumnId.put(id, columnBlocks);
-        addTables(columnBlocks, tables);
+        columnBlocks.buckets().forEach(bucketBlocks -> addTables(bucketBlocks, tables));
       }
     }
     union = KeyUnion.of(tables);
@@ -65,9 +65,10 @@ final class SourceKeys implements KeyDemand.Leaves {
   @Override
   public BitSet findColumnKeys(int nodeId, boolean isTrue) {
     var found = new BitSet();
-    for (BarBlock block : requireNonNull(blocksByColumnId.get(nodeId))) {
+    FragmentBlocks.ColumnBlocks column = requireNonNull(blocksByColumnId.get(nodeId));
+    for (BarBlock block : column.buckets().stream().flatMap(List::stream).toList()) {
       int[] unionIndexes = getUnionIndexes(block);
-      BitSet blockKeys = block.findKeys(isTrue);
+      BitSet blockKeys = block.findKeys(column.firstRow(), column.lastRow(), isTrue);
       for (int key = blockKeys.nextSetBit(0); key >= 0; key = blockKeys.nextSetBit(key + 1)) {
         found.set(unionIndexes[key]);
       }
