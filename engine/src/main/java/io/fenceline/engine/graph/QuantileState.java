@@ -21,6 +21,7 @@ final class QuantileState extends DerivedState {
 
   private final QuantileSamples samples;
   private final IntArrayList movedSlots = new IntArrayList();
+  private final IntArrayList reloadedSlots = new IntArrayList();
 
   // The values that one sample exchanges in a move, by age.
   private final double[] removedValues;
@@ -56,7 +57,15 @@ final class QuantileState extends DerivedState {
 
   @Override
   void invalidateCaches() {
-    if (lookback.scope() != Scope.TIME_OF_DAY) {
+    if (lookback.scope() == Scope.TIME_OF_DAY) {
+      return;
+    }
+    int[] denseBarCount = {0};
+    arguments[0].changes.forEachBar(
+        lookback.barCount(), (slots, _) -> denseBarCount[0] += slots.isFull() ? 1 : 0);
+    if (denseBarCount[0] > samples.estimateLoadCost()) {
+      Arrays.fill(sampleBars, NOT_LOADED);
+    } else {
       forEachChangedObservation(0, this::reviseSamples);
     }
   }
@@ -80,11 +89,13 @@ final class QuantileState extends DerivedState {
 
   @Override
   void computeRow(long bar, double[] result) {
-    moveSamples(bar);
+    boolean isLoaded = moveSamples(bar);
     double[] current = arguments[0].getRow(bar);
     double[] sampled = getSampledRow(bar);
     if (selection.isDense()) {
-      replaceRow(sampled, current);
+      if (!isLoaded) {
+        replaceRow(sampled, current);
+      }
       Arrays.fill(sampleBars, bar);
       for (int slot = 0; slot < sampleBars.length; slot++) {
         result[slot] = computeQuantile(slot);
@@ -108,8 +119,9 @@ final class QuantileState extends DerivedState {
 
   /**
    * Brings the selected samples to {@code bar}, except possibly for the value of that bar itself.
+   * Returns true if it has loaded all samples, with that value.
    */
-  private void moveSamples(long bar) {
+  private boolean moveSamples(long bar) {
     // The time-of-day lookbacks of consecutive bars share no value.
     long firstBar =
         lookback.scope() == Scope.TIME_OF_DAY ? Long.MAX_VALUE : findFirstBarInScope(bar, lookback);
@@ -117,7 +129,7 @@ final class QuantileState extends DerivedState {
     long minBar = bar;
     long maxBar = bar;
     movedSlots.clear();
-    var reloadedSlots = new IntArrayList();
+    reloadedSlots.clear();
     for (int index = 0; index < selection.getCount(); index++) {
       int slot = selection.getSlot(index);
       long sampleBar = sampleBars[slot];
@@ -129,11 +141,23 @@ final class QuantileState extends DerivedState {
         maxBar = Math.max(maxBar, sampleBar);
       }
     }
+    boolean isLongMove =
+        movedSlots.size() > selection.getMaxSparseCount()
+            && maxBar - minBar > samples.estimateLoadCost();
+    if (isLongMove || reloadedSlots.size() > selection.getWidth() / 2) {
+      for (int age = 0; age < lookback.barCount(); age++) {
+        System.arraycopy(
+            getArgumentRow(bar, age), 0, getSampledRow(bar - age), 0, selection.getWidth());
+      }
+      samples.loadSamples();
+      return true;
+    }
     if (!reloadedSlots.isEmpty()) {
       loadSamples(reloadedSlots.toIntArray(), bar);
     }
     replaceAges(bar, 1, (int) (bar - minBar));
     replaceAges(bar, lookback.barCount() - (int) (maxBar - bar), lookback.barCount());
+    return false;
   }
 
   private void loadSamples(int[] slots, long bar) {

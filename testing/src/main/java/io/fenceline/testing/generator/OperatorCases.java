@@ -49,6 +49,8 @@ public final class OperatorCases {
           "x - ts_std(cs_mean(x), 250)",
           "ts_sum(x, 40) + ts_median(x, 40) - lag(first_release(x), 2)",
           "ts_mean(ts_median(x, 20), 20)",
+          "ts_median(x - cs_mean(x), 37, min_count = 5)",
+          "ts_quantile(cs_demean(x), 90, 0.02, min_count = 5)",
           "ts_mean(first_release(cs_rank(x)), 20)",
           "ts_mean(x / adjustment_factor(splits.ratio), 20)",
           "cs_rank(ts_std(x, 20))",

@@ -56,6 +56,18 @@ final class BandedSamples implements QuantileSamples {
     setBandSize(index, bandSize);
   }
 
+  @Override
+  public void loadSamples() {
+    for (int index = 0; index < sizes.length; index++) {
+      loadSample(index);
+    }
+  }
+
+  @Override
+  public int estimateLoadCost() {
+    return sampledRows.length / 3;
+  }
+
   private int gatherSample(int index) {
     int size = 0;
     for (double[] row : sampledRows) {

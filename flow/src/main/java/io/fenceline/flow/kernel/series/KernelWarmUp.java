@@ -45,12 +45,15 @@ public final class KernelWarmUp {
     var presence = new PresenceBits();
     var barMoments = new BarMoments(arguments.length, WIDTH);
     var summarizer = new BucketSummarizer(arguments.length);
+    var network = new SortingNetwork(4);
+    long[][] ordinals = new long[4][WIDTH];
     var logarithm = new LogarithmKernel();
     for (int round = 0; round < ROUND_COUNT; round++) {
       boolean skipsNulls = round % 4 < 2;
       SimpleReduction simple = simpleKernels.get(round % simpleKernels.size());
       simple.mergeParts(partsByArity.getFirst(), skipsNulls, state, WIDTH);
 
+      network.sortColumns(ordinals);
       kernels.forEach(
           kernel -> kernel.mergeParts(partsByArity.getFirst(), skipsNulls, state, WIDTH));
       partsByArity.forEach(parts -> MomentMerger.mergeParts(parts, skipsNulls, state, WIDTH));

@@ -13,6 +13,9 @@ import jdk.incubator.vector.VectorOperators;
  * first part that has an observation. More than two variables are merged pair by pair.
  */
 final class MomentMerger {
+  /** The pairs read the same rows, which for this many keys stay in the level 2 cache. */
+  private static final int TILE_LENGTH = 256;
+
   private MomentMerger() {}
 
   static void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count) {
@@ -24,10 +27,18 @@ final class MomentMerger {
     if (variableCount > 2) {
       addNullRows(parts, parts.getWorkspace());
     }
-    for (int first = 1; first < variableCount; first++) {
-      for (int second = 0; second < first; second++) {
-        mergePair(
-            parts, skipsNulls, Pair.of(new Moments(variableCount), first, second), state, count);
+    int tileLength = variableCount > 2 ? TILE_LENGTH : count;
+    for (int start = 0; start < count; start += tileLength) {
+      for (int first = 1; first < variableCount; first++) {
+        for (int second = 0; second < first; second++) {
+          mergePair(
+              parts,
+              skipsNulls,
+              Pair.of(new Moments(variableCount), first, second),
+              state,
+              start,
+              Math.min(count, start + tileLength));
+        }
       }
     }
   }
@@ -111,13 +122,13 @@ final class MomentMerger {
   }
 
   private static void mergePair(
-      Parts parts, boolean skipsNulls, Pair pair, double[][] state, int count) {
+      Parts parts, boolean skipsNulls, Pair pair, double[][] state, int start, int end) {
     VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
     // With two arguments, any row of the pair can stand for the row of nulls.
     int nullRow = parts.getArgumentCount() > 2 ? parts.getArgumentCount() : 0;
-    for (int index = 0; index < count; index += SPECIES.length()) {
+    for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = zero;
       DoubleVector xPivots = zero;
       DoubleVector yPivots = zero;

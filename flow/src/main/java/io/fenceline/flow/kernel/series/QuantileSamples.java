@@ -12,6 +12,14 @@ public interface QuantileSamples {
   /** Reads a sample from the rows again. */
   void loadSample(int index);
 
+  /** Equals {@link #loadSample} for every sample. */
+  void loadSamples();
+
+  /**
+   * Returns about how many calls of {@link #replaceValues} cost as much as {@link #loadSamples}.
+   */
+  int estimateLoadCost();
+
   /** {@code removed} must be in the sample. */
   void replaceValue(int index, double removed, double added);
 

@@ -1,9 +1,11 @@
 package io.fenceline.flow.kernel.series;
 
+import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Quantile;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Samples of equal capacity, each in ascending order with its nulls last. A row holds one position
@@ -13,11 +15,13 @@ import java.util.Arrays;
  */
 final class SortedSamples implements QuantileSamples {
   private static final long NULL_ORDINAL = Long.MAX_VALUE;
+  private static final int LOAD_COST = 4;
 
   private final Quantile quantile;
   private final double[][] unsortedRows;
   private final long[][] rows;
   private final long[] sortBuffer;
+  private final SortingNetwork network;
   private int[] sizes = {};
   private long[] removedOrdinals = {};
   private long[] carriedOrdinals = {};
@@ -27,6 +31,7 @@ final class SortedSamples implements QuantileSamples {
     this.unsortedRows = unsortedRows;
     rows = new long[unsortedRows.length][0];
     sortBuffer = new long[unsortedRows.length];
+    network = new SortingNetwork(rows.length);
   }
 
   @Override
@@ -62,6 +67,25 @@ final class SortedSamples implements QuantileSamples {
     for (int position = 0; position < rows.length; position++) {
       rows[position][index] = sortBuffer[position];
     }
+  }
+
+  @Override
+  public void loadSamples() {
+    if (sizes.length != Lanes.padLength(sizes.length)) {
+      // The one sample of a global node.
+      IntStream.range(0, sizes.length).forEach(this::loadSample);
+      return;
+    }
+    Arrays.fill(sizes, 0);
+    for (int position = 0; position < rows.length; position++) {
+      convertRow(unsortedRows[position], rows[position], 1);
+    }
+    network.sortColumns(rows);
+  }
+
+  @Override
+  public int estimateLoadCost() {
+    return LOAD_COST;
   }
 
   @Override
