@@ -35,6 +35,7 @@ final class FairQueue {
 
   private final Map<String, RunOwner> owners = new HashMap<>();
   private final Set<RunOwner> competingOwners = new LinkedHashSet<>();
+  final CostScales costScales = new CostScales();
   private final RunIndex shortRuns = new RunIndex();
   private final RunIndex longRuns = new RunIndex();
 

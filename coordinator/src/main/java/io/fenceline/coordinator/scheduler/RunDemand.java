@@ -38,7 +38,7 @@ final class RunDemand {
   private List<WindowRange> pendingWindows = List.of();
   private @Nullable WindowSet unreservedWindows;
   private long unreservedWindowCount;
-  private double costScale = 1;
+  private double costScale;
   private boolean isCalibrated;
 
   RunDemand(RunSpec spec, FairQueue queue, Burst burst, long sequence, long startNanos) {
@@ -47,6 +47,7 @@ final class RunDemand {
     this.burst = burst;
     this.sequence = sequence;
     this.startNanos = startNanos;
+    costScale = queue.costScales.getScale(spec.flow().inputKey());
   }
 
   void setPendingWindows(List<WindowRange> windows) {
@@ -156,5 +157,9 @@ final class RunDemand {
     double ratio = Math.max(1, nowNanos - placement.startNanos) / expectedNanos;
     costScale *= Math.pow(ratio, CALIBRATION_WEIGHT);
     isCalibrated = true;
+    queue.costScales.addSample(
+        spec.flow().inputKey(),
+        spec.flow().cost().estimateTaskNanos(placement.windows),
+        nowNanos - placement.startNanos - 2 * grantNanos);
   }
 }
