@@ -1,4 +1,5 @@
 package io.fenceline.rpc.cluster;
+import io.fenceline.core.Times;
 
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * context, starts its role on it, and then calls {@link #startHeartbeats}. Thread-safe.
  */
 public final class NodeContext implements AutoCloseable {
+  public static final String UPTIME_METRIC = "uptime_seconds";
+
   private final ClusterConfig config;
   private final NodeInfo nodeInfo;
   private final NodeCredentials credentials;
@@ -45,6 +48,8 @@ public final class NodeContext implements AutoCloseable {
     transport = new SocketTransport(credentials);
     groupClient = new GroupClient(transport, config);
     nodeDirectory = new NodeDirectory(groupClient);
+    long startNanos = System.nanoTime();
+    metrics.registerGauge(UPTIME_METRIC, () -> (System.nanoTime() - startNanos) / Times.SECOND);
     Runtime runtime = Runtime.getRuntime();
     metrics.registerGauge("heap_used_bytes", () -> runtime.totalMemory() - runtime.freeMemory());
     server.getRouter().register(GetMetrics.class, _ -> metrics.readValues());

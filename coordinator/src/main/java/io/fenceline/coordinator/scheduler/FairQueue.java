@@ -94,7 +94,7 @@ final class FairQueue {
 
   /** Returns the part of its owner's slots that a range run gets: 0 for one of many. */
   int computeRunShare(RunDemand run, int slotCount, long nowNanos) {
-    return Math.min(slotCount / competingOwners.size(), computeLongLimit(slotCount, nowNanos))
+    return Math.min(slotCount / competingOwners.size(), computeOwnerLimit(slotCount, nowNanos))
         / run.burst.owner.bursts.size()
         / run.burst.runs.size();
   }
@@ -109,13 +109,15 @@ final class FairQueue {
   /** Offers runs to {@code placeTask} in order, until it has placed {@code maxTaskCount} tasks. */
   void drainRuns(int slotCount, int maxTaskCount, long nowNanos, Predicate<RunDemand> placeTask) {
     int longLimit = computeLongLimit(slotCount, nowNanos);
-    offerRuns(() -> findFirstPosition(longSlotCount < longLimit), maxTaskCount, placeTask);
+    int ownerLimit = computeOwnerLimit(slotCount, nowNanos);
+    offerRuns(
+        () -> findFirstPosition(longSlotCount < longLimit ? ownerLimit : 0), maxTaskCount, placeTask);
   }
 
   /** As {@link #drainRuns}, for only the short bursts of owners that have no slot. */
   void drainUnservedRuns(int maxTaskCount, Predicate<RunDemand> placeTask) {
     offerRuns(
-        () -> findFirstPosition(false).filter(first -> first.burstSlotCount() == 0),
+        () -> findFirstPosition(0).filter(first -> first.burstSlotCount() == 0),
         maxTaskCount,
         placeTask);
   }
@@ -126,7 +128,7 @@ final class FairQueue {
    */
   Optional<Placement> findSurplusAttempt(Predicate<RunDemand> isPlaceable, long nowNanos) {
     updatePositions(Set.of());
-    Position waiting = findFirstPosition(true).orElse(null);
+    Position waiting = findFirstPosition(Integer.MAX_VALUE).orElse(null);
     if (waiting == null || competingOwners.size() < 2) {
       return Optional.empty();
     }
@@ -168,14 +170,15 @@ final class FairQueue {
     changedRuns.addAll(refusedRuns);
   }
 
-  private Optional<Position> findFirstPosition(boolean includesLongRuns) {
+  /** Omits the long bursts of owners that hold at least {@code ownerLimit} slots. */
+  private Optional<Position> findFirstPosition(int ownerLimit) {
     Position firstShort = shortRuns.findFirstPosition();
-    Position firstLong = includesLongRuns ? longRuns.findFirstPosition() : null;
-    return Optional.ofNullable(precedes(firstLong, firstShort) ? firstLong : firstShort);
-  }
-
-  private static boolean precedes(@Nullable Position left, @Nullable Position right) {
-    return left != null && (right == null || RunIndex.ORDER.compare(left, right) < 0);
+    Position firstLong = longRuns.findFirstPosition();
+    boolean isLongFirst =
+        firstLong != null
+            && firstLong.ownerSlotCount() < ownerLimit
+            && (firstShort == null || RunIndex.ORDER.compare(firstLong, firstShort) < 0);
+    return Optional.ofNullable(isLongFirst ? firstLong : firstShort);
   }
 
   private void updatePositions(Set<RunDemand> excludedRuns) {
@@ -189,6 +192,11 @@ final class FairQueue {
 
   private int computeLongLimit(int slotCount, long nowNanos) {
     return slotCount - (isContended(nowNanos) ? slotCount / SLOTS_PER_RESERVED_SLOT : 0);
+  }
+
+  /** Busy slots slow each other, because they share cores and memory bandwidth. */
+  private int computeOwnerLimit(int slotCount, long nowNanos) {
+    return isContended(nowNanos) ? Math.ceilDiv(slotCount, 2) : slotCount;
   }
 
   private void addWork(Burst burst, double estimatedNanos, long usedNanos) {

@@ -118,6 +118,20 @@ class PlacementTest {
   }
 
   @Test
+  void earlierRunsCorrectEstimateOfNewRun() {
+    cluster.addWorkers(4, 3);
+    for (int index = 0; index < 30; index++) {
+      cluster.submitBatch("alice", 10);
+      cluster.advanceMillis(100);
+      cluster.listAssignments().forEach(cluster::finishTask);
+    }
+
+    cluster.submitBatch("alice", 10);
+
+    assertThat(cluster.listAssignments()).hasSize(10);
+  }
+
+  @Test
   void slowGrantsMakeTasksFewerAndLonger() {
     cluster.addWorkers(4, 3);
     cluster.grantLatency = Duration.ofMillis(100);

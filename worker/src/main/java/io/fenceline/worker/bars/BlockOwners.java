@@ -1,4 +1,5 @@
 package io.fenceline.worker.bars;
+import io.fenceline.rpc.cluster.NodeContext;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -32,6 +33,9 @@ final class BlockOwners {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockOwners.class);
   private static final int MAX_OWNER_COUNT = 3;
   private static final int MAX_STALLED_POLL_COUNT = 5;
+
+  /** A worker that joins older ones owns nothing at first, while it compiles its code. */
+  private static final long WARM_UP_SECONDS = 30;
 
   private final NodeId localId;
   private final Transport transport;
@@ -104,12 +108,21 @@ final class BlockOwners {
   }
 
   private List<NodeInfo> listOwners(long placementKey) {
+    List<NodeStatus> available =
+        workers.get().stream().filter(worker -> worker.isUp() && !worker.isDraining()).toList();
+    boolean hasWarmWorker =
+        available.stream().anyMatch(worker -> getUptimeSeconds(worker) >= 2 * WARM_UP_SECONDS);
     List<NodeInfo> candidates =
-        workers.get().stream()
-            .filter(worker -> worker.isUp() && !worker.isDraining())
+        available.stream()
+            .filter(worker -> !hasWarmWorker || getUptimeSeconds(worker) >= WARM_UP_SECONDS)
             .map(NodeStatus::node)
             .toList();
     return Rendezvous.rankNodes(placementKey, candidates).stream().limit(MAX_OWNER_COUNT).toList();
+  }
+
+  /** A worker has no metrics from an election until its next heartbeat, and then keeps its blocks. */
+  private static long getUptimeSeconds(NodeStatus worker) {
+    return worker.metrics().getOrDefault(NodeContext.UPTIME_METRIC, WARM_UP_SECONDS);
   }
 
   /** A late ping alone is not suspicious, because under load every owner is sometimes late. */

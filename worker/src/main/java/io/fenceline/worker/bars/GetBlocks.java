@@ -72,12 +72,13 @@ record GetBlocks(
   }
 
   /**
-   * An owner that has accepted a computation is costly to replace, and its downloads delay its
+   * An owner that has accepted a scan is costly to replace, and its downloads delay its
    * pings. Several silent owners indicate overload rather than a fault.
    */
   @Override
   public Duration getSilenceTimeout() {
-    return Duration.ofMillis(definition == null ? 250 : 800)
+    boolean isScan = definition != null && definition.recipe() instanceof BlockRecipe.Bars;
+    return Duration.ofMillis(isScan ? 800 : 250)
         .multipliedBy(failedOwnerCount == 0 ? 1 : 4)
         .plus(isFirstContact ? FIRST_CONTACT_TIMEOUT : Duration.ZERO)
         .plus(definition == null ? Duration.ZERO : definition.estimateDownloadTime());

@@ -1,4 +1,5 @@
 package io.fenceline.worker.bars;
+import java.util.function.IntToLongFunction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,6 +39,7 @@ class BlockOwnersTest {
   private final List<Integer> askedRanks = new ArrayList<>();
 
   private int cachingRank = -1;
+  private IntToLongFunction uptimeSeconds = _ -> 0;
   private Duration lookupLatency = Duration.ZERO;
 
   @Test
@@ -67,6 +69,16 @@ class BlockOwnersTest {
 
     assertThat(fetchBlocks(createFailingOwners(0, ErrorCode.TIMEOUT))).contains(BLOCKS);
     assertThat(askedRanks).isEmpty();
+  }
+
+  @Test
+  void workerThatJoinsOlderOnesOwnsNothingAtFirst() {
+    BlockOwners owners = createOwners(4, _ -> new Reply(BLOCKS, 0));
+    fetchBlocks(owners);
+    uptimeSeconds = rank -> rank == 0 ? 29 : 600;
+    fetchBlocks(createOwners(4, _ -> new Reply(BLOCKS, 0)));
+
+    assertThat(askedRanks).containsExactly(0, 1);
   }
 
   @Test
@@ -157,7 +169,7 @@ class BlockOwnersTest {
         };
     List<NodeStatus> workers =
         RANKED_WORKERS.stream()
-            .map(node -> new NodeStatus(node, true, false, 0, Map.of()))
+            .map(node -> new NodeStatus(node, true, false, 0, Map.of("uptime_seconds", uptimeSeconds.applyAsLong(RANKED_WORKERS.indexOf(node)))))
             .toList();
     return new BlockOwners(RANKED_WORKERS.get(localRank).nodeId(), transport, () -> workers);
   }
