@@ -1,8 +1,8 @@
 package io.fenceline.rpc.cluster;
-import io.fenceline.core.Times;
 
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.rpc.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.rpc.cluster.MembershipProtocol.HeartbeatReply;

@@ -41,6 +41,7 @@ final class CostScales {
 
   private static double moveToward(double scale, double ratio) {
     return scale
-        * Math.pow(Math.clamp(ratio / scale, 1 / MAX_SAMPLE_RATIO, MAX_SAMPLE_RATIO), SAMPLE_WEIGHT);
+        * Math.pow(
+            Math.clamp(ratio / scale, 1 / MAX_SAMPLE_RATIO, MAX_SAMPLE_RATIO), SAMPLE_WEIGHT);
   }
 }

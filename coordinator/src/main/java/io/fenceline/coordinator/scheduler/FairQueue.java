@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the slots among the range runs of all shards. While users compete, long bursts leave part
@@ -111,7 +110,9 @@ final class FairQueue {
     int longLimit = computeLongLimit(slotCount, nowNanos);
     int ownerLimit = computeOwnerLimit(slotCount, nowNanos);
     offerRuns(
-        () -> findFirstPosition(longSlotCount < longLimit ? ownerLimit : 0), maxTaskCount, placeTask);
+        () -> findFirstPosition(longSlotCount < longLimit ? ownerLimit : 0),
+        maxTaskCount,
+        placeTask);
   }
 
   /** As {@link #drainRuns}, for only the short bursts of owners that have no slot. */

@@ -1,11 +1,11 @@
 package io.fenceline.worker.bars;
-import io.fenceline.rpc.cluster.NodeContext;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
 import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.Rendezvous;
 import io.fenceline.rpc.transport.Payload;
@@ -120,7 +120,9 @@ final class BlockOwners {
     return Rendezvous.rankNodes(placementKey, candidates).stream().limit(MAX_OWNER_COUNT).toList();
   }
 
-  /** A worker has no metrics from an election until its next heartbeat, and then keeps its blocks. */
+  /**
+   * A worker has no metrics from an election until its next heartbeat, and then keeps its blocks.
+   */
   private static long getUptimeSeconds(NodeStatus worker) {
     return worker.metrics().getOrDefault(NodeContext.UPTIME_METRIC, WARM_UP_SECONDS);
   }

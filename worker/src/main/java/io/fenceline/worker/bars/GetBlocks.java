@@ -72,8 +72,8 @@ record GetBlocks(
   }
 
   /**
-   * An owner that has accepted a scan is costly to replace, and its downloads delay its
-   * pings. Several silent owners indicate overload rather than a fault.
+   * An owner that has accepted a scan is costly to replace, and its downloads delay its pings.
+   * Several silent owners indicate overload rather than a fault.
    */
   @Override
   public Duration getSilenceTimeout() {

@@ -1,5 +1,4 @@
 package io.fenceline.worker.bars;
-import java.util.function.IntToLongFunction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -169,7 +169,14 @@ class BlockOwnersTest {
         };
     List<NodeStatus> workers =
         RANKED_WORKERS.stream()
-            .map(node -> new NodeStatus(node, true, false, 0, Map.of("uptime_seconds", uptimeSeconds.applyAsLong(RANKED_WORKERS.indexOf(node)))))
+            .map(node ->
+                new NodeStatus(
+                    node,
+                    true,
+                    false,
+                    0,
+                    Map.of(
+                        "uptime_seconds", uptimeSeconds.applyAsLong(RANKED_WORKERS.indexOf(node)))))
             .toList();
     return new BlockOwners(RANKED_WORKERS.get(localRank).nodeId(), transport, () -> workers);
   }
