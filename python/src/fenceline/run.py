@@ -42,6 +42,8 @@ class RunStatus:
     wait_reason: str | None
     notes: list[str]
     waiting_for: str | None
+    shared_columns: list[str]
+    task_times: dict[str, int] | None
 
 
 class Run(Results):

@@ -44,7 +44,9 @@ final class StartupTraining {
           null,
           null,
           List.of(),
-          null);
+          null,
+          List.of(),
+          new Run.TaskTimes(0, 0, 0));
 
   private StartupTraining() {}
 

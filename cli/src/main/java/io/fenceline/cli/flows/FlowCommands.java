@@ -43,6 +43,7 @@ public final class FlowCommands {
               .addRow("bar", summary.bar())
               .addRow("window", summary.window())
               .addRow("delay", summary.delay())
+              .addRow("shared columns", summary.sharedColumns())
               .addRow("lookback", summary.lookbackBars() + " bars")
               .addRow(
                   "estimated memory",

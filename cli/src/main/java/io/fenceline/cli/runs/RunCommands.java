@@ -102,6 +102,18 @@ public final class RunCommands {
               .addRow("lag (ms)", run.lagMillis())
               .addRow("submitted", run.submitTime())
               .addRow("finished", run.finishTime());
+      if (!run.sharedColumns().isEmpty()) {
+        table.addRow("shared columns", run.sharedColumns());
+      }
+      if (run.taskTimes() != null) {
+        table.addRow(
+            "task time (ms)",
+            "%d inputs, %d evaluation, %d staging"
+                .formatted(
+                    run.taskTimes().inputMillis(),
+                    run.taskTimes().evaluationMillis(),
+                    run.taskTimes().stagingMillis()));
+      }
       if (run.waitReason() != null) {
         table.addRow("waiting", run.waitReason());
       }

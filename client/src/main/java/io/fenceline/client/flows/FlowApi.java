@@ -18,6 +18,7 @@ public final class FlowApi {
    *
    * @param lookbackBars the number of bars before its last bar on which a window can depend
    * @param estimatedMemoryBytes the heap that one task needs for {@code estimatedKeyCount} keys
+   * @param sharedColumns the expressions that a long batch run would now share with other flows
    */
   public record FlowSummary(
       String name,
@@ -30,7 +31,8 @@ public final class FlowApi {
       Duration delay,
       int lookbackBars,
       long estimatedKeyCount,
-      long estimatedMemoryBytes) {}
+      long estimatedMemoryBytes,
+      List<String> sharedColumns) {}
 
   public record ListFlowsRequest(@Nullable String owner) {}
 

@@ -47,7 +47,17 @@ public record Run(
     @Nullable String stoppedBy,
     @Nullable ErrorResponse error,
     List<String> notes,
-    @Nullable String waitingFor) {
+    @Nullable String waitingFor,
+    List<String> sharedColumns,
+    @Nullable TaskTimes taskTimes) {
+
+  /**
+   * Where a run's tasks spent their time, summed over all of them.
+   *
+   * @param inputMillis waiting for bars and columns, and computing masks
+   * @param stagingMillis waiting for stores
+   */
+  public record TaskTimes(long inputMillis, long evaluationMillis, long stagingMillis) {}
 
   /** The driver that evaluates the windows. All three publish identical bytes. */
   public enum Mode {

@@ -76,6 +76,7 @@ final class CommitCommands {
     }
     var result = new CommitResult(unverifiedWindows.listRanges());
     state.counters.commitCount++;
+    run.taskTimes = commit.times() == null ? run.taskTimes : commit.times().addTimes(run.taskTimes);
     if (hasOverlap) {
       saveOverlapWrite(commit.lease(), windows, blobs, result);
     }

@@ -7,6 +7,7 @@ import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.RunStatus;
 import io.fenceline.rpc.gate.Supervision;
+import io.fenceline.rpc.gate.TaskTimes;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,8 @@ final class Run {
       @Nullable RollUpBacklog rollUpBacklog,
       @Nullable String stoppedBy,
       boolean isReleased,
-      int retryCount) {}
+      int retryCount,
+      @Nullable TaskTimes taskTimes) {}
 
   /**
    * The parts that a stream has committed from window {@code start} on, and no task rolls up yet.
@@ -42,6 +44,7 @@ final class Run {
   @Nullable RunFailure failure;
   @Nullable RollUpBacklog rollUpBacklog;
   @Nullable String stoppedBy;
+  @Nullable TaskTimes taskTimes;
   boolean isReleased;
   int retryCount;
 
@@ -65,7 +68,8 @@ final class Run {
             null,
             null,
             false,
-            0));
+            0,
+            null));
   }
 
   Run(RunSpec spec, Stored stored) {
@@ -81,6 +85,7 @@ final class Run {
     stoppedBy = stored.stoppedBy();
     isReleased = stored.isReleased();
     retryCount = stored.retryCount();
+    taskTimes = stored.taskTimes();
   }
 
   /** Returns whether the run must get no task. The scheduler does not know of such a run. */
@@ -111,7 +116,8 @@ final class Run {
         rollUpBacklog,
         stoppedBy,
         isReleased,
-        retryCount);
+        retryCount,
+        taskTimes);
   }
 
   RunStatus toStatus() {
@@ -131,7 +137,8 @@ final class Run {
         isStopped() ? finishTime : null,
         stoppedBy,
         failure,
-        spec.metadata());
+        spec.metadata(),
+        taskTimes);
   }
 
   /** Only a stop shortens a run's windows. */

@@ -95,6 +95,9 @@ public final class FlowChecker {
   private void checkAssignment(Statement.Assignment assignment) {
     Token name = assignment.name();
     Argument argument = expressions.checkExpression(assignment.value());
+    if (argument.value() instanceof Value.Bars bars) {
+      builder.nameTerm(name.text(), bars.term());
+    }
     switch (assignment.keyword().text()) {
       case "param" -> defineParameter(name, argument);
       case "let" -> expressions.defineValue(name, argument.value());

@@ -2,9 +2,12 @@ package io.fenceline.flow.fragment;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.flow.plan.Plan;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +38,20 @@ public record Fragment(
   public long estimateWarmUpCost() {
     return (long) (plan.estimateWarmUpCost(keyCount) * (isNarrow ? Masks.SELECTED_FRACTION : 1))
         + streamMasks().mapToLong(Fragment::estimateWarmUpCost).sum();
+  }
+
+  /** Returns the hashes of the nodes that a task, or one of its masks, reads as shared columns. */
+  public Set<ContentHash> findSharedHashes() {
+    Set<ContentHash> hashes = new HashSet<>();
+    Iterator<Integer> ids = plan.listColumnIds().iterator();
+    for (Column column : columns) {
+      ContentHash hash = plan.getNodeHash(ids.next());
+      hashes.addAll(
+          column.purpose() == Column.Purpose.SHARING
+              ? Set.of(hash)
+              : column.fragment().findSharedHashes());
+    }
+    return hashes;
   }
 
   /** Returns the columns that it reads, however indirectly, each once. */

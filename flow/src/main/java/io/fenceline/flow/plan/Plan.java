@@ -27,7 +27,8 @@ public final class Plan {
       ContentHash flowId,
       Schedule schedule,
       List<Input> inputs,
-      Map<String, Double> parameters) {}
+      Map<String, Double> parameters,
+      Map<ContentHash, String> namesByHash) {}
 
   private final Header header;
   private final List<Node> nodes;
@@ -81,7 +82,14 @@ public final class Plan {
   public Plan withDelay(long delay) {
     Schedule schedule = getSchedule().withDelay(delay);
     return new Plan(
-        new Header(getName(), ContentHash.ZERO, schedule, getInputs(), getParameters()), this);
+        new Header(
+            getName(),
+            ContentHash.ZERO,
+            schedule,
+            getInputs(),
+            getParameters(),
+            header.namesByHash()),
+        this);
   }
 
   /**
@@ -116,7 +124,8 @@ public final class Plan {
     builder.addOutput("column", terms.get(nodeId));
     ContentHash columnId = builder.hashColumn(terms.get(nodeId), retention);
     return builder.buildFragment(
-        new Header(getName(), columnId, schedule, getInputs(), Map.of()), retention);
+        new Header(getName(), columnId, schedule, getInputs(), Map.of(), header.namesByHash()),
+        retention);
   }
 
   /** Returns the ids of the {@link Node.Column}s, ascending. */
@@ -181,6 +190,11 @@ public final class Plan {
   /** Returns a hash of the node's whole expression, even if the node is a column. */
   public ContentHash getNodeHash(int nodeId) {
     return terms.get(nodeId).getHash();
+  }
+
+  /** Returns the name that the flow gives to a node, or else its outer operators. */
+  public String describeNode(int nodeId) {
+    return NodeText.describeNode(this, nodeId);
   }
 
   public Revisions getRevisions(int nodeId) {

@@ -31,6 +31,7 @@ public final class PlanBuilder {
   private final ContentHash barsId;
   private final Map<ContentHash, Integer> nodeIds = new HashMap<>();
   private final Map<String, ContentHash> inputIds = new HashMap<>();
+  private final Map<ContentHash, String> names = new HashMap<>();
   private final List<Term> terms = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
@@ -93,6 +94,11 @@ public final class PlanBuilder {
   /** Cached, because an input can list thousands of keys. */
   private ContentHash getInputId(Input input) {
     return inputIds.computeIfAbsent(input.name(), _ -> CanonicalHasher.hashInput(input));
+  }
+
+  /** Records the first name that the flow gives to {@code term}, for descriptions. */
+  public void nameTerm(String name, Term term) {
+    names.putIfAbsent(term.getHash(), name);
   }
 
   public Output addOutput(String name, Term term) {
@@ -179,7 +185,8 @@ public final class PlanBuilder {
             flowId,
             schedule,
             List.copyOf(inputs),
-            Collections.unmodifiableMap(new LinkedHashMap<>(parameters))),
+            Collections.unmodifiableMap(new LinkedHashMap<>(parameters)),
+            Map.copyOf(names)),
         terms,
         nodes,
         outputs,

@@ -17,6 +17,7 @@ import io.fenceline.rpc.gate.RunMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,18 @@ public record BoundFlow(
         computeInputKey(),
         estimateCost(mode, fragment),
         new ColumnChoice(keyCount, sharedNodeIds));
+  }
+
+  /** Describes the expressions that a batch run reads as shared columns. */
+  public List<String> describeSharedColumns(List<Integer> sharedNodeIds) {
+    Set<ContentHash> hashes =
+        sharedNodeIds.isEmpty()
+            ? Set.of()
+            : FragmentPlanner.planFlow(plan, keyCount, sharedNodeIds).findSharedHashes();
+    return sharedNodeIds.stream()
+        .filter(id -> hashes.contains(plan.getNodeHash(id)))
+        .map(plan::describeNode)
+        .toList();
   }
 
   private CostEstimate estimateCost(RunMode mode, Fragment fragment) {

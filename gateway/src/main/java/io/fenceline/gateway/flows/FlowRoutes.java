@@ -52,6 +52,8 @@ public final class FlowRoutes implements RouteGroup {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     long keyCount = flow.keyCount();
+    List<Integer> sharedNodeIds =
+        binder.getNodeUses().chooseSharedNodes(plan, keyCount, Integer.MAX_VALUE);
     return new FlowApi.FlowSummary(
         plan.getName(),
         plan.getFlowId(),
@@ -63,7 +65,8 @@ public final class FlowRoutes implements RouteGroup {
         Duration.ofNanos(schedule.getDelay()),
         plan.getLookbackBars(),
         keyCount,
-        FragmentPlanner.planFlow(plan, keyCount, List.of()).estimateMemoryBytes());
+        FragmentPlanner.planFlow(plan, keyCount, sharedNodeIds).estimateMemoryBytes(),
+        flow.describeSharedColumns(sharedNodeIds));
   }
 
   private FlowApi.FlowVersionList listVersions(FlowApi.ListVersionsRequest request) {

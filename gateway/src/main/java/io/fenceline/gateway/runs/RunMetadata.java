@@ -33,10 +33,15 @@ public record RunMetadata(
     boolean hasWholeSessionDays,
     @Nullable List<String> notes,
     @Nullable RunLinks links,
-    long estimatedWindowBytes) {
+    long estimatedWindowBytes,
+    @Nullable List<String> sharedColumns) {
 
   static RunMetadata of(
-      BoundFlow flow, ContentHash requestHash, List<String> notes, RunLinks links) {
+      BoundFlow flow,
+      ContentHash requestHash,
+      List<String> notes,
+      RunLinks links,
+      List<Integer> sharedNodeIds) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     return new RunMetadata(
@@ -51,7 +56,8 @@ public record RunMetadata(
         schedule.hasWholeSessionDays(),
         notes,
         links,
-        OutputAdmission.estimateWindowBytes(flow));
+        OutputAdmission.estimateWindowBytes(flow),
+        flow.describeSharedColumns(sharedNodeIds));
   }
 
   RunMetadata withLinks(RunLinks newLinks) {
@@ -67,7 +73,8 @@ public record RunMetadata(
         hasWholeSessionDays,
         List.of(),
         newLinks,
-        estimatedWindowBytes);
+        estimatedWindowBytes,
+        List.of());
   }
 
   public static RunMetadata decode(byte[] bytes) {

@@ -169,7 +169,8 @@ final class RunPlanner {
         windows,
         request.recompute(),
         Objects.requireNonNullElse(request.speed(), 0.0),
-        VersionedRecords.encode(RunMetadata.of(flow, requestHash, checker.getNotes(), links)),
+        VersionedRecords.encode(
+            RunMetadata.of(flow, requestHash, checker.getNotes(), links, sharedNodeIds)),
         null,
         links.getSupervision(mode));
   }

@@ -30,6 +30,7 @@ import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.TaskTimes;
 import io.fenceline.rpc.gate.WindowRange;
 import java.time.Duration;
 import java.util.List;
@@ -255,7 +256,18 @@ public final class RunRoutes implements RouteGroup {
         Objects.requireNonNullElse(metadata.notes(), List.of()),
         run.state() == RunState.RUNNING
             ? supervisor.getUpstreamRuns().findAwaitedInput(run, schedule)
-            : null);
+            : null,
+        Objects.requireNonNullElse(metadata.sharedColumns(), List.of()),
+        describeTimes(run.taskTimes()));
+  }
+
+  private static Run.@Nullable TaskTimes describeTimes(@Nullable TaskTimes times) {
+    return times == null
+        ? null
+        : new Run.TaskTimes(
+            times.inputNanos() / Times.MILLISECOND,
+            times.evaluationNanos() / Times.MILLISECOND,
+            times.stagingNanos() / Times.MILLISECOND);
   }
 
   private @Nullable Long measureLagMillis(RunStatus run, Schedule schedule) {

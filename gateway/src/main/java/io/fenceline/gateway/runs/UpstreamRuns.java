@@ -210,7 +210,8 @@ final class UpstreamRuns {
         windows,
         recomputes,
         0,
-        VersionedRecords.encode(RunMetadata.of(flow, ContentHash.ZERO, List.of(note), links)),
+        VersionedRecords.encode(
+            RunMetadata.of(flow, ContentHash.ZERO, List.of(note), links, List.of())),
         null,
         links.getSupervision(mode));
   }

@@ -45,15 +45,20 @@ public sealed interface GateCommand {
    * with its last window. An attempt sends its next commit only after this one's reply.
    */
   @TypeTag(5)
-  record CommitOutput(Lease lease, List<OutputPart> parts)
+  record CommitOutput(Lease lease, List<OutputPart> parts, @Nullable TaskTimes times)
       implements GateCommand, AttemptRequest<CommitResult>, BlobCommit {
+    public CommitOutput(Lease lease, List<OutputPart> parts) {
+      this(lease, parts, null);
+    }
+
     @Override
     public List<StagedBlob> listBlobs() {
       return parts.stream().map(OutputPart::blob).toList();
     }
 
     public CommitOutput withoutSignatures() {
-      return new CommitOutput(lease, parts.stream().map(OutputPart::withoutSignatures).toList());
+      return new CommitOutput(
+          lease, parts.stream().map(OutputPart::withoutSignatures).toList(), times);
     }
   }
 

@@ -30,7 +30,8 @@ public record RunStatus(
     @Nullable Long stopTime,
     @Nullable String stoppedBy,
     @Nullable RunFailure failure,
-    byte[] metadata) {
+    byte[] metadata,
+    @Nullable TaskTimes taskTimes) {
   /** Returns the number of windows; for an unbounded run, the number so far. */
   public long getWindowCount() {
     return windows.end() == WindowRange.UNBOUNDED_END

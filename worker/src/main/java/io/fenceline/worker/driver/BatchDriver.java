@@ -17,8 +17,10 @@ public record BatchDriver(BarLoader barLoader) implements Driver {
 
     while (output.getNextWindow() <= lastWindow) {
       long firstWindow = output.getNextWindow();
+      long startNanos = System.nanoTime();
       try (BarLoader.LoadedBars bars = barLoader.loadBars(task, lastWindow);
           var evaluator = new Evaluator(bars.plan(), bars.source())) {
+        task.addInputTime(System.nanoTime() - startNanos);
         for (long window = firstWindow; window <= bars.lastWindow(); window++) {
           output.appendWindow(evaluator.evaluateWindow(window));
         }

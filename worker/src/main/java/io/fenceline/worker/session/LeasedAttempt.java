@@ -67,6 +67,11 @@ final class LeasedAttempt implements TaskAttempt {
   }
 
   @Override
+  public void addInputTime(long nanos) {
+    committer.addInputTime(nanos);
+  }
+
+  @Override
   public boolean isRevoked() {
     return lease.isRevoked();
   }

@@ -12,6 +12,7 @@ import io.fenceline.rpc.gate.InputState;
 import io.fenceline.rpc.gate.OutputPart;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.TaskTimes;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,10 @@ final class OutputCommitter {
   private final List<CompletableFuture<StagedBlob>> stagedParts = new ArrayList<>();
   private final BlobWriter writer;
 
+  // The times since the previous commit.
+  private long startNanos = System.nanoTime();
+  private long inputNanos;
+
   OutputCommitter(Assignment assignment, AttemptLease lease, SessionServices services) {
     this.assignment = assignment;
     this.lease = lease;
@@ -42,6 +47,10 @@ final class OutputCommitter {
             assignment.run().mode() == RunMode.LIVE
                 ? SpacePriority.CONTINUOUS
                 : SpacePriority.BULK);
+  }
+
+  void addInputTime(long nanos) {
+    inputNanos += nanos;
   }
 
   boolean isEmpty() {
@@ -69,6 +78,8 @@ final class OutputCommitter {
     }
     parts.clear();
     stagedParts.clear();
+    startNanos = System.nanoTime();
+    inputNanos = 0;
     return windows.end();
   }
 
@@ -97,16 +108,26 @@ final class OutputCommitter {
         stagedParts.add(CompletableFuture.completedFuture(progress.blob()));
       }
     }
+    long evaluatedNanos = System.nanoTime();
     stageParts(parts.size(), Runnable::run);
-    return writer.commitBlobs(stagedParts.stream().map(Futures::await).toList(), this::sendCommit);
+    return writer.commitBlobs(
+        stagedParts.stream().map(Futures::await).toList(),
+        blobs -> sendCommit(blobs, evaluatedNanos));
   }
 
-  private List<WindowRange> sendCommit(List<StagedBlob> blobs) {
+  private List<WindowRange> sendCommit(List<StagedBlob> blobs, long evaluatedNanos) {
     List<OutputPart> outputParts = new ArrayList<>();
     for (ResultPart part : parts) {
       outputParts.add(part.toOutputPart(blobs.get(outputParts.size())));
     }
-    var commit = new CommitOutput(assignment.lease(), outputParts);
+    TaskTimes times =
+        assignment.run().isStream()
+            ? null
+            : new TaskTimes(
+                inputNanos,
+                evaluatedNanos - startNanos - inputNanos,
+                System.nanoTime() - evaluatedNanos);
+    var commit = new CommitOutput(assignment.lease(), outputParts, times);
     return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
   }
 

@@ -59,6 +59,9 @@ public interface TaskAttempt {
   /** Returns whether the lease is known to have ended, so that further work is wasted. */
   boolean isRevoked();
 
+  /** Counts time that the attempt spent on its inputs, for the run's report. */
+  default void addInputTime(long nanos) {}
+
   /** Runs {@code callback}, which must not block, once {@link #isRevoked} is true. */
   void onRevoked(Runnable callback);
 

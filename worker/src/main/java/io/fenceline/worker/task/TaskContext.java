@@ -53,6 +53,10 @@ public final class TaskContext {
     return attempt.getAssignment().attemptIndex() > 0 && output.getNextWindow() == firstWindow;
   }
 
+  public void addInputTime(long nanos) {
+    attempt.addInputTime(nanos);
+  }
+
   public void addProgress(long byteCount) {
     attempt.addProgress(byteCount);
   }

@@ -1,0 +1,133 @@
+package io.fenceline.testing.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.cluster.CacheApi;
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.testing.cluster.TestCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * Flows with a common library, on a cluster. A recomputation shares nothing, and fails if any byte
+ * differs.
+ */
+@Timeout(300)
+class SharedColumnsIT {
+  private static final int KEY_COUNT = 400;
+  private static final int DAY_COUNT = 400;
+  private static final String FLOW =
+      """
+      flow alpha
+      input prices
+      bar 1d
+      delay 0s
+      param n = 5
+      let close = last(prices.close)
+      let liquidity = ts_median(close * last(prices.volume), 60, min_count = 10)
+      let inside(x) = if(cs_top(liquidity, 50), x, null)
+      output score = ts_mean(cs_zscore(inside(close / lag(close, n))), 3, min_count = 1) * log(liquidity)
+      """;
+
+  @AutoClose private static TestCluster cluster;
+  private static FencelineClient client;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).slots(2).start();
+    client = cluster.getClient();
+    var random = new SplittableRandom(1);
+    var text = new StringBuilder("symbol,event_time,known_time,close,volume\n");
+    for (int row = 0; row < KEY_COUNT * DAY_COUNT; row++) {
+      Instant time = Instant.parse("2023-01-01T12:00:00Z").plus(Duration.ofDays(row / KEY_COUNT));
+      for (int age = 0; age <= 9; age += random.nextInt(30) == 0 ? random.nextInt(1, 9) : 10) {
+        text.append(
+            "K%d,%s,%s,%s,%d\n"
+                .formatted(
+                    row % KEY_COUNT,
+                    time,
+                    time.plus(Duration.ofDays(age)),
+                    random.nextDouble(9, 11),
+                    random.nextInt(100, 200) + row % KEY_COUNT));
+      }
+    }
+    cluster
+        .runCli(
+            "import",
+            "prices",
+            cluster.writeFile("prices.csv", text.toString()),
+            "--repeats=revisions")
+        .requireOutput();
+    client.sealSnapshot(List.of(), null);
+  }
+
+  @Test
+  void computesACommonColumnOnceAndSaysSo() {
+    client.getConnection().call(CacheApi.DROP_CACHES, new Empty());
+    assertThat(runFlow(2, false).sharedColumns()).isEmpty();
+    IntStream.rangeClosed(3, 9).forEach(n -> runFlow(n, false));
+    long computedCount = countComputedColumnBlocks();
+
+    Run run = runFlow(10, false);
+
+    assertThat(computedCount).isPositive().isEqualTo(countComputedColumnBlocks());
+    assertThat(run.sharedColumns()).anyMatch(column -> column.contains("liquidity"));
+    assertThat(run.taskTimes().inputMillis() + run.taskTimes().evaluationMillis()).isPositive();
+    assertThat(cluster.runCli("runs", "show", run.runId()).requireOutput())
+        .contains("liquidity", "evaluation");
+    assertThat(
+            cluster.runCli("flow", "check", cluster.writeFile("alpha.flow", FLOW)).requireOutput())
+        .contains("liquidity");
+    assertRecomputationMatches(10, run);
+  }
+
+  @Test
+  void publishesTheSameBytesWhileAnOwnerIsPausedOrRestarted() {
+    IntStream.rangeClosed(20, 26).forEach(n -> runFlow(n, false));
+    NodeProcess owner = cluster.getNode("worker-2");
+    owner.pause();
+    Run duringPause;
+    try {
+      duringPause = runFlow(27, false);
+    } finally {
+      cluster.restartNode(owner);
+    }
+    Run afterRestart = runFlow(28, false);
+
+    assertThat(duringPause.sharedColumns()).isNotEmpty();
+    assertRecomputationMatches(27, duringPause);
+    assertRecomputationMatches(28, afterRestart);
+  }
+
+  private static Run runFlow(int n, boolean isRecomputed) {
+    return client
+        .runFlow(RunRequest.builder(FLOW).setParam("n", n).setRecompute(isRecomputed).build())
+        .checkNotFailed();
+  }
+
+  private static void assertRecomputationMatches(int n, Run published) {
+    Run recomputed = runFlow(n, true);
+    assertThat(recomputed.sharedColumns()).isEmpty();
+    assertThat(recomputed.computedWindowCount())
+        .isPositive()
+        .isEqualTo(published.publishedWindowCount());
+  }
+
+  private static long countComputedColumnBlocks() {
+    return cluster.listNodes(NodeRole.WORKER).stream()
+        .mapToLong(worker -> cluster.readMetric(worker, "computed_column_block_count"))
+        .sum();
+  }
+}
