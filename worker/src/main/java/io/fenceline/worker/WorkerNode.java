@@ -1,6 +1,5 @@
 package io.fenceline.worker;
 
-import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.flow.kernel.series.KernelWarmUp;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.blob.BlobClient;
@@ -43,10 +42,8 @@ public final class WorkerNode implements AutoCloseable {
   private static final long HEAP_BYTE_COUNT = Runtime.getRuntime().maxMemory();
   private static final long SMALL_SEGMENT_BYTE_COUNT = HEAP_BYTE_COUNT * 8 / 100;
 
-  /** Unlike replays' views, these count toward the JVM's limit on direct buffers. */
-  private static final long LIVE_VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 60 / 100;
-
-  private static final long REPLAY_VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 2;
+  /** The most that live aggregators, and separately replays, keep outside the heap. */
+  private static final long VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 2;
 
   private final ExecutorService taskThreads =
       Executors.newCachedThreadPool(BatchThreads.createFactory("task-"));
@@ -54,35 +51,32 @@ public final class WorkerNode implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
   private final WorkerMemory memory;
   private final BlockService blockService;
+  private final LiveInputs liveInputs;
   private final TaskRunner runner;
   private final WorkerSession session;
 
   private WorkerNode(NodeContext context, WorkerOptions options) {
     var plans = new PlanCache();
-    var scratchMemory = new ScratchMemory(context.getDataDirectory());
+
     memory = new WorkerMemory(context, options);
-    long diskByteLimit = memory.getDiskCache().adjustLimit();
+    memory.getDiskCache().adjustLimit();
     InputServices inputs = createInputServices(context, memory.getDiskCache());
     blockService = new BlockService(context, plans, inputs, memory);
     var barLoader =
         new BarLoader(blockService, inputs, memory.getBlockByteLimit() / 2 / options.slotCount());
-    long maxViewByteCount = Math.max(diskByteLimit, HEAP_BYTE_COUNT);
+    liveInputs = new LiveInputs(context, inputs, plans, new ViewMemory(VIEW_BYTE_COUNT));
     var batchDriver = new BatchDriver(barLoader);
     runner =
         new TaskRunner(
             plans,
             inputs.manifests(),
             memory.getPool(),
-            createDrivers(
-                inputs, new FlowClient(context), batchDriver, scratchMemory, maxViewByteCount));
+            createDrivers(inputs, new FlowClient(context), batchDriver, liveInputs));
     session =
         WorkerSession.start(
             context,
             new WorkerCapacity(
-                options.slotCount(),
-                memory.getPool().getLimit(),
-                Set.of(Plan.KERNEL_VERSION),
-                maxViewByteCount),
+                options.slotCount(), memory.getPool().getLimit(), Set.of(Plan.KERNEL_VERSION)),
             this::startAttempt);
     context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
@@ -104,6 +98,7 @@ public final class WorkerNode implements AutoCloseable {
     session.close();
     taskThreads.shutdown();
     streamThreads.shutdown();
+    liveInputs.close();
     blockService.close();
     memory.close();
   }
@@ -126,19 +121,10 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private static Function<RunMode, Driver> createDrivers(
-      InputServices inputs,
-      FlowClient flows,
-      BatchDriver batchDriver,
-      ScratchMemory scratchMemory,
-      long maxViewByteCount) {
-    var replayDriver =
-        new ReplayDriver(
-            inputs, new ViewMemory(scratchMemory, REPLAY_VIEW_BYTE_COUNT, maxViewByteCount));
-    var liveInputs =
-        new LiveInputs(
-            inputs, new ViewMemory(scratchMemory, LIVE_VIEW_BYTE_COUNT, maxViewByteCount));
+      InputServices inputs, FlowClient flows, BatchDriver batchDriver, LiveInputs liveInputs) {
+    var replayDriver = new ReplayDriver(inputs, new ViewMemory(VIEW_BYTE_COUNT));
     var liveDriver =
-        new ChainDriver(replayDriver, flows, new LiveDriver(inputs, liveInputs, batchDriver));
+        new ChainDriver(replayDriver, flows, new LiveDriver(liveInputs, batchDriver, replayDriver));
     return mode ->
         switch (mode) {
           case BATCH -> batchDriver;

@@ -39,7 +39,7 @@ import picocli.CommandLine.Option;
 @Command(name = "SchedulerBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class SchedulerBenchmark implements Runnable {
   private static final GroupId SHARD = GroupId.ofGateShard(0);
-  private static final WorkerCapacity CAPACITY = new WorkerCapacity(3, 0, Set.of(1), 0);
+  private static final WorkerCapacity CAPACITY = new WorkerCapacity(3, 0, Set.of(1));
   private static final WindowRange WINDOWS = new WindowRange(0, 1);
   private static final FlowDescriptor FLOW =
       new FlowDescriptor(

@@ -156,7 +156,6 @@ public final class Scheduler {
         available.stream().mapToInt(WorkerState::getUsedSlotCount).sum(),
         available.stream().mapToInt(WorkerState::getStreamCount).sum(),
         capacities.stream().mapToLong(WorkerCapacity::memoryBytes).max().orElse(0),
-        capacities.stream().mapToLong(WorkerCapacity::lookbackBytes).max().orElse(0),
         queue.countRunsByOwner());
   }
 

@@ -27,7 +27,7 @@ final class WorkerState {
   /** The window time of streams that counts as a fully loaded worker. */
   static final double FULL_STREAM_NANOS = 100e6;
 
-  private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of(), 0);
+  private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of());
   private static final int WARM_TASK_COUNT = 30;
 
   /** The least cost of a stream's window, which covers its staging and commit. */

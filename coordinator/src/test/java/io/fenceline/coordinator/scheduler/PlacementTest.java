@@ -241,12 +241,12 @@ class PlacementTest {
   @Test
   void waitsForWorkerWithMemoryAndKernelVersion() {
     cluster.addWorkers(1, 3);
-    cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(2), 0));
+    cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(2)));
     submitWithMemory("alice", 100_000, 4_000);
     assertThat(cluster.listAssignments()).isEmpty();
 
     SchedulerFixture.Worker suitable =
-        cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(1, 2), 0));
+        cluster.addWorker(new WorkerCapacity(3, 10_000, Set.of(1, 2)));
 
     assertThat(suitable.assignments).hasSize(2);
   }

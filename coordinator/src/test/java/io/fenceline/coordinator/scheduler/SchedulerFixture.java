@@ -89,7 +89,7 @@ final class SchedulerFixture {
 
   void addWorkers(int workerCount, int slotCount) {
     for (int index = 0; index < workerCount; index++) {
-      addWorker(new WorkerCapacity(slotCount, WORKER_MEMORY_BYTES, Set.of(1), 0));
+      addWorker(new WorkerCapacity(slotCount, WORKER_MEMORY_BYTES, Set.of(1)));
     }
     advanceMillis(2_000);
   }

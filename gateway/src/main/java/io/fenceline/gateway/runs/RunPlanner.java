@@ -10,7 +10,6 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.UpstreamBinding;
@@ -120,7 +119,6 @@ final class RunPlanner {
       BoundFlow flow,
       @Nullable SealedInputs sealed,
       RunRequest request) {
-    Schedule schedule = flow.plan().getSchedule();
     checkArgument(
         !flow.plan().getInputs().isEmpty(),
         "A flow needs an input, whose frontier decides which windows can run");
@@ -131,13 +129,7 @@ final class RunPlanner {
             ? checker.resolveLiveWindows(request.from(), cluster.getWallNanos())
             : checker.resolveSealedWindows(sealed, request.from(), request.to());
     RunMode mode = request.mode() == null ? RunMode.BATCH : RunMode.valueOf(request.mode().name());
-    if (mode != RunMode.BATCH && !windows.isEmpty()) {
-      long window =
-          sealed == null
-              ? Math.max(windows.start(), schedule.findWindowAtOrBefore(cluster.getWallNanos()))
-              : windows.end() - 1;
-      LookbackLimit.checkLookback(flow, window, cluster.gate()::getClusterLoad);
-    }
+
     ContentHash requestHash =
         ContentHash.of(
             Codec.toJson(

@@ -99,6 +99,5 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
       int busySlotCount,
       int streamCount,
       long maxWorkerMemoryBytes,
-      long maxLookbackBytes,
       Map<String, Integer> activeRunCountByOwner) {}
 }

@@ -7,10 +7,8 @@ import java.util.Set;
  *
  * @param slotCount the number of range and roll-up tasks that it runs at once
  * @param memoryBytes the limit of the sum of its tasks' and streams' memory estimates
- * @param lookbackBytes the limit of the records that a live or replay run keeps
  */
-public record WorkerCapacity(
-    int slotCount, long memoryBytes, Set<Integer> kernelVersions, long lookbackBytes) {
+public record WorkerCapacity(int slotCount, long memoryBytes, Set<Integer> kernelVersions) {
   /** The further slots of each worker, for retries, hedges and short runs that have no slot. */
   public static final int RESERVED_SLOT_COUNT = 1;
 }

@@ -19,7 +19,7 @@ import java.util.Set;
 
 /** One worker process's side of the scheduling and lease protocols. */
 final class SimulatedWorker {
-  private static final WorkerCapacity CAPACITY = new WorkerCapacity(2, 1, Set.of(1), 0);
+  private static final WorkerCapacity CAPACITY = new WorkerCapacity(2, 1, Set.of(1));
 
   private final SimulatedProcess process;
   private final SimulatedCluster cluster;

@@ -4,7 +4,6 @@ import io.fenceline.core.Times;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.block.BlockBarSource;
-import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.DataGenerator;
 import io.fenceline.testing.generator.Precision;
@@ -12,7 +11,6 @@ import io.fenceline.testing.generator.TestSegments;
 import io.fenceline.testing.reference.RecordVersion;
 import io.fenceline.testing.reference.TestCatalog;
 import io.fenceline.testing.reference.TestDataset;
-import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -73,16 +71,6 @@ final class AggregateScenario {
   BlockBarSource computeBlocks(Plan plan, long firstWindow, long lastWindow) {
     TestSegments segments = partitionRandomly();
     return BlockBarSource.compute(plan, segments.getManifests(), segments, firstWindow, lastWindow);
-  }
-
-  LiveAggregator createAggregator(TestSegments segments, long startTime) {
-    var aggregator =
-        new LiveAggregator(
-            startTime, segments, (size, _) -> MemorySegment.ofArray(new byte[(int) size]));
-    segments
-        .getManifests()
-        .forEach((name, list) -> list.forEach(each -> aggregator.append(name, each)));
-    return aggregator;
   }
 
   static long findWindowAfter(Plan plan, int minutes) {

@@ -8,8 +8,10 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
+import io.fenceline.engine.bars.live.PrivateAggregator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.bars.BarFollower.Cell;
 import io.fenceline.testing.generator.TestSegments;
@@ -19,24 +21,25 @@ import java.lang.foreign.SegmentAllocator;
 import java.util.List;
 import java.util.Map;
 
-/**
- * An aggregator over the dataset "trades" with bars of one second, to which {@link #PLAN}
- * subscribes.
- */
+/** An aggregator for one plan over the dataset "trades", with bars of one second. */
 final class AggregatorFixture {
   static final Schema SCHEMA =
       Schema.of(
           new Schema.Column("size", ColumnType.INT64),
           new Schema.Column("price", ColumnType.FLOAT64));
-  static final Plan PLAN = compileOutput("lag(sum(trades.size), 2)");
 
   final TestSegments segments = new TestSegments();
   final LiveAggregator aggregator;
-  private final LiveBarSource source;
+  final LiveBarSource source;
+  private final Plan plan;
 
-  AggregatorFixture(SegmentAllocator allocator) {
-    aggregator = new LiveAggregator(-3 * SECOND, segments, allocator);
-    source = aggregator.subscribe(PLAN, 0, Map.of());
+  /** Starts as of time 0. */
+  AggregatorFixture(Plan plan, SegmentAllocator allocator) {
+    this.plan = plan;
+    var context = AggregatorContext.forCallingThread(segments, allocator);
+    var privateAggregator = new PrivateAggregator(plan, 1, context, Map.of());
+    aggregator = privateAggregator.getAggregator();
+    source = privateAggregator.getSource();
   }
 
   static Plan compileOutput(String expression) {
@@ -55,13 +58,8 @@ final class AggregatorFixture {
         .setLong(0, size);
   }
 
-  static Map<Cell, Double> readCells(Plan plan, LiveBarSource source, long step) {
-    source.acceptSteps();
-    return new BarFollower(plan, source).readStep(step);
-  }
-
   Map<Cell, Double> readCells(long step) {
-    return readCells(PLAN, source, step);
+    return new BarFollower(plan, source).readStep(step);
   }
 
   /**

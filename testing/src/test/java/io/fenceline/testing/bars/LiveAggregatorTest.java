@@ -1,39 +1,41 @@
 package io.fenceline.testing.bars;
 
 import static io.fenceline.core.Times.SECOND;
-import static io.fenceline.testing.bars.AggregatorFixture.PLAN;
 import static io.fenceline.testing.bars.AggregatorFixture.SCHEMA;
 import static io.fenceline.testing.bars.AggregatorFixture.compileOutput;
 import static io.fenceline.testing.bars.AggregatorFixture.createTrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatchBuilder;
-import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
-import io.fenceline.engine.bars.live.LiveAggregator;
-import io.fenceline.engine.bars.live.LiveBarSource;
+import io.fenceline.engine.bars.live.AggregatorContext;
+import io.fenceline.engine.bars.live.KeyTails;
+import io.fenceline.engine.bars.live.PrivateAggregator;
+import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.bars.BarFollower.Cell;
+import io.fenceline.testing.generator.TestSegments;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class LiveAggregatorTest {
+  private static final String SUM = "lag(sum(trades.size), 2)";
+
   private int allocationCount;
-  private final AggregatorFixture fixture = new AggregatorFixture(this::allocate);
-  private final LiveAggregator aggregator = fixture.aggregator;
 
   @Test
   void reusesTheMemoryOfRowsThatLeaveTheLookback() {
+    AggregatorFixture fixture = createFixture(SUM);
     for (long step = 1; step <= 300; step++) {
       var rows = new RecordBatchBuilder(SCHEMA);
       for (int row = 0; row < 2000; row++) {
@@ -49,6 +51,7 @@ class LiveAggregatorTest {
 
   @Test
   void reusesTheMemoryOfKeysThatGetNoMoreRows() {
+    AggregatorFixture fixture = createFixture(SUM);
     for (long step = 1; step <= 100; step++) {
       var rows = new RecordBatchBuilder(SCHEMA);
       for (int row = 0; row < 2000; row++) {
@@ -61,78 +64,104 @@ class LiveAggregatorTest {
     assertThat(allocationCount).isEqualTo(1);
   }
 
-  /** With padding, the rows that arrive during the load exceed the limit of its backlog. */
-  @ParameterizedTest
-  @CsvSource({"0, 1", "600, 2"})
-  void advancesAndAdmitsSubscribersWhileAnotherOneLoadsANewColumn(
-      int paddingRowCount, int expectedManifestCount) {
-    fixture.appendRows(createTrade(1, 1, 5).setDouble(1, 10), 1);
-    Plan plan = compileOutput("lag(sum(trades.price), 2)");
-    var manifestCount = new AtomicInteger();
-    Runnable concurrentWork =
-        () -> {
-          fixture.appendRows(createTrade(2, 2, 7).setDouble(1, 20), 2);
-          fixture.appendRows(createPadding(paddingRowCount, 3), 3);
-          LiveBarSource lateSource = aggregator.subscribe(PLAN, 3, Map.of());
-          assertThat(fixture.readCells(3))
-              .isEqualTo(Map.of(new Cell("A", 1), 12.0))
-              .isEqualTo(AggregatorFixture.readCells(PLAN, lateSource, 3));
-        };
+  @Test
+  void freesArchivedRowsOfItsLookbackAndRevisesThemFromSegments() {
+    AggregatorFixture fixture = createFixture("lag(sum(trades.size), 1000)");
+    for (long step = 1; step <= 300; step++) {
+      var rows = new RecordBatchBuilder(SCHEMA);
+      for (int row = 0; row < 2000; row++) {
+        rows.addRow("A", step * SECOND - row, 0, step * SECOND, false).setLong(0, 1);
+      }
+      fixture.appendRows(rows, step);
+      fixture.aggregator.updateRecording(
+          "trades", new Recording(listSegments(fixture.segments), step * SECOND, KeyTails.NONE));
+    }
 
-    LiveBarSource source =
-        aggregator.subscribe(
-            plan,
-            1,
-            _ -> {
-              if (manifestCount.incrementAndGet() == 1) {
-                assertThat(CompletableFuture.runAsync(concurrentWork))
-                    .succeedsWithin(Duration.ofMinutes(2));
-              }
-              return fixture.segments.getManifests();
-            });
+    fixture.appendRows(createTrade(5 * SECOND - 7, 301, 11), 301);
 
-    assertThat(manifestCount).hasValue(expectedManifestCount);
-    assertThat(AggregatorFixture.readCells(plan, source, 1))
-        .isEqualTo(Map.of(new Cell("A", 1), 10.0));
-    assertThat(AggregatorFixture.readCells(plan, source, 3))
-        .isEqualTo(Map.of(new Cell("A", 1), 30.0));
+    assertThat(fixture.readCells(301))
+        .hasSize(300)
+        .containsEntry(new Cell("A", 4), 2000.0)
+        .containsEntry(new Cell("A", 5), 2010.0);
+    assertThat(allocationCount).isEqualTo(1);
   }
 
   @Test
-  void keepsItsSubscribersWhenALoadFails() {
-    fixture.appendRows(createTrade(1, 1, 5), 1);
+  void findsAQuietKeysLastRecordInTheTailsWithoutOldSegments() {
+    var segments = new TestSegments();
+    for (long step = 1; step <= 1000; step++) {
+      var rows = new RecordBatchBuilder(SCHEMA);
+      for (int row = 0; row < 10; row++) {
+        String key = step == 1 ? "quiet" : step == 1000 ? "new" : "busy";
+        rows.addRow(key, step * SECOND - row, 0, step * SECOND, false).setLong(0, step);
+      }
+      segments.addSegment("trades", SegmentWriter.write(rows.build()));
+    }
+    KeyTails tails = KeyTails.NONE.addSegments(listSegments(segments), segments);
+    SegmentLoader recentLoader =
+        segment -> {
+          assertThat(segment.statistics().maxEventTime()).isGreaterThan(800 * SECOND);
+          return segments.load(segment);
+        };
+    Plan plan = compileOutput("lag(latest(trades.size, 8h), 3)");
 
-    assertThatThrownBy(() ->
-            aggregator.subscribe(
-                compileOutput("last(trades.price)"),
-                1,
-                _ -> {
-                  throw new IllegalStateException("no manifest");
-                }))
-        .hasMessage("no manifest");
-    fixture.appendRows(createTrade(2, 2, 7), 2);
+    var aggregator =
+        new PrivateAggregator(
+            plan,
+            1001,
+            AggregatorContext.forCallingThread(recentLoader, Arena.ofAuto()),
+            Map.of("trades", new Recording(listSegments(segments), 1000 * SECOND, tails)));
+    aggregator.getAggregator().advanceTo(1001 * SECOND);
 
-    assertThat(fixture.readCells(2)).isEqualTo(Map.of(new Cell("A", 1), 12.0));
+    assertThat(new BarFollower(plan, aggregator.getSource()).readStep(1001))
+        .hasSize(10)
+        .containsEntry(new Cell("quiet", 998), 1.0)
+        .containsEntry(new Cell("quiet", 1001), 1.0)
+        .containsEntry(new Cell("busy", 998), 998.0)
+        .containsEntry(new Cell("busy", 1001), 999.0)
+        .containsEntry(new Cell("new", 1000), 1000.0);
+  }
+
+  @Test
+  void keepsFewTailSnapshotsAndReadsEachSegmentOnce() {
+    var segments = new TestSegments();
+    var loadCount = new AtomicInteger();
+    KeyTails tails = KeyTails.NONE;
+    for (long step = 60; step <= 8 * 3600; step += 60) {
+      segments.addSegment(
+          "trades", SegmentWriter.write(createTrade(step * SECOND, step, 1).build()));
+      tails =
+          tails.addSegments(
+              listSegments(segments),
+              segment -> {
+                loadCount.incrementAndGet();
+                return segments.load(segment);
+              });
+    }
+
+    assertThat(loadCount).hasValue(8 * 60);
+    assertThat(tails.snapshots()).hasSizeBetween(4, 20);
   }
 
   @Test
   void revisesBarsAfterMoreChangesThanItTracks() {
-    Plan plan = compileOutput("lag(latest(trades.size, 10d), 1)");
-    LiveBarSource source = aggregator.subscribe(plan, 2, Map.of());
-    aggregator.advanceTo(SECOND);
+    AggregatorFixture fixture = createFixture("lag(latest(trades.size, 10d), 1)");
+    fixture.aggregator.advanceTo(SECOND);
     var rows = new RecordBatchBuilder(SCHEMA);
     for (int age = 1; age <= 600_000; age++) {
       rows.addRow("A", -age * SECOND, 0, 2 * SECOND, false).setLong(0, age);
     }
+
     fixture.appendRows(rows.addRow("B", 1, 0, 2 * SECOND, false).setLong(0, 7), 2);
 
-    assertThat(AggregatorFixture.readCells(plan, source, 2))
+    assertThat(fixture.readCells(2))
         .containsEntry(new Cell("A", 1), 1.0)
         .containsEntry(new Cell("B", 1), 7.0);
   }
 
   @Test
   void revisesABarWhoseRecordsAllChange() {
+    AggregatorFixture fixture = createFixture(SUM);
     for (long step = 1; step <= 2; step++) {
       var rows = new RecordBatchBuilder(SCHEMA);
       for (int row = (int) step; row < 600_000 - step; row++) {
@@ -146,36 +175,24 @@ class LiveAggregatorTest {
   }
 
   @Test
-  void revisesALargeBarRightAfterAnotherStreamAddsAColumnToTheView() {
-    var rows = new RecordBatchBuilder(SCHEMA);
-    for (int row = 1; row <= 1000; row++) {
-      rows.addRow("A", row, 0, SECOND, false).setLong(0, 1);
-    }
-    fixture.appendRows(rows, 1);
+  void followsAnOldRecordAgainOnceTheOneThatHidItIsCancelled() {
+    AggregatorFixture fixture = createFixture("lag(latest(trades.size, 1h), 2)");
+    fixture.appendRows(createTrade(1, 1, 1), 1);
+    fixture.appendRows(createTrade(2, 1 + 1, 2), 2);
+    fixture.appendRows(createTrade(1, 10, 3), 10);
+    fixture.appendRows(createTrade(1, 12, 4), 12);
+    fixture.appendRows(new RecordBatchBuilder(SCHEMA).addRow("A", 2, 0, 14 * SECOND, true), 14);
 
-    aggregator.subscribe(compileOutput("last(trades.price)"), 2, fixture.segments.getManifests());
-    fixture.appendRows(new RecordBatchBuilder(SCHEMA).addRow("A", 500, 0, 2 * SECOND, true), 2);
+    fixture.appendRows(createTrade(1, 16, 5), 16);
 
-    assertThat(fixture.readCells(2)).isEqualTo(Map.of(new Cell("A", 1), 999.0));
-  }
-
-  @Test
-  void computesALateSubscribersPastStepsWithoutSegments() {
-    fixture.appendRows(createTrade(1, 1, 5), 1);
-    fixture.appendRows(createTrade(1, 3, 7), 3);
-
-    assertThat(aggregator.hasLookback(PLAN, 2)).isTrue();
-    assertThat(aggregator.hasLookback(compileOutput("last(trades.price)"), 2)).isFalse();
-    LiveBarSource lateSource = aggregator.subscribe(PLAN, 2, Map.of());
-    lateSource.acceptSteps();
-
-    var follower = new BarFollower(PLAN, lateSource);
-    assertThat(follower.readStep(2)).isEqualTo(Map.of(new Cell("A", 1), 5.0));
-    assertThat(follower.readStep(3)).isEqualTo(Map.of(new Cell("A", 1), 7.0));
+    assertThat(fixture.readCells(13).values()).containsExactly(2.0, 2.0, 2.0);
+    assertThat(fixture.readCells(15).values()).containsExactly(4.0, 4.0, 4.0);
+    assertThat(fixture.readCells(16).values()).containsExactly(5.0, 5.0, 5.0);
   }
 
   @Test
   void refusesToReadAStepBeyondTheFrontier() {
+    AggregatorFixture fixture = createFixture(SUM);
     fixture.appendRows(createTrade(1, 1, 1), 1);
 
     assertThatThrownBy(() -> fixture.readCells(2)).hasMessageContaining("step=2");
@@ -183,31 +200,60 @@ class LiveAggregatorTest {
 
   @Test
   void failsBeforeComputingAStepFromADamagedSegment() {
+    AggregatorFixture fixture = createFixture(SUM);
     EncodedSegment encoded = SegmentWriter.write(createTrade(1, 1, 1).build());
-    Runnable verifier =
+    fixture.aggregator.append("trades", openDamageable(encoded, new AtomicBoolean(true)));
+
+    assertThatThrownBy(() -> fixture.aggregator.advanceTo(SECOND)).hasMessageContaining("damaged");
+    assertThatThrownBy(() -> fixture.readCells(1)).hasMessageContaining("not yet added");
+  }
+
+  @Test
+  void failsBeforePublishingARevisionFromADamagedArchive() {
+    var segments = new TestSegments();
+    EncodedSegment archived = SegmentWriter.write(createTrade(1, 1, 5).build());
+    segments.addSegment("trades", archived);
+    var isDamaged = new AtomicBoolean();
+    Plan plan = compileOutput("lag(sum(trades.size), 200)");
+    var aggregator =
+        new PrivateAggregator(
+            plan,
+            100,
+            AggregatorContext.forCallingThread(
+                _ -> openDamageable(archived, isDamaged), Arena.ofAuto()),
+            Map.of("trades", new Recording(listSegments(segments), SECOND, KeyTails.NONE)));
+    EncodedSegment late = SegmentWriter.write(createTrade(2, 100, 7).build());
+    aggregator.getAggregator().append("trades", Segment.open(late.bytes(), late.statistics()));
+
+    isDamaged.set(true);
+
+    assertThatThrownBy(() -> aggregator.getAggregator().advanceTo(100 * SECOND))
+        .hasMessageContaining("damaged");
+    assertThatThrownBy(() -> new BarFollower(plan, aggregator.getSource()).readStep(100))
+        .hasMessageContaining("step=100");
+  }
+
+  private static Segment openDamageable(EncodedSegment segment, AtomicBoolean isDamaged) {
+    return Segment.open(
+        MemorySegment.ofArray(segment.bytes()),
+        segment.statistics(),
         () -> {
-          throw new IllegalStateException("damaged");
-        };
-    aggregator.append(
-        "trades",
-        Segment.open(MemorySegment.ofArray(encoded.bytes()), encoded.statistics(), verifier));
-
-    assertThatThrownBy(() -> aggregator.advanceTo(SECOND)).hasMessageContaining("damaged");
-    assertThatThrownBy(() -> fixture.readCells(1)).hasMessageContaining("not yet accepted");
+          if (isDamaged.get()) {
+            throw new IllegalStateException("damaged");
+          }
+        });
   }
 
-  /** Returns one row without values, and {@code rowCount} rows of 60 KB that no flow reads. */
-  private static RecordBatchBuilder createPadding(int rowCount, long step) {
-    var rows = new RecordBatchBuilder(Schema.of(new Schema.Column("note", ColumnType.STRING)));
-    rows.addRow("B", 1, -1, step * SECOND, false);
-    for (int row = 0; row < rowCount; row++) {
-      rows.addRow("B", 1, row, step * SECOND, false).setString(0, row + "x".repeat(60_000));
-    }
-    return rows;
+  private static List<SegmentRef> listSegments(TestSegments segments) {
+    return List.copyOf(segments.getManifests().getOrDefault("trades", List.of()));
   }
 
-  private MemorySegment allocate(long byteCount, long byteAlignment) {
-    allocationCount++;
-    return MemorySegment.ofArray(new byte[(int) byteCount]);
+  private AggregatorFixture createFixture(String expression) {
+    return new AggregatorFixture(
+        compileOutput(expression),
+        (byteCount, _) -> {
+          allocationCount++;
+          return MemorySegment.ofArray(new byte[(int) byteCount]);
+        });
   }
 }

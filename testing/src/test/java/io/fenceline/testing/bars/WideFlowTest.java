@@ -15,7 +15,6 @@ import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
 import io.fenceline.engine.bars.block.BlockBarSource;
-import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.TestSegments;
 import io.fenceline.testing.reference.WindowRows;
@@ -111,16 +110,15 @@ class WideFlowTest {
 
   /** Checks window 2 of the busy key in batch and live, after one size has grown by 100. */
   private static void assertBusyKeyResult(Plan plan, double... expected) {
-    var fixture = new AggregatorFixture(Arena.ofAuto());
-    LiveBarSource live = fixture.aggregator.subscribe(plan, 2, Map.of());
+    var fixture = new AggregatorFixture(plan, Arena.ofAuto());
     fixture.appendRows(createBusyKey(), 1);
     fixture.appendRows(AggregatorFixture.createTrade(50_000, 2, 100), 2);
-    live.acceptSteps();
+
     TestSegments segments = fixture.segments;
     BarSource blocks = BlockBarSource.compute(plan, segments.getManifests(), segments, 2, 2);
 
     assertThat(evaluateWindow(plan, blocks, 2).get("A")).isEqualTo(expected);
-    assertThat(evaluateWindow(plan, live, 2).get("A")).isEqualTo(expected);
+    assertThat(evaluateWindow(plan, fixture.source, 2).get("A")).isEqualTo(expected);
   }
 
   private static Map<String, double[]> evaluateWindow(Plan plan, BarSource source, long window) {

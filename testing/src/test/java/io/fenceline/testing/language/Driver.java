@@ -2,18 +2,16 @@ package io.fenceline.testing.language;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.result.WindowResult;
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BlockBarSource;
-import io.fenceline.engine.bars.live.LiveAggregator;
-import io.fenceline.engine.bars.live.LiveBarSource;
-import io.fenceline.engine.bars.live.StepEvaluator;
+import io.fenceline.engine.bars.live.KeyPartition;
+import io.fenceline.engine.bars.live.PrivateAggregator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.testing.generator.RandomRecordings;
 import io.fenceline.testing.generator.TestSegments;
 import io.fenceline.testing.reference.TestCatalog;
 import io.fenceline.testing.reference.WindowRows;
-import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
@@ -23,7 +21,7 @@ import java.util.stream.LongStream;
 enum Driver {
   BATCH,
   REPLAY,
-  /** A live stream that joins its aggregator after some of its windows are due. */
+  /** A live stream that joins the feed after some of its windows are due. */
   LIVE;
 
   List<ContentHash> computeHashes(
@@ -51,26 +49,26 @@ enum Driver {
                     BlockBarSource.compute(
                         plan, segments.getManifests(), segments, first, windows.end() - 1))
                 ::evaluateWindow
-            : startStream(plan, segments, first, random.nextLong(first, windows.end()));
+            : startStream(
+                plan,
+                new RandomRecordings(segments, random),
+                first,
+                random.nextLong(first, windows.end()));
     return LongStream.range(first, windows.end()).mapToObj(evaluator).toList();
   }
 
   private LongFunction<WindowResult> startStream(
-      Plan plan, TestSegments segments, long firstWindow, long joinWindow) {
-    Schedule schedule = plan.getSchedule();
-    long startTime =
-        this == LIVE
-            ? schedule.getAsOfTime(joinWindow) - 1
-            : LiveAggregator.findStartTime(schedule, firstWindow);
-    var aggregator = new LiveAggregator(startTime, segments, Arena.ofAuto());
-    LiveBarSource source = aggregator.subscribe(plan, firstWindow, segments.getManifests());
-    segments
-        .getManifests()
-        .forEach((name, manifest) -> manifest.forEach(segment -> aggregator.append(name, segment)));
-    return new StepEvaluator(
-            plan,
-            source,
-            step -> aggregator.advanceTo(schedule.getBarEnd(step) + schedule.getDelay()))
-        ::evaluateWindow;
+      Plan plan, RandomRecordings recordings, long firstWindow, long joinWindow) {
+    if (this == REPLAY) {
+      return new PrivateAggregator(
+                  plan,
+                  firstWindow,
+                  recordings.drawContext(KeyPartition.ALL),
+                  recordings.drawRecordings())
+              .createEvaluator(_ -> {})
+          ::evaluateWindow;
+    }
+    var feed = new SimulatedFeed(recordings, plan.getSchedule().getAsOfTime(joinWindow) - 1);
+    return feed.addStream(plan, firstWindow).evaluator()::evaluateWindow;
   }
 }

@@ -3,33 +3,20 @@ package io.fenceline.testing.language;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BlockBarSource;
-import io.fenceline.engine.bars.live.LiveAggregator;
-import io.fenceline.engine.bars.live.LiveBarSource;
-import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.testing.generator.RandomRecordings;
 import io.fenceline.testing.generator.TestSegments;
-import java.lang.foreign.Arena;
-import java.lang.foreign.SegmentAllocator;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /**
  * Compares streams with batch, bit for bit, while streams over other keys and lookbacks join and
- * leave their aggregator at any moment of a step. {@code -Dfenceline.firstSeed} and {@code
+ * leave, and partitions move, at any moment of a step. {@code -Dfenceline.firstSeed} and {@code
  * -Dfenceline.seedCount} select a longer campaign.
  */
 class SharedAggregatorTest {
@@ -37,17 +24,14 @@ class SharedAggregatorTest {
   private static final int SEED_COUNT = Integer.getInteger("fenceline.seedCount", 60);
   private static final int ACTION_COUNT = 60;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void streamsThatShareScansAgreeWithBatch(boolean joinsConcurrently, @TempDir Path directory) {
+  @Test
+  void streamsThatShareScansAgreeWithBatch() {
     int rowCount = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-      try (Arena arena = Arena.ofShared();
-          ExecutorService threads = Executors.newCachedThreadPool()) {
-        SegmentAllocator allocator = seed % 3 == 0 ? new ScratchMemory(directory) : arena;
-        var scenario = new Scenario(new RandomTicks(seed), allocator);
+      try {
+        var scenario = new Scenario(new RandomTicks(seed));
         for (int index = 0; index < ACTION_COUNT; index++) {
-          scenario.changeStreams(joinsConcurrently ? threads : Runnable::run);
+          scenario.changeFeed();
           rowCount += scenario.advanceAndCheck();
         }
       } catch (AssertionError | RuntimeException e) {
@@ -61,69 +45,60 @@ class SharedAggregatorTest {
     private final RandomTicks ticks;
     private final SplittableRandom random;
     private final TestSegments segments;
-    private final LiveAggregator aggregator;
+    private final SimulatedFeed feed;
     private final List<String> flows;
     private final Schedule schedule;
     private final List<CheckedStream> streams = new ArrayList<>();
 
-    Scenario(RandomTicks ticks, SegmentAllocator allocator) {
+    Scenario(RandomTicks ticks) {
       this.ticks = ticks;
       random = ticks.random;
       segments = TestSegments.partitionRandomly(ticks.catalog, random);
-      aggregator =
-          new LiveAggregator(
-              ticks.startTime + random.nextLong(ticks.duration / 2), segments, allocator);
-      segments
-          .getManifests()
-          .forEach(
-              (name, manifest) -> manifest.forEach(segment -> aggregator.append(name, segment)));
+      feed =
+          new SimulatedFeed(
+              new RandomRecordings(segments, random),
+              ticks.startTime + random.nextLong(ticks.duration / 2));
       flows = List.of(ticks.generateFlow(), ticks.generateFlow());
       schedule = ticks.catalog.compileFlow(flows.getFirst()).getSchedule();
     }
 
-    void changeStreams(Executor joinExecutor) {
+    void changeFeed() {
       if (streams.isEmpty() || random.nextInt(8) == 0) {
-        List<CompletableFuture<CheckedStream>> joins =
-            Stream.generate(() -> startJoin(joinExecutor)).limit(random.nextInt(1, 3)).toList();
-        for (int count = random.nextInt(8); count > 0; count--) {
-          advanceAggregator();
-        }
-        joins.forEach(join -> streams.add(join.join()));
-      } else if (random.nextInt(6) == 0) {
-        aggregator.unsubscribe(streams.remove(random.nextInt(streams.size())).source);
+        streams.add(startStream());
+      } else if (random.nextInt(8) == 0) {
+        feed.removeStream(streams.remove(random.nextInt(streams.size())).stream);
+      } else if (random.nextInt(12) == 0) {
+        feed.movePartition();
+      } else if (random.nextInt(4) == 0) {
+        feed.updateRecordings();
       }
     }
 
     int advanceAndCheck() {
       advanceAggregator();
-      return streams.stream().mapToInt(stream -> stream.checkWindows(aggregator.getTime())).sum();
+      return streams.stream().mapToInt(stream -> stream.checkWindows(feed.getTime())).sum();
     }
 
-    private CompletableFuture<CheckedStream> startJoin(Executor executor) {
+    private CheckedStream startStream() {
       String flow = generateVariant(flows.get(random.nextInt(5) / 4));
       Plan plan = ticks.catalog.compileFlow(flow);
       Schedule own = plan.getSchedule();
-      long step = LiveAggregator.findNextStep(own, aggregator.getTime()) + random.nextInt(-8, 3);
+      long step = findNextStep(own) + random.nextInt(-8, 3);
       long window = Math.clamp(step, own.getFirstWindow(), own.getLastWindow());
-      var hasStarted = new CompletableFuture<Boolean>();
-      CompletableFuture<CheckedStream> join =
-          CompletableFuture.supplyAsync(
-              () -> {
-                hasStarted.complete(true);
-                return new CheckedStream(flow, plan, window, aggregator, segments);
-              },
-              executor);
-      hasStarted.join();
-      return join;
+      return new CheckedStream(flow, plan, window, feed, segments);
+    }
+
+    private long findNextStep(Schedule own) {
+      return Math.max(own.getFirstBar(), own.findBar(feed.getTime() - own.getDelay() + 1));
     }
 
     /** Often stops shortly before an as-of time, when scans have worked ahead. */
     private void advanceAggregator() {
-      long time = aggregator.getTime();
-      long step = Math.min(LiveAggregator.findNextStep(schedule, time), schedule.getLastBar());
+      long time = feed.getTime();
+      long step = Math.min(findNextStep(schedule), schedule.getLastBar());
       long remaining = Math.max(0, schedule.getBarEnd(step) + schedule.getDelay() - time);
       double[] fractions = {0.5, 0.85, 0.95, 0.95, 1, 1.5};
-      aggregator.advanceTo(time + (long) (remaining * fractions[random.nextInt(fractions.length)]));
+      feed.advanceTo(time + (long) (remaining * fractions[random.nextInt(fractions.length)]));
     }
 
     /** Keeps most aggregates, and draws new lookbacks and new keys for each input. */
@@ -156,24 +131,18 @@ class SharedAggregatorTest {
   private static final class CheckedStream {
     private final String flow;
     private final Schedule schedule;
-    private final LiveBarSource source;
-    private final StepEvaluator actual;
+    private final SimulatedFeed.LiveStream stream;
     private final Evaluator expected;
     private final long lastWindow;
     private long nextWindow;
 
     CheckedStream(
-        String flow,
-        Plan plan,
-        long firstWindow,
-        LiveAggregator aggregator,
-        TestSegments segments) {
+        String flow, Plan plan, long firstWindow, SimulatedFeed feed, TestSegments segments) {
       this.flow = flow;
       schedule = plan.getSchedule();
       nextWindow = firstWindow;
       lastWindow = Math.min(firstWindow + 2 * ACTION_COUNT, schedule.getLastWindow());
-      source = aggregator.subscribe(plan, firstWindow, segments.getManifests());
-      actual = new StepEvaluator(plan, source, _ -> {});
+      stream = feed.addStream(plan, firstWindow);
       expected =
           new Evaluator(
               plan,
@@ -185,7 +154,7 @@ class SharedAggregatorTest {
     int checkWindows(long frontier) {
       int rowCount = 0;
       while (nextWindow <= Math.min(lastWindow, schedule.findLastSealedWindow(frontier))) {
-        var result = actual.evaluateWindow(nextWindow);
+        var result = stream.evaluator().evaluateWindow(nextWindow);
         assertThat(expected.evaluateWindow(nextWindow++).findDifference(result)).as(flow).isEmpty();
         rowCount += result.getRowCount();
       }

@@ -195,7 +195,7 @@ class PublicationIT {
   }
 
   private static WorkerSession startScriptedWorker(CompletableFuture<TaskAttempt> assignedAttempt) {
-    var capacity = new WorkerCapacity(1, 1L << 30, Set.of(Plan.KERNEL_VERSION), 0);
+    var capacity = new WorkerCapacity(1, 1L << 30, Set.of(Plan.KERNEL_VERSION));
     return WorkerSession.start(cluster.getContext(), capacity, assignedAttempt::complete);
   }
 

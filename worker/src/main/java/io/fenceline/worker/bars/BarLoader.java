@@ -74,6 +74,35 @@ public final class BarLoader {
         task, new FragmentCache.Key(run.flow(), run.runId().text()), maxLastWindow);
   }
 
+  /** Loads the bars that the task's whole plan reads for one sealed window, on all workers. */
+  public LoadedBars loadLookback(TaskContext task, long window) {
+    Plan plan = task.getPlan();
+    long asOfTime = plan.getSchedule().getAsOfTime(window);
+    var key = new FragmentCache.Key(task.getRun().flow(), null);
+    BlockFetcher fetcher = openFetcher(task, key, BlockService.Priority.URGENT);
+    try {
+      BarSource source =
+          new FragmentLoader(fetcher, inputs.manifests().getSegments(plan, asOfTime), asOfTime)
+              .loadPrefix(Fragment.of(plan, 1), window, window, FragmentLoader.Bounds.NONE)
+              .source();
+      return new LoadedBars(plan, source, window, fetcher::close);
+    } catch (RuntimeException | Error e) {
+      fetcher.close();
+      throw e;
+    }
+  }
+
+  private BlockFetcher openFetcher(
+      TaskContext task, FragmentCache.Key key, BlockService.Priority priority) {
+    return new BlockFetcher(
+        service,
+        key,
+        priority,
+        maxByteCount,
+        future -> task.awaitWork(future, service::getProgressCount),
+        task::addProgress);
+  }
+
   /**
    * The gateway's key count is an estimate. If an evaluator does not fit, a higher one cuts the
    * flow into smaller parts, and fewer windows have fewer keys.
@@ -84,14 +113,8 @@ public final class BarLoader {
     long lastWindow = maxLastWindow;
     FragmentCache.Key key = firstKey;
     for (int replanCount = 0; ; replanCount++) {
-      var fetcher =
-          new BlockFetcher(
-              service,
-              key,
-              choosePriority(task, maxLastWindow - firstWindow),
-              maxByteCount,
-              future -> task.awaitWork(future, service::getProgressCount),
-              task::addProgress);
+      BlockFetcher fetcher =
+          openFetcher(task, key, choosePriority(task, maxLastWindow - firstWindow));
       long keyCount = REPLAN_FACTOR * key.getChoice().keyCount();
       try {
         FragmentLoader.LoadedSource loaded = loadFragment(task, key, fetcher, lastWindow);

@@ -1,6 +1,6 @@
 package io.fenceline.worker.driver;
 
-import io.fenceline.engine.bars.live.LiveAggregator;
+import io.fenceline.engine.bars.live.PrivateAggregator;
 import io.fenceline.rpc.gate.FlowClient;
 import io.fenceline.worker.task.TaskContext;
 
@@ -19,8 +19,11 @@ public record ChainDriver(ReplayDriver replay, FlowClient flows, Driver datasetD
     }
     LiveDriver.checkCalendar(task);
     long startTime =
-        LiveAggregator.findStartTime(
+        PrivateAggregator.findStartTime(
             task.getPlan().getSchedule(), task.getOutput().getNextWindow());
-    replay.computeWindows(task, new InputTails(task, replay.inputs(), flows, startTime));
+    replay.computeWindows(
+        task,
+        new InputTails(task, replay.inputs(), flows, startTime),
+        task.getOutput().getLastWindow());
   }
 }

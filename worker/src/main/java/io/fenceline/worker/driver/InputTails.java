@@ -3,7 +3,9 @@ package io.fenceline.worker.driver;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
@@ -31,11 +33,15 @@ import org.jspecify.annotations.Nullable;
 final class InputTails implements StepInputs {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final long REFRESH_INTERVAL_NANOS = 10 * Times.SECOND;
+
   private final TaskContext task;
   private final InputServices inputs;
   private final FlowClient flows;
   private final Map<String, Tail> tails = new HashMap<>();
   private final Map<String, List<SegmentRef>> initialSegments = new HashMap<>();
+
+  private long lastRefreshNanos = System.nanoTime();
 
   private interface Tail {
     boolean isComplete(long asOfTime);
@@ -84,6 +90,21 @@ final class InputTails implements StepInputs {
           }
           appender.accept(name, segment);
         });
+  }
+
+  @Override
+  public void refreshRecordings(BiConsumer<String, Recording> consumer) {
+    if (System.nanoTime() - lastRefreshNanos < REFRESH_INTERVAL_NANOS) {
+      return;
+    }
+    lastRefreshNanos = System.nanoTime();
+    for (Input input : task.getPlan().getInputs()) {
+      if (input.upstream() == null) {
+        Manifest manifest = inputs.catalog().getManifest(input.datasetId());
+        consumer.accept(
+            input.name(), Recording.of(manifest.segments(), manifest.dataset().frontier()));
+      }
+    }
   }
 
   private void pollTails(long asOfTime, BiConsumer<String, SegmentRef> appender) {

@@ -2,87 +2,181 @@ package io.fenceline.worker.driver;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.bars.live.LiveBarSource;
+import io.fenceline.engine.bars.live.Series;
 import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.gate.InputState;
-import io.fenceline.worker.input.InputServices;
+import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.live.LiveInputs;
-import io.fenceline.worker.live.Subscription;
+import io.fenceline.worker.live.StepSubscription;
 import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskOutput;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Runs a live stream. One that is far behind catches up from bar blocks. It then subscribes to the
- * shared aggregator, which provides every step that its remaining windows read.
+ * Runs a live stream on the steps of the feed's partitions. They also provide a short lookback. A
+ * long one, and the windows of a stream that is far behind, come from another {@link BarSupply}.
  */
-public record LiveDriver(InputServices inputs, LiveInputs liveInputs, BatchDriver batchDriver)
+public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayDriver replayDriver)
     implements Driver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LiveDriver.class);
+
+  /** Streams that join together read one manifest. */
+  private static final Duration MAX_MANIFEST_AGE = Duration.ofSeconds(1);
+
+  private static final long RETRY_NANOS = 200 * Times.MILLISECOND;
+
+  /** A stream that is further behind catches up before it subscribes. */
+  private static final int MAX_JOIN_LAG_BARS = 256;
+
   @Override
   public void computeWindows(TaskContext task) {
-    Plan plan = task.getPlan();
-    TaskOutput output = task.getOutput();
-    checkCalendar(task);
-    if (!task.await(liveInputs.canJoinFromMemory(plan, output.getNextWindow()))) {
-      long frontier = catchUp(task);
-      if (output.isComplete()) {
-        return;
+    boolean isShared = true;
+    while (!task.getOutput().isComplete()) {
+      try {
+        followFeed(task, isShared);
+      } catch (StepSubscription.SeriesFailure failure) {
+        // A shared series covers other streams' keys and aggregates, so its errors are not the
+        // run's.
+        LOGGER.info("Run {} continues alone: {}", task.getRun().runId(), failure.getMessage());
+        isShared = false;
+      } catch (FencelineException e) {
+        // A host may have seen an imported dataset between two of its streams.
+        if (e.getErrorCode() != ErrorCode.DATASET_NOT_LIVE
+            || !liveInputs.getManifests(task.getPlan(), Duration.ZERO).stream()
+                .allMatch(manifest -> manifest.dataset().isLive())) {
+          task.getOutput().commitWindows();
+          throw e;
+        }
+        task.sleepUntil(System.nanoTime() + RETRY_NANOS);
       }
-      checkCalendar(task);
-      downloadLookback(task, frontier);
-    }
-    try (var membership = liveInputs.joinAggregator(plan, output.getNextWindow())) {
-      followAggregator(task, task.await(membership.subscription()));
+      task.releaseState();
     }
   }
 
-  /** Returns a current frontier, once it is close to the stream's next window. */
-  private long catchUp(TaskContext task) {
-    Plan plan = task.getPlan();
-    TaskOutput output = task.getOutput();
-    while (true) {
-      List<Manifest> manifests = inputs.manifests().reloadManifests(plan);
-      long frontier = LiveInputs.findFrontier(manifests);
-      long lastWindow =
-          Math.min(output.getLastWindow(), plan.getSchedule().findLastSealedWindow(frontier));
-      if (!LiveInputs.isFarBehind(plan, output.getNextWindow(), lastWindow)) {
-        return frontier;
+  private void followFeed(TaskContext task, boolean isShared) {
+    BarSupply supply = catchUp(task);
+    if (task.getOutput().isComplete()) {
+      return;
+    }
+    try (StepSubscription subscription = liveInputs.subscribe(task, isShared)) {
+      if (supply == BarSupply.PARTITIONS) {
+        followPartitions(task, subscription);
+      } else {
+        followAfterHistory(task, subscription, supply);
       }
+    }
+  }
+
+  /** Computes windows until the stream is near the frontier, and returns its lookback's supply. */
+  private BarSupply catchUp(TaskContext task) {
+    Plan plan = task.getPlan();
+    Schedule schedule = plan.getSchedule();
+    TaskOutput output = task.getOutput();
+    for (Duration maxAge = MAX_MANIFEST_AGE; !output.isComplete(); maxAge = Duration.ZERO) {
+      checkCalendar(task);
+      List<Manifest> manifests = liveInputs.getManifests(plan, maxAge);
       // The producers that are silent now say nothing about the past.
       output.setLiveInputs(
           new InputState(LiveInputs.describeInputs(manifests).snapshotId(), List.of()));
+      long nextWindow = output.getNextWindow();
+      long lastWindow =
+          Math.min(
+              output.getLastWindow(),
+              schedule.findLastSealedWindow(LiveInputs.findFrontier(manifests)));
+      BarSupply supply = BarSupply.chooseSupply(plan, nextWindow, manifests);
+      if (lastWindow <= nextWindow
+          || schedule.getLastBarOfWindow(lastWindow) - schedule.getLastBarOfWindow(nextWindow)
+              <= Math.max(
+                  MAX_JOIN_LAG_BARS, supply == BarSupply.PARTITIONS ? plan.getLookbackBars() : 0)) {
+        return supply;
+      }
+      computeWindowsThrough(task, lastWindow, supply);
+    }
+    return BarSupply.PARTITIONS;
+  }
+
+  private void computeWindowsThrough(TaskContext task, long lastWindow, BarSupply supply) {
+    if (supply == BarSupply.REPLAY) {
+      replayDriver.computeWindowsThrough(task, lastWindow);
+    } else {
       batchDriver.computeWindowsThrough(task, lastWindow);
-      output.commitWindows();
     }
+    task.getOutput().commitWindows();
   }
 
-  /** Downloads in parallel and reports progress, neither of which a join to the aggregator does. */
-  private void downloadLookback(TaskContext task, long frontier) {
-    var segments = inputs.manifests().getSegments(task.getPlan(), frontier);
-    new ReadAheadLoader(task, inputs.segments(), segments, frontier).downloadAll();
-  }
-
-  private static void followAggregator(TaskContext task, Subscription subscription) {
-    TaskOutput output = task.getOutput();
-    awaitStep(task, subscription, subscription.getSource().getFirstStep() - 1);
-    var evaluator =
+  private static void followPartitions(TaskContext task, StepSubscription subscription) {
+    Plan plan = task.getPlan();
+    long windowBar = plan.getSchedule().getLastBarOfWindow(task.getOutput().getNextWindow());
+    var source = new LiveBarSource(plan);
+    followSteps(
+        task,
         new StepEvaluator(
-            task.getPlan(), subscription.getSource(), step -> awaitStep(task, subscription, step));
-    while (!output.isComplete()) {
-      checkCalendar(task);
-      output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
-    }
+            plan,
+            source,
+            windowBar - plan.getLookbackBars(),
+            (step, bar) -> subscription.addStep(source, step, bar, true)));
   }
 
-  /** A stream that is behind commits several windows at once. */
-  private static void awaitStep(TaskContext task, Subscription subscription, long step) {
-    CompletableFuture<InputState> inputState = subscription.awaitStep(step);
-    if (!inputState.isDone() || inputState.isCompletedExceptionally()) {
-      task.idleUntil(inputState);
+  /**
+   * Warms up on the first window after which the partitions lack no step. That is usually the one
+   * before the stream's first, which is then not delayed.
+   */
+  private void followAfterHistory(
+      TaskContext task, StepSubscription subscription, BarSupply supply) {
+    Plan plan = task.getPlan();
+    Schedule schedule = plan.getSchedule();
+    TaskOutput output = task.getOutput();
+    long lastMissedBar = Series.of(plan, 0, false).findNextStep(subscription.awaitCoverage()) - 1;
+    long window = Math.max(schedule.getFirstWindow(), output.getNextWindow() - 1);
+    while (window < schedule.getLastWindow()
+        && schedule.getLastBarOfWindow(window) < lastMissedBar) {
+      window++;
     }
-    task.getOutput().setLiveInputs(task.await(inputState));
+    window = Math.min(window, output.getLastWindow());
+    subscription.awaitTime(schedule.getAsOfTime(window));
+    List<Manifest> manifests = liveInputs.getManifests(plan, Duration.ZERO);
+    output.setLiveInputs(LiveInputs.describeInputs(manifests));
+    if (window > output.getNextWindow()) {
+      computeWindowsThrough(task, window - 1, supply);
+    }
+    StepEvaluator evaluator;
+    try (BarLoader.LoadedBars history =
+        supply == BarSupply.REPLAY
+            ? replayDriver.loadLookback(task, window)
+            : batchDriver.barLoader().loadLookback(task, window)) {
+      long windowBar = schedule.getLastBarOfWindow(window);
+      var source = new LiveBarSource(plan, history.source(), windowBar);
+      evaluator =
+          new StepEvaluator(
+              plan,
+              source,
+              windowBar + 1,
+              (step, bar) -> subscription.addStep(source, step, bar, false));
+      WindowResult result = evaluator.evaluateWindow(window, task::reserveState);
+      if (window == output.getNextWindow()) {
+        output.appendWindow(result);
+      }
+    }
+    followSteps(task, evaluator);
+  }
+
+  private static void followSteps(TaskContext task, StepEvaluator evaluator) {
+    TaskOutput output = task.getOutput();
+    try (evaluator) {
+      while (!output.isComplete()) {
+        checkCalendar(task);
+        output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
+      }
+    }
   }
 
   static void checkCalendar(TaskContext task) {

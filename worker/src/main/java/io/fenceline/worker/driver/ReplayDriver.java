@@ -1,42 +1,73 @@
 package io.fenceline.worker.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.live.AggregatorContext;
+import io.fenceline.engine.bars.live.Demand;
+import io.fenceline.engine.bars.live.KeyTails;
 import io.fenceline.engine.bars.live.LiveAggregator;
-import io.fenceline.engine.bars.live.LiveBarSource;
+import io.fenceline.engine.bars.live.PrivateAggregator;
+import io.fenceline.engine.bars.live.Recording;
+import io.fenceline.engine.bars.live.Series;
 import io.fenceline.engine.bars.live.StepEvaluator;
+import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.live.ViewMemory;
 import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskOutput;
-import java.lang.foreign.Arena;
+import java.lang.foreign.SegmentAllocator;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Feeds recorded versions in known-time order through a live aggregator of the task's own, flat out
- * or at the run's speed. It uses no cached bars, so it verifies stage 1 too.
+ * or at the run's speed. It uses no cached bars or key tails, so it verifies stage 1 too.
  */
 public record ReplayDriver(InputServices inputs, ViewMemory memory) implements Driver {
   @Override
   public void computeWindows(TaskContext task) {
-    long lastAsOfTime = task.getPlan().getSchedule().getAsOfTime(task.getOutput().getLastWindow());
-    Map<String, List<SegmentRef>> segments =
-        inputs.getSegments(task.getPlan(), task.getRun().windows(), lastAsOfTime);
-    computeWindows(task, () -> segments);
+    long lastWindow = task.getOutput().getLastWindow();
+    Map<String, List<SegmentRef>> segments = getSegments(task, lastWindow);
+    computeWindows(task, () -> segments, lastWindow);
   }
 
-  void computeWindows(TaskContext task, StepInputs stepInputs) {
+  /** Computes some sealed windows of a live stream. */
+  void computeWindowsThrough(TaskContext task, long lastWindow) {
+    Map<String, List<SegmentRef>> segments = getSegments(task, lastWindow);
+    computeWindows(task, () -> segments, lastWindow);
+    task.releaseState();
+  }
+
+  /** Folds the bars that one sealed window reads. */
+  BarLoader.LoadedBars loadLookback(TaskContext task, long window) {
+    try (var allocator = memory.openAllocator()) {
+      PrivateAggregator aggregator =
+          createAggregator(task, getSegments(task, window), window, window, allocator);
+      aggregator.getAggregator().advanceTo(task.getPlan().getSchedule().getAsOfTime(window));
+      return new BarLoader.LoadedBars(task.getPlan(), aggregator.getSource(), window, () -> {});
+    }
+  }
+
+  void computeWindows(TaskContext task, StepInputs stepInputs, long lastWindow) {
     Schedule schedule = task.getPlan().getSchedule();
     TaskOutput output = task.getOutput();
     double speed = task.getRun().replaySpeed();
-    try (Arena arena = Arena.ofConfined()) {
-      StepEvaluator evaluator = createEvaluator(task, stepInputs, arena);
+    try (var allocator = memory.openAllocator();
+        StepEvaluator evaluator = createEvaluator(task, stepInputs, lastWindow, allocator)) {
       long firstAsOfTime = schedule.getAsOfTime(output.getNextWindow());
       output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
       long startNanos = System.nanoTime();
-      while (!output.isComplete()) {
+      while (output.getNextWindow() <= lastWindow) {
         LiveDriver.checkCalendar(task);
         if (speed > 0) {
           long recordedNanos = schedule.getAsOfTime(output.getNextWindow()) - firstAsOfTime;
@@ -47,6 +78,12 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
     }
   }
 
+  private Map<String, List<SegmentRef>> getSegments(TaskContext task, long lastWindow) {
+    Plan plan = task.getPlan();
+    return inputs.getSegments(
+        plan, task.getRun().windows(), plan.getSchedule().getAsOfTime(lastWindow));
+  }
+
   private static void awaitDeadline(TaskContext task, long deadlineNanos) {
     if (deadlineNanos - System.nanoTime() > 0) {
       task.commitBeforeIdling();
@@ -54,28 +91,89 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
     }
   }
 
-  private StepEvaluator createEvaluator(TaskContext task, StepInputs stepInputs, Arena arena) {
+  private StepEvaluator createEvaluator(
+      TaskContext task, StepInputs stepInputs, long lastWindow, SegmentAllocator allocator) {
+    PrivateAggregator aggregator =
+        createAggregator(
+            task,
+            stepInputs.getSegments(),
+            task.getOutput().getNextWindow(),
+            lastWindow,
+            allocator);
+    LiveAggregator live = aggregator.getAggregator();
+    return aggregator.createEvaluator(asOfTime -> {
+      stepInputs.awaitSegments(asOfTime, live::append);
+      stepInputs.refreshRecordings(live::updateRecording);
+      task.addProgress(1);
+    });
+  }
+
+  private PrivateAggregator createAggregator(
+      TaskContext task,
+      Map<String, List<SegmentRef>> segments,
+      long firstWindow,
+      long lastWindow,
+      SegmentAllocator allocator) {
     Plan plan = task.getPlan();
     Schedule schedule = plan.getSchedule();
-    long firstWindow = task.getOutput().getNextWindow();
-    long lastAsOfTime =
-        schedule.getAsOfTime(Math.min(task.getOutput().getLastWindow(), schedule.getLastWindow()));
-    Map<String, List<SegmentRef>> segments = stepInputs.getSegments();
-    var aggregator =
-        new LiveAggregator(
-            LiveAggregator.findStartTime(schedule, firstWindow),
-            new ReadAheadLoader(task, inputs.segments(), segments, lastAsOfTime),
-            memory.createAllocator(() -> arena));
-    LiveBarSource source = aggregator.subscribe(plan, firstWindow, segments);
-    segments.forEach((name, list) -> list.forEach(segment -> aggregator.append(name, segment)));
-    return new StepEvaluator(
-        plan,
-        source,
-        step -> {
-          long asOfTime = schedule.getBarEnd(step) + schedule.getDelay();
-          stepInputs.awaitSegments(asOfTime, aggregator::append);
-          aggregator.advanceTo(asOfTime);
-          task.addProgress(1);
-        });
+    long startTime = PrivateAggregator.findStartTime(schedule, firstWindow);
+    // A live stream has only the segments that are known at its start.
+    long frontier =
+        plan.hasUpstream() && task.getRun().mode() == RunMode.LIVE
+            ? startTime
+            : schedule.getAsOfTime(lastWindow);
+    Map<String, Recording> recordings = new HashMap<>();
+    List<SegmentRef> expected = new ArrayList<>();
+    for (Input input : plan.getInputs()) {
+      List<SegmentRef> known =
+          requireNonNull(segments.get(input.name())).stream()
+              .filter(each -> plan.hasUpstream() || each.statistics().minKnownTime() <= frontier)
+              .toList();
+      Recording recording = Recording.of(known, frontier);
+      long earliestTime = plan.getEarliestEventTime(input, firstWindow);
+      long lookbackStart = findLookbackStart(plan, input, firstWindow);
+      List<SegmentRef> earlier =
+          recording.listArchivedSegments(earliestTime).stream()
+              .filter(each -> each.statistics().maxEventTime() <= lookbackStart)
+              .toList();
+      recordings.put(input.name(), recording.withTails(computeTails(task, earlier)));
+      known.stream()
+          .filter(each -> each.statistics().maxEventTime() > lookbackStart)
+          .forEach(expected::add);
+    }
+    var loader = new ReadAheadLoader(task, inputs.segments(), expected);
+    return new PrivateAggregator(
+        plan, firstWindow, AggregatorContext.forCallingThread(loader, allocator), recordings);
+  }
+
+  /** Returns the start of the oldest bar that {@code window} reads of an input, or the maximum. */
+  private static long findLookbackStart(Plan plan, Input input, long window) {
+    long windowBar = plan.getSchedule().getLastBarOfWindow(window);
+    long startTime = Long.MAX_VALUE;
+    List<Demand> demands = Demand.listDemands(plan);
+    for (int index = 0; index < demands.size(); index++) {
+      Series series = Series.of(plan, index, false);
+      if (series.findReach(input.name()) >= 0) {
+        startTime =
+            Math.min(startTime, series.getBarStart(windowBar - demands.get(index).horizon()));
+      }
+    }
+    return startTime;
+  }
+
+  private KeyTails computeTails(TaskContext task, List<SegmentRef> segments) {
+    if (segments.size() <= KeyTails.MAX_SEARCHED_SEGMENT_COUNT) {
+      return KeyTails.NONE;
+    }
+    var loadCount = new LongAdder();
+    SegmentLoader loader =
+        segment -> {
+          loadCount.increment();
+          return inputs.segments().load(segment);
+        };
+    return task.awaitWork(
+        CompletableFuture.supplyAsync(
+            () -> KeyTails.computeLastTails(segments, loader), Thread::startVirtualThread),
+        loadCount::sum);
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.worker.driver;
 
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.live.Recording;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -12,4 +13,7 @@ interface StepInputs {
 
   /** Waits until every input is complete up to {@code asOfTime}, and passes on its new segments. */
   default void awaitSegments(long asOfTime, BiConsumer<String, SegmentRef> appender) {}
+
+  /** Passes on newer recordings of growing inputs, if it has any, so that their rows are freed. */
+  default void refreshRecordings(BiConsumer<String, Recording> consumer) {}
 }

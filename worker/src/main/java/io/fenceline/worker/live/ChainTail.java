@@ -25,7 +25,7 @@ import java.util.List;
  * few large advances cost far less than one for each batch, which starts with cold CPU caches.
  */
 record ChainTail(
-    CatalogClient catalog, BlobClient blobs, DatasetInfo start, SharedAggregator aggregator)
+    CatalogClient catalog, BlobClient blobs, DatasetInfo start, RunningAggregator aggregator)
     implements Runnable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
   private static final double PAUSE_FRACTION = 0.6;

@@ -1,17 +1,22 @@
 package io.fenceline.worker.live;
 
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
-import io.fenceline.core.schedule.Schedule;
-import io.fenceline.flow.plan.Input;
+import io.fenceline.engine.bars.live.Demand;
+import io.fenceline.engine.bars.live.Series;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.catalog.Snapshot;
+import io.fenceline.rpc.cluster.NodeContext;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.InputState;
 import io.fenceline.worker.input.InputServices;
+import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.live.MirroredSeries.Reader;
+import io.fenceline.worker.task.TaskContext;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,41 +24,49 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Gives each live stream an aggregator, shared with the streams that have its datasets, its bar
- * duration and a similar lookback. So a long lookback neither delays short ones nor fails them by
- * its size. An aggregator lives a little longer than its last stream. Thread-safe.
+ * A worker's part in live streams: it hosts partitions for the cluster, and mirrors the series that
+ * its own streams read. Thread-safe.
  */
-public final class LiveInputs {
-  private static final long SHORT_RETENTION = 4 * Times.MINUTE;
-  private static final int RETENTION_CLASS_FACTOR = 8;
-  private static final int MAX_JOIN_LAG_BARS = 32;
+public final class LiveInputs implements AutoCloseable {
+  /**
+   * The key partitions of each group of series. More of them fold a faster feed, but each reads
+   * every batch: journal/live-partitions.md.
+   */
+  private static final int PARTITION_COUNT = Integer.getInteger("fenceline.live.partitionCount", 2);
 
   /** A worker that loses its streams during a pause gets their standbys soon after it. */
   private static final Executor AFTER_LINGER_TIME =
       CompletableFuture.delayedExecutor(15, TimeUnit.SECONDS, Thread::startVirtualThread);
 
-  private record AggregatorKey(Map<ContentHash, Integer> retentionClasses, long barDuration) {}
+  private final Peers peers;
+  private final HostServices services;
+  private final PartitionService partitions;
+  private final Map<ContentHash, FeedMirror> mirrors = new HashMap<>();
+  private final Map<FeedMirror, Integer> streamCounts = new HashMap<>();
 
-  /** A stream's share of an aggregator. */
-  public record Membership(CompletableFuture<Subscription> subscription, Runnable release)
-      implements AutoCloseable {
-    @Override
-    public void close() {
-      release.run();
-    }
-  }
-
-  private final InputServices inputs;
-  private final ViewMemory memory;
-  private final Map<AggregatorKey, SharedAggregator> aggregators = new HashMap<>();
-  private final Map<SharedAggregator, Integer> memberCounts = new HashMap<>();
-
-  public LiveInputs(InputServices inputs, ViewMemory memory) {
-    this.inputs = inputs;
-    this.memory = memory;
+  public LiveInputs(NodeContext context, InputServices inputs, PlanCache plans, ViewMemory memory) {
+    peers =
+        new Peers(
+            context.getNodeInfo(),
+            context.getTransport(),
+            () -> context.getNodeDirectory().getNodes(NodeRole.WORKER));
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    services =
+        new HostServices(
+            inputs,
+            new RecordingCache(inputs, peers),
+            memory,
+            createPool("live-step", threadCount),
+            createPool("live-load", Math.ceilDiv(threadCount, 2)));
+    partitions = new PartitionService(context.getRouter(), services, plans);
+    context.getMetrics().registerGauge("live_partition_count", partitions::getPartitionCount);
+    context.getMetrics().registerGauge("live_record_bytes", memory::getUsedByteCount);
+    context.getMetrics().registerGauge("live_bar_bytes", this::getByteCount);
   }
 
   public static long findFrontier(Collection<Manifest> manifests) {
@@ -75,77 +88,64 @@ public final class LiveInputs {
         manifests.stream().flatMap(manifest -> manifest.silentProducerIds().stream()).toList());
   }
 
-  /** Tells whether a stream must catch up from bar blocks before it joins an aggregator. */
-  public static boolean isFarBehind(Plan plan, long nextWindow, long lastSealedWindow) {
-    Schedule schedule = plan.getSchedule();
-    return lastSealedWindow > nextWindow
-        && schedule.getLastBarOfWindow(lastSealedWindow) - schedule.getLastBarOfWindow(nextWindow)
-            > Math.max(MAX_JOIN_LAG_BARS, plan.getLookbackBars());
+  /** Returns the manifests of the plan's inputs, which are at most {@code maxAge} old. */
+  public List<Manifest> getManifests(Plan plan, Duration maxAge) {
+    return plan.getInputs().stream()
+        .map(input -> services.recordings().getManifest(input.datasetId(), maxAge))
+        .toList();
   }
 
-  /** Tells whether an aggregator is close to {@code firstWindow}, and holds its whole lookback. */
-  public synchronized CompletableFuture<Boolean> canJoinFromMemory(Plan plan, long firstWindow) {
-    SharedAggregator aggregator = aggregators.get(createKey(plan, firstWindow));
-    return aggregator == null
-        ? CompletableFuture.completedFuture(false)
-        : aggregator.canJoinFromMemory(plan, firstWindow);
+  /** Subscribes the task's stream. Unless {@code isShared}, it gets aggregators of its own. */
+  public synchronized StepSubscription subscribe(TaskContext task, boolean isShared) {
+    Plan plan = task.getPlan();
+    FlowDescriptor flow = task.getRun().flow();
+    ContentHash feedId = FeedIds.computeFeedId(plan, isShared);
+    FeedMirror mirror =
+        mirrors.computeIfAbsent(feedId, _ -> new FeedMirror(feedId, PARTITION_COUNT, flow, peers));
+    List<Reader> readers = new ArrayList<>();
+    for (Demand demand : Demand.listDemands(plan)) {
+      int index = readers.size();
+      readers.add(mirror.addReader(Series.of(plan, index, isShared), flow, index, demand));
+    }
+    if (streamCounts.merge(mirror, 1, Integer::sum) == 1) {
+      mirror.start();
+    }
+    Runnable release = () -> unsubscribe(feedId, mirror, readers);
+    return new StepSubscription(task, mirror, readers, () -> AFTER_LINGER_TIME.execute(release));
   }
 
-  /**
-   * Subscribes {@code plan}. A new aggregator, if one is needed, starts at the current frontier.
-   */
-  public synchronized Membership joinAggregator(Plan plan, long firstWindow) {
-    AggregatorKey key = createKey(plan, firstWindow);
-    SharedAggregator aggregator =
-        aggregators.compute(
-            key,
-            (_, current) ->
-                current == null || current.isClosed()
-                    ? SharedAggregator.start(
-                        inputs, memory, inputs.manifests().reloadManifests(plan))
-                    : current);
-    memberCounts.merge(aggregator, 1, Integer::sum);
-    CompletableFuture<Subscription> subscription = aggregator.subscribe(plan, firstWindow);
-    Runnable release =
-        () -> {
-          subscription.thenAccept(aggregator::unsubscribe);
-          leaveAggregator(key, aggregator);
-        };
-    return new Membership(subscription, () -> scheduleRelease(aggregator, release));
+  @Override
+  public synchronized void close() {
+    mirrors.values().forEach(FeedMirror::close);
+    partitions.close();
   }
 
-  private synchronized void scheduleRelease(SharedAggregator aggregator, Runnable release) {
-    if (memberCounts.getOrDefault(aggregator, 0) == 1) {
-      AFTER_LINGER_TIME.execute(release);
-    } else {
-      release.run();
+  private synchronized void unsubscribe(
+      ContentHash feedId, FeedMirror mirror, List<Reader> readers) {
+    readers.forEach(mirror::removeReader);
+    streamCounts.merge(mirror, -1, Integer::sum);
+    if (streamCounts.remove(mirror, 0)) {
+      mirrors.remove(feedId);
+      mirror.close();
     }
   }
 
-  private static AggregatorKey createKey(Plan plan, long window) {
-    return new AggregatorKey(classifyRetention(plan, window), plan.getSchedule().getBarDuration());
+  private synchronized long getByteCount() {
+    return partitions.getByteCount()
+        + mirrors.values().stream().mapToLong(FeedMirror::getByteCount).sum();
   }
 
-  /** Classifies how long each input's records are kept: up to 4 minutes, up to 32, and so on. */
-  private static Map<ContentHash, Integer> classifyRetention(Plan plan, long window) {
-    Map<ContentHash, Integer> classes = new HashMap<>();
-    for (Input input : plan.getInputs()) {
-      double retention =
-          (double) plan.getSchedule().getWindowEnd(window)
-              - plan.getEarliestEventTime(input, window);
-      double factor = Math.max(1, retention / SHORT_RETENTION);
-      classes.put(
-          input.datasetId(), (int) Math.ceil(Math.log(factor) / Math.log(RETENTION_CLASS_FACTOR)));
-    }
-    return classes;
-  }
-
-  private synchronized void leaveAggregator(AggregatorKey key, SharedAggregator aggregator) {
-    memberCounts.merge(aggregator, -1, Integer::sum);
-    if (memberCounts.remove(aggregator, 0)) {
-      aggregators.remove(key, aggregator);
-      aggregator.submitFailure(
-          new FencelineException(ErrorCode.CANCELLED, "The aggregator has no stream"));
-    }
+  /** Its threads end when they are idle, so it needs no shutdown. */
+  private static Executor createPool(String name, int threadCount) {
+    var pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name(name).factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 }

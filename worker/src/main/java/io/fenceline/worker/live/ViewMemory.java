@@ -2,70 +2,54 @@ package io.fenceline.worker.live;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.segment.ScratchMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
-import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 
-/**
- * Provides the memory in which live streams and replays keep the records of their lookbacks: native
- * memory while the worker's budget lasts, and then mapped files. Thread-safe.
- */
+/** The memory outside the heap in which aggregators keep their recent records. Thread-safe. */
 public final class ViewMemory {
-  private final ScratchMemory scratchMemory;
-  private final AtomicLong freeNativeByteCount;
-  private final long maxAggregatorByteCount;
+  private final long maxByteCount;
+  private final AtomicLong usedByteCount = new AtomicLong();
 
-  public ViewMemory(
-      ScratchMemory scratchMemory, long maxNativeByteCount, long maxAggregatorByteCount) {
-    this.scratchMemory = scratchMemory;
-    freeNativeByteCount = new AtomicLong(maxNativeByteCount);
-    this.maxAggregatorByteCount = maxAggregatorByteCount;
+  public ViewMemory(long maxByteCount) {
+    this.maxByteCount = maxByteCount;
   }
 
-  /** Returns one aggregator's allocator, whose memory is valid while its arena is. */
-  public SegmentAllocator createAllocator(Supplier<Arena> arenas) {
-    Map<MemorySegment.Scope, Long> byteCounts = new WeakHashMap<>();
-    return (byteCount, _) -> {
-      synchronized (byteCounts) {
-        checkAggregatorLimit(byteCounts, byteCount);
-        MemorySegment memory = allocate(byteCount, arenas.get());
-        byteCounts.merge(memory.scope(), byteCount, Long::sum);
-        return memory;
+  public long getUsedByteCount() {
+    return usedByteCount.get();
+  }
+
+  public Allocator openAllocator() {
+    return new Allocator();
+  }
+
+  /** One aggregator's memory, which is valid until it is closed. */
+  public final class Allocator implements SegmentAllocator, AutoCloseable {
+    private final Arena arena = Arena.ofShared();
+    private long ownByteCount;
+
+    @Override
+    public synchronized MemorySegment allocate(long byteCount, long byteAlignment) {
+      if (usedByteCount.addAndGet(byteCount) > maxByteCount) {
+        usedByteCount.addAndGet(-byteCount);
+        throw new FencelineException(
+            ownByteCount + byteCount > maxByteCount
+                ? ErrorCode.LIMIT_EXCEEDED
+                : ErrorCode.OVERLOADED,
+            ("The recent records of live or replay runs exceed the worker's limit of %d MiB. Select"
+                    + " fewer keys or columns, or give the workers a larger heap")
+                .formatted(maxByteCount >> 20));
       }
-    };
-  }
-
-  private void checkAggregatorLimit(Map<MemorySegment.Scope, Long> byteCounts, long newByteCount) {
-    if (fitsLimit(byteCounts, newByteCount)) {
-      return;
+      ownByteCount += byteCount;
+      return arena.allocate(byteCount, byteAlignment);
     }
-    // A view that was replaced counts until it is collected.
-    System.gc();
-    if (!fitsLimit(byteCounts, newByteCount)) {
-      throw new FencelineException(
-          ErrorCode.LIMIT_EXCEEDED,
-          ("The records in the lookback exceed the worker's limit of %d MiB. A live or replay run"
-                  + " keeps all of them: shorten the bar, the bar counts or max_age, or select keys")
-              .formatted(maxAggregatorByteCount >> 20));
-    }
-  }
 
-  private boolean fitsLimit(Map<MemorySegment.Scope, Long> byteCounts, long newByteCount) {
-    return byteCounts.values().stream().reduce(newByteCount, Long::sum) <= maxAggregatorByteCount;
-  }
-
-  private MemorySegment allocate(long byteCount, Arena arena) {
-    if (freeNativeByteCount.addAndGet(-byteCount) >= 0) {
-      return arena
-          .allocate(byteCount, Long.BYTES)
-          .reinterpret(arena, _ -> freeNativeByteCount.addAndGet(byteCount));
+    @Override
+    public synchronized void close() {
+      usedByteCount.addAndGet(-ownByteCount);
+      ownByteCount = 0;
+      arena.close();
     }
-    freeNativeByteCount.addAndGet(byteCount);
-    return scratchMemory.allocate(byteCount, Long.BYTES);
   }
 }

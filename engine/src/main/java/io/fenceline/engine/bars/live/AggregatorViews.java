@@ -1,31 +1,67 @@
 package io.fenceline.engine.bars.live;
 
-import io.fenceline.core.schedule.Schedule;
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.KeyAggregator;
 import io.fenceline.flow.plan.Input;
-import io.fenceline.flow.plan.Node;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 
-/** An aggregator's datasets, and the codes of the keys and strings in their views. */
+/** The datasets that some series read, as of one time. */
 record AggregatorViews(
-    Function<Input, LiveDataset> datasets, AggregatorKeys keys, AggregatorStrings strings) {
-  /** Compiles aggregates over the views. {@link ViewReader} describes the last two parameters. */
+    Map<String, LiveDataset> datasets, AggregatorContext context, AggregatorStrings strings) {
+  private static final long MAX_STRING_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 4;
+
+  /** Loads views in which each series can be folded from its first bar on. */
+  static AggregatorViews loadViews(
+      AggregatorContext context,
+      Map<Series, Demand> demands,
+      ToLongFunction<Series> firstBars,
+      Map<String, Recording> recordings,
+      long time) {
+    var strings = new AggregatorStrings(MAX_STRING_BYTE_COUNT);
+    Map<String, LiveDataset> datasets = new ConcurrentHashMap<>();
+    List<Runnable> tasks = new ArrayList<>();
+    ViewCoverage.indexCoverages(demands, firstBars)
+        .forEach((name, coverage) -> {
+          Recording recording = recordings.getOrDefault(name, Recording.EMPTY);
+          tasks.add(() ->
+              datasets.put(name, new LiveDataset(coverage, recording, time, context, strings)));
+        });
+    context.taskRunner().accept(tasks);
+    return new AggregatorViews(datasets, context, strings);
+  }
+
+  LiveDataset getDataset(Input input) {
+    return requireNonNull(datasets.get(input.name()));
+  }
+
+  /** Throws if a read since the last call may have seen damaged bytes. */
+  void endReads() {
+    datasets.values().forEach(dataset -> dataset.getView().getArchive().endReads());
+  }
+
+  /** Compiles series of one scan. {@link ViewReader} describes the last two parameters. */
   KeyAggregator createAggregator(
-      List<Node.Aggregate> aggregates,
+      List<Series> group,
       List<? extends CellSink> sinks,
-      Schedule schedule,
       BitSet batchSlots,
       boolean readsPastSteps) {
     return new KeyAggregator(
-        aggregates,
+        group.stream().map(Series::aggregate).toList(),
         sinks,
-        schedule,
+        group.getFirst().schedule(),
         strings::internString,
         input ->
             new ViewReader(
-                datasets.apply(input), keys.selectKeys(input.keys()), batchSlots, readsPastSteps));
+                getDataset(input).getView(),
+                context.keys().selectKeys(input.keys()),
+                batchSlots,
+                readsPastSteps));
   }
 }

@@ -4,9 +4,9 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSummary;
 import io.fenceline.engine.bars.fold.KeyAggregator;
-import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -34,15 +34,47 @@ final class CellReviser {
   /** The newest value of each aggregate, for the cells revised since the last step. */
   private final Map<Cell, double[]> revisions = new LinkedHashMap<>();
 
-  CellReviser(List<Node.Aggregate> aggregates, Schedule schedule, AggregatorViews views) {
-    this.schedule = schedule;
-    cells = aggregates.stream().map(_ -> new CellRow()).toList();
-    aggregator = views.createAggregator(aggregates, cells, schedule, new BitSet(), false);
+  /**
+   * By slot, the bars after {@code boundEndTimes} depend on no record up to {@code boundTimes}. So
+   * most changes within a long {@code max_age} cost one comparison.
+   */
+  private long[] boundTimes = {};
+
+  private long[] boundEndTimes = {};
+  private long firstBar;
+  private long endBar;
+  private long lookbackStart;
+
+  CellReviser(List<Series> group, AggregatorViews views) {
+    schedule = group.getFirst().schedule();
+    cells = group.stream().map(_ -> new CellRow()).toList();
+    aggregator = views.createAggregator(group, cells, new BitSet(), false);
     summaries = new SummaryCache(aggregator);
+  }
+
+  /** Sets the bars to revise: [firstBar, endBar). */
+  void setLookback(long newFirstBar, long newEndBar) {
+    firstBar = newFirstBar;
+    endBar = newEndBar;
+    lookbackStart = schedule.getBarStart(Math.min(firstBar, schedule.getLastBar()));
+    summaries.discardBefore(firstBar);
+  }
+
+  /** Tells whether a change can affect the first bar or a later one. */
+  boolean canReachLookback(int slot, long eventTime) {
+    return eventTime > getExpiryTime()
+        && (slot >= boundTimes.length
+            || eventTime > boundTimes[slot]
+            || boundEndTimes[slot] > lookbackStart);
   }
 
   /** Notes a change before the view applies it. */
   void markChanged(int slot, long eventTime) {
+    if (slot < boundTimes.length
+        && eventTime > boundTimes[slot]
+        && eventTime <= boundEndTimes[slot]) {
+      boundEndTimes[slot] = Long.MAX_VALUE;
+    }
     long bar = schedule.findBar(eventTime);
     summaries.markChanged(slot, bar, eventTime);
     LongArrayList times = changedTimesBySlot.computeIfAbsent(slot, _ -> new LongArrayList(2));
@@ -54,17 +86,10 @@ final class CellReviser {
     }
   }
 
-  /** Must be called before changes are marked that the view has already applied. */
-  void discardSummaries() {
-    summaries.discardBefore(Long.MAX_VALUE);
-  }
+  /** Applies the marked changes. */
+  void reviseChangedCells() {
+    changedTimesBySlot.forEach((slot, times) -> reviseKey(slot, times.toLongArray()));
 
-  /** Applies the marked changes to the bars [oldestBar, endBar). */
-  void reviseChangedCells(long oldestBar, long endBar) {
-    long firstBar = Math.max(schedule.getFirstBar(), oldestBar);
-    summaries.discardBefore(firstBar);
-    changedTimesBySlot.forEach(
-        (slot, times) -> reviseKey(slot, times.toLongArray(), firstBar, endBar));
     changedTimesBySlot.clear();
     changeCount = 0;
   }
@@ -79,7 +104,11 @@ final class CellReviser {
     revisions.clear();
   }
 
-  private void reviseKey(int slot, long[] changedTimes, long firstBar, long endBar) {
+  private long getExpiryTime() {
+    return Schedule.subtractSaturating(lookbackStart, aggregator.getMaxReach());
+  }
+
+  private void reviseKey(int slot, long[] changedTimes) {
     Arrays.sort(changedTimes);
 
     long bar = firstBar;
@@ -87,13 +116,25 @@ final class CellReviser {
       reviseCell(slot, bar++);
     }
     // The bars from `bar` on depend on no record at or before this time.
-    long dependencyBound = LiveScan.findExpiryTime(schedule, bar, aggregator.getMaxReach());
+    long dependencyBound = getExpiryTime();
     for (long time : changedTimes) {
       while (time > dependencyBound && bar < endBar) {
         bar = Math.max(bar, schedule.findBar(time));
         dependencyBound = reviseCell(slot, bar++);
+        if (time <= lookbackStart) {
+          setBound(slot, dependencyBound, schedule.getBarEnd(bar - 1));
+        }
       }
     }
+  }
+
+  private void setBound(int slot, long boundTime, long endTime) {
+    int oldLength = boundTimes.length;
+    boundTimes = LongArrays.grow(boundTimes, slot + 1);
+    boundEndTimes = LongArrays.grow(boundEndTimes, slot + 1);
+    Arrays.fill(boundEndTimes, oldLength, boundEndTimes.length, Long.MAX_VALUE);
+    boundTimes[slot] = boundTime;
+    boundEndTimes[slot] = endTime;
   }
 
   /** Records a cell's new values. Later bars depend on no record up to the returned time. */

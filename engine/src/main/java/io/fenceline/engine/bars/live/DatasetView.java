@@ -1,125 +1,147 @@
 package io.fenceline.engine.bars.live;
 
 import static io.fenceline.engine.bars.live.PagePool.EVENT_TIME;
-import static io.fenceline.engine.bars.live.PagePool.KNOWN_TIME;
+import static io.fenceline.engine.bars.live.PagePool.FIRST_VALUE;
 import static io.fenceline.engine.bars.live.PagePool.NO_PAGE;
 import static io.fenceline.engine.bars.live.PagePool.ROWS_PER_PAGE;
 
-import io.fenceline.flow.plan.Input;
-import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.function.LongConsumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The known versions of one dataset's records that an aggregator's aggregates can read. Appending
- * to a key and reading its newest rows use only dense arrays, not its {@link KeyPages}. Scans may
- * read it concurrently, but not while it changes.
+ * The versions of one dataset's records that are known at one time: the recent ones and each key's
+ * last ones in memory, and the others in a {@link RecordArchive}.
+ *
+ * <p>Invariant: after the expiry time, the pages hold every version that the archive lacks, and
+ * every version of a key after its {@link #getCompleteAfterTime}. Scans may read the view
+ * concurrently, but not while it changes.
  */
 final class DatasetView {
-  /**
-   * Which rows and columns a view holds.
-   *
-   * @param expiryTime the exclusive lower bound of the event times
-   * @param keys null for all keys
-   */
-  record Coverage(long expiryTime, List<String> columnNames, @Nullable Set<String> keys) {
-    static final Coverage EMPTY = new Coverage(Long.MAX_VALUE, List.of(), Set.of());
-
-    static Coverage of(Input input, long expiryTime, Set<String> columnNames) {
-      return new Coverage(
-          expiryTime,
-          List.copyOf(columnNames),
-          input.keys() == null ? null : Set.copyOf(input.keys()));
-    }
-
-    Coverage withExpiryTime(long time) {
-      return new Coverage(time, columnNames, keys);
-    }
-
-    /**
-     * Returns a coverage that includes both, and equals this one if this includes {@code other}.
-     * New keys widen it to all keys, so that many narrow streams cause only one reload.
-     */
-    Coverage extend(Coverage other) {
-      if (equals(EMPTY)) {
-        return other;
-      }
-      boolean hasKeys = keys != null && other.keys != null && keys.containsAll(other.keys);
-      return new Coverage(
-          Math.min(expiryTime, other.expiryTime),
-          Stream.concat(columnNames.stream(), other.columnNames.stream()).distinct().toList(),
-          hasKeys ? keys : null);
-    }
-  }
-
   private static final int PREFETCH_ROW_COUNT = 6;
-  private static final int SWEPT_KEY_COUNT = 16;
 
+  private final List<String> columnNames;
   private final KeySelection selection;
+  private final AggregatorStrings strings;
   private final PagePool pool;
-  private Coverage coverage;
+  private RecordArchive archive;
+  private long time;
+  private long expiryTime;
+
+  // Appending to a key and reading its newest rows use only dense arrays, not its KeyPages.
   private KeyPages[] pagesBySlot = {};
   private int[] lastPages = {};
   private long[] lastEventTimes = {};
-  private int sweptSlot;
+  private long[] completeAfterTimes = {};
+  private long defaultCompleteAfterTime;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching reads.
   private long prefetchResult;
 
-  DatasetView(Coverage coverage, AggregatorKeys keys, SegmentAllocator allocator) {
-    this.coverage = coverage;
-    selection = keys.selectKeys(coverage.keys);
-    pool = new PagePool(allocator, PagePool.FIRST_VALUE + coverage.columnNames.size());
+  /** Creates a view as of {@code time} whose pages are empty. */
+  DatasetView(
+      ViewCoverage coverage,
+      RecordArchive archive,
+      long time,
+      AggregatorContext context,
+      AggregatorStrings strings) {
+    this.archive = archive;
+    this.time = time;
+    this.strings = strings;
+    columnNames = List.copyOf(coverage.columnNames());
+    expiryTime = coverage.expiryTime();
+    selection = context.keys().selectKeys(coverage.keys());
+    pool = new PagePool(context.allocator(), FIRST_VALUE + columnNames.size());
+    defaultCompleteAfterTime = archive.findMaxEventTime(time);
   }
 
-  boolean includesSlot(int slot) {
-    return selection.contains(slot);
+  List<String> getColumnNames() {
+    return columnNames;
   }
 
-  Coverage getCoverage() {
-    return coverage;
+  KeySelection getSelection() {
+    return selection;
+  }
+
+  AggregatorStrings getStrings() {
+    return strings;
   }
 
   PagePool getPool() {
     return pool;
   }
 
+  RecordArchive getArchive() {
+    return archive;
+  }
+
+  /** The new archive must have what the old one has after the expiry time. */
+  void setArchive(RecordArchive newArchive) {
+    archive = newArchive;
+  }
+
+  /** Returns the known time through which the archive is visible. */
+  long getTime() {
+    return time;
+  }
+
+  void setTime(long newTime) {
+    time = newTime;
+  }
+
+  /** Returns the event time up to which no version is read. */
+  long getExpiryTime() {
+    return expiryTime;
+  }
+
+  void expireThrough(long newExpiryTime) {
+    expiryTime = Math.max(expiryTime, newExpiryTime);
+  }
+
+  long getCompleteAfterTime(int slot) {
+    return slot < completeAfterTimes.length ? completeAfterTimes[slot] : defaultCompleteAfterTime;
+  }
+
+  void setCompleteAfterTime(int slot, long eventTime) {
+    reserveSlot(slot);
+    completeAfterTimes[slot] = eventTime;
+  }
+
   /**
-   * Lets the view drop the rows at or before {@code time}. A key frees its pages when it needs a
-   * new one, and each call sweeps a few keys, because some never do.
+   * States that the slots from {@code firstSlot} on have no archived row after {@code eventTime}.
    */
-  void expireThrough(long time) {
-    coverage = coverage.withExpiryTime(Math.max(time, coverage.expiryTime));
-    for (int count = Math.min(SWEPT_KEY_COUNT, pagesBySlot.length); count > 0; count--) {
-      sweptSlot = (sweptSlot + 1) % pagesBySlot.length;
-      pagesBySlot[sweptSlot].releaseExpiredPages(coverage.expiryTime);
+  void boundLaterSlots(int firstSlot, long eventTime) {
+    reserveSlot(firstSlot);
+    defaultCompleteAfterTime = Math.min(defaultCompleteAfterTime, eventTime);
+    Arrays.fill(completeAfterTimes, firstSlot, lastPages.length, defaultCompleteAfterTime);
+  }
+
+  /** Frees the expired rows, and most of the archived ones up to {@code eventTime}. */
+  void trimPages(long eventTime) {
+    long archivedTime = Math.min(time, archive.getArchivedTime());
+    for (int slot = 0; slot < lastPages.length; slot++) {
+      long droppedTime = pagesBySlot[slot].trimPages(eventTime, archivedTime, expiryTime);
+      completeAfterTimes[slot] = Math.max(completeAfterTimes[slot], droppedTime);
     }
   }
 
-  /** Returns the minimum for a key without rows. */
+  /** Returns the minimum for a key without rows in memory. */
   long getLastEventTime(int slot) {
     return slot < lastEventTimes.length ? lastEventTimes[slot] : Long.MIN_VALUE;
   }
 
-  /** Returns a key's last page that starts at or before {@code time}, or {@code NO_PAGE}. */
-  int findPage(int slot, long time) {
+  /** Returns a key's last page that starts at or before {@code eventTime}, or {@code NO_PAGE}. */
+  int findPage(int slot, long eventTime) {
     int page = slot < lastPages.length ? lastPages[slot] : NO_PAGE;
-    return page == NO_PAGE || pool.getFirstEventTime(page) <= time
+    return page == NO_PAGE || pool.getFirstEventTime(page) <= eventTime
         ? page
-        : pagesBySlot[slot].findPage(time);
+        : pagesBySlot[slot].findPage(eventTime);
   }
 
-  /** Adds versions that are inside the coverage. */
+  /** Adds versions of selected keys. One that is present is ignored. */
   void addVersions(int[] slots, long[] fields, int versionCount) {
     prefetchNextRows(slots, versionCount);
     for (int index = 0; index < versionCount; ) {
-      if (slots[index] >= lastPages.length) {
-        addSlots(2 * slots[index] + 1);
-      }
+      reserveSlot(slots[index]);
       int count = appendToLastPage(slots, fields, index, versionCount);
       if (count == 0) {
         addToPages(slots[index], fields, index * pool.getFieldCount());
@@ -137,7 +159,7 @@ final class DatasetView {
         int rowCount = pool.getRowCount(page);
         result += pool.getFirstEventTime(page) + pool.getPreviousPage(page);
         for (int distance = 1; distance <= PREFETCH_ROW_COUNT; distance++) {
-          result += pool.prefetchField(page, Math.max(0, rowCount - distance), EVENT_TIME);
+          result += pool.getField(page, Math.max(0, rowCount - distance), EVENT_TIME);
         }
       }
     }
@@ -155,8 +177,7 @@ final class DatasetView {
         previousSlot = slot;
         int page = lastPages[slot];
         int row = Math.min(pool.getRowCount(page), ROWS_PER_PAGE - 1);
-        result +=
-            pool.prefetchField(page, row, EVENT_TIME) + pool.prefetchField(page, row, lastField);
+        result += pool.getField(page, row, EVENT_TIME) + pool.getField(page, row, lastField);
       }
     }
     prefetchResult = result;
@@ -180,41 +201,32 @@ final class DatasetView {
     return end - from;
   }
 
-  /** Reports the event time of each of a key's versions that became known after {@code time}. */
-  void listChangedTimes(int slot, long time, LongConsumer consumer) {
-    int fieldCount = pool.getFieldCount();
-    long[] fields = new long[ROWS_PER_PAGE * fieldCount];
-    int page = findPage(slot, Long.MAX_VALUE);
-    for (; page != NO_PAGE; page = pool.getPreviousPage(page)) {
-      int rowCount = pool.readRows(page, coverage.expiryTime, Long.MAX_VALUE, fields, 0);
-      for (int row = 0; row < rowCount; row++) {
-        if (fields[row * fieldCount + KNOWN_TIME] > time) {
-          consumer.accept(fields[row * fieldCount + EVENT_TIME]);
-        }
-      }
-    }
-  }
-
   private void addToPages(int slot, long[] fields, int offset) {
     KeyPages pages = pagesBySlot[slot];
     if (fields[offset + EVENT_TIME] > lastEventTimes[slot]) {
-      pages.appendPage(fields, offset, coverage.expiryTime);
+      pages.appendPage(fields, offset);
       lastEventTimes[slot] = fields[offset + EVENT_TIME];
     } else {
-      pages.insertVersion(fields, offset, coverage.expiryTime);
+      pages.insertVersion(fields, offset);
     }
     lastPages[slot] = pages.getLastPage();
   }
 
-  private void addSlots(int slotCount) {
+  private void reserveSlot(int newSlot) {
     int oldCount = lastPages.length;
+    if (newSlot < oldCount) {
+      return;
+    }
+    int slotCount = newSlot + 1 + oldCount / 2;
     pagesBySlot = Arrays.copyOf(pagesBySlot, slotCount);
     lastPages = Arrays.copyOf(lastPages, slotCount);
     lastEventTimes = Arrays.copyOf(lastEventTimes, slotCount);
+    completeAfterTimes = Arrays.copyOf(completeAfterTimes, slotCount);
     for (int slot = oldCount; slot < slotCount; slot++) {
       pagesBySlot[slot] = new KeyPages(pool);
       lastPages[slot] = NO_PAGE;
       lastEventTimes[slot] = Long.MIN_VALUE;
+      completeAfterTimes[slot] = defaultCompleteAfterTime;
     }
   }
 }

@@ -30,19 +30,18 @@ final class KeyPages {
 
   /** Returns the last page that starts at or before {@code time}, or {@code NO_PAGE}. */
   int findPage(long time) {
-    int pageIndex = findFirstPage(page -> pool.getFirstEventTime(page) > time) - 1;
+    int pageIndex = countPagesThrough(time) - 1;
     return pageIndex < 0 ? NO_PAGE : pages.getInt(pageIndex);
   }
 
   /** Stores a version that follows all rows in a new page. */
-  void appendPage(long[] fields, int offset, long expiryTime) {
-    releaseExpiredPages(expiryTime);
+  void appendPage(long[] fields, int offset) {
     pages.add(pool.allocatePage(getLastPage()));
     pool.insertRow(getLastPage(), 0, fields, offset);
   }
 
   /** Stores a version, unless it is present. The key must have a row. */
-  void insertVersion(long[] fields, int offset, long expiryTime) {
+  void insertVersion(long[] fields, int offset) {
     int pageIndex = Math.max(0, findFirstPage(page -> startsAfter(page, fields, offset)) - 1);
     int page = pages.getInt(pageIndex);
     int row = pool.countRowsThrough(page, fields[offset + EVENT_TIME]);
@@ -62,21 +61,40 @@ final class KeyPages {
       pool.insertRow(page, row, fields, offset);
     } else {
       insertIntoFullPage(pageIndex, row, fields, offset);
-      releaseExpiredPages(expiryTime);
     }
   }
 
-  /** Frees the pages, except the last, whose rows are all at or before {@code expiryTime}. */
-  void releaseExpiredPages(long expiryTime) {
-    int count = 0;
-    while (count + 1 < pages.size()
-        && pool.getFirstEventTime(pages.getInt(count + 1)) <= expiryTime) {
-      pool.releasePage(pages.getInt(count++));
+  /**
+   * Frees the pages whose rows are all at or before {@code expiryTime}. Also removes the rows known
+   * by {@code archivedTime} from the pages before the last two that start by {@code eventTime}, and
+   * returns their greatest event time, or the minimum. The last page stays.
+   */
+  long trimPages(long eventTime, long archivedTime, long expiryTime) {
+    int expiredCount = Math.max(0, countPagesThrough(expiryTime) - 1);
+    int oldCount = archivedTime == Long.MIN_VALUE ? 0 : countPagesThrough(eventTime) - 2;
+    int endIndex = Math.max(expiredCount, oldCount);
+    long removedTime = Long.MIN_VALUE;
+    int keptCount = 0;
+    for (int index = 0; index < endIndex; index++) {
+      int page = pages.getInt(index);
+      if (index >= expiredCount) {
+        removedTime = Math.max(removedTime, pool.removeRowsKnownBy(page, archivedTime));
+      }
+      if (index < expiredCount || pool.getRowCount(page) == 0) {
+        pool.releasePage(page);
+      } else {
+        pages.set(keptCount++, page);
+      }
     }
-    if (count > 0) {
-      pages.removeElements(0, count);
-      pool.setPreviousPage(pages.getInt(0), NO_PAGE);
+    pages.removeElements(keptCount, endIndex);
+    for (int index = 0; index <= keptCount && keptCount < endIndex; index++) {
+      pool.setPreviousPage(pages.getInt(index), index == 0 ? NO_PAGE : pages.getInt(index - 1));
     }
+    return removedTime;
+  }
+
+  private int countPagesThrough(long time) {
+    return findFirstPage(page -> pool.getFirstEventTime(page) > time);
   }
 
   /** Returns the index of the first such page. It searches from the end, where most changes are. */
@@ -101,7 +119,7 @@ final class KeyPages {
     }
     return Long.compare(
         pool.getField(page, row, ORDINAL_AND_FLAGS) & ~SUPERSEDED,
-        fields[offset + ORDINAL_AND_FLAGS]);
+        fields[offset + ORDINAL_AND_FLAGS] & ~SUPERSEDED);
   }
 
   private boolean isSameRecord(int page, int row, long[] fields, int offset) {

@@ -10,19 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 record KeySelection(@Nullable BitSet slots) {
   static final KeySelection ALL = new KeySelection(null);
-  static final KeySelection NONE = new KeySelection(new BitSet());
 
   boolean contains(int slot) {
-    return slots == null || slots.get(slot);
-  }
-
-  KeySelection union(KeySelection other) {
-    if (slots == null || other.slots == null) {
-      return ALL;
-    }
-    var union = (BitSet) slots.clone();
-    union.or(other.slots);
-    return new KeySelection(union);
+    return slot >= 0 && (slots == null || slots.get(slot));
   }
 
   /** Returns a new set of the selected slots that {@code keys} has assigned. */

@@ -1,129 +1,88 @@
 package io.fenceline.engine.bars.live;
 
-import io.fenceline.core.schedule.Schedule;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.segment.Segment;
-import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
-import io.fenceline.engine.bars.live.ViewLoader.Recording;
-import io.fenceline.flow.plan.Plan;
-import java.lang.foreign.SegmentAllocator;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
- * Stage 1 for live streams and replay. It keeps the record versions that are known at one time, and
+ * Stage 1 for live streams and replay. It has the record versions that are known at one time, and
  * moves that time forward, computing each step whose as-of time it passes.
  *
- * <p>Subscribers share the views, and equal aggregates are computed once. A view holds only the
- * columns and event times that a lookback can read, so memory does not grow with time, however late
- * revisions are. A dataset name must mean one dataset to all subscribers.
- *
- * <p>One thread appends and advances. Other threads may subscribe and unsubscribe meanwhile.
+ * <p>Its series are fixed: for others, start another aggregator at any time. Only recent records
+ * are in memory, so that costs the same at any time of day. A dataset name must mean one dataset to
+ * all series. After an exception it must be discarded. Not thread-safe.
  */
 public final class LiveAggregator {
-  private static final long MAX_STRING_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 4;
+  /** Pages are freed when they have grown by this fraction: between steps, and during one. */
+  private static final double IDLE_TRIM_FRACTION = 0.2;
 
-  private record QueuedSegment(String datasetName, long minKnownTime, Supplier<Segment> loader) {}
+  private static final double URGENT_TRIM_FRACTION = 1;
+  private static final int URGENT_TRIM_PAGE_COUNT = 1024;
 
-  private final SegmentLoader loader;
-  private final SegmentAllocator allocator;
-  private final AggregatorKeys keys = new AggregatorKeys();
-  private final AggregatorStrings strings = new AggregatorStrings(MAX_STRING_BYTE_COUNT);
-  private final AggregatorLock lock = new AggregatorLock();
-  private final Map<String, LiveDataset> datasets = new ConcurrentHashMap<>();
-  private final ScanRoutes scans;
-  private final AggregatorJoiner joiner;
+  /** Receives the steps of each series in order, on the thread that advances. */
+  @FunctionalInterface
+  public interface Listener {
+    void addUpdate(Series series, BarUpdate update);
+
+    /** Reports an error of the user's in a scan, which has stopped. The others continue. */
+    default void failSeries(List<Series> group, FencelineException cause) {
+      throw cause;
+    }
+  }
+
+  private record QueuedSegment(LiveDataset dataset, long minKnownTime, Supplier<Segment> loader) {}
+
+  private final Map<Series, Demand> demands;
+  private final AggregatorViews views;
+  private final Listener listener;
+  private final List<LiveScan> scans = new ArrayList<>();
   private final PriorityQueue<QueuedSegment> queue =
       new PriorityQueue<>(Comparator.comparingLong(QueuedSegment::minKnownTime));
-  private volatile long time;
+  private long time;
 
   /**
-   * Creates an aggregator as of {@code startTime}.
+   * Loads an aggregator as of {@code startTime}, and appends the later rows of the recordings.
    *
-   * @param allocator provides the views' memory to the advancing and the subscribing threads, a few
-   *     megabytes at a time, which must stay valid while it is reachable
-   * @param taskRunner runs independent tasks, possibly in parallel, and returns when all have ended
+   * @param recordings by dataset name, with at least every row that is known by {@code startTime}
    */
   public LiveAggregator(
+      AggregatorContext context,
+      Map<Series, Demand> demands,
+      Map<String, Recording> recordings,
       long startTime,
-      SegmentLoader loader,
-      SegmentAllocator allocator,
-      Consumer<List<Runnable>> taskRunner) {
-    this.time = startTime;
-    this.loader = loader;
-    this.allocator = allocator;
-    var views = new AggregatorViews(input -> getDataset(input.name()), keys, strings);
-    scans = new ScanRoutes(views, taskRunner);
-    joiner = new AggregatorJoiner(views, scans, lock, this::getTime);
-  }
-
-  /** Creates an aggregator that uses only the calling thread. */
-  public LiveAggregator(long startTime, SegmentLoader loader, SegmentAllocator allocator) {
-    this(startTime, loader, allocator, tasks -> tasks.forEach(Runnable::run));
-  }
-
-  /** Returns the memory of a version in a lookback that reads {@code columnCount} columns. */
-  public static int getVersionByteCount(int columnCount) {
-    return Long.BYTES * (PagePool.FIRST_VALUE + columnCount);
-  }
-
-  /**
-   * Returns the start time from which an aggregator's first step is the last that a window reads.
-   */
-  public static long findStartTime(Schedule schedule, long window) {
-    return schedule.getBarStart(schedule.getLastBarOfWindow(window)) + schedule.getDelay();
-  }
-
-  /** Returns the first step of {@code schedule} whose as-of time is after {@code time}. */
-  public static long findNextStep(Schedule schedule, long time) {
-    return Math.max(
-        schedule.getFirstBar(),
-        schedule.findBar(Schedule.subtractSaturating(time, schedule.getDelay()) + 1));
+      Listener listener) {
+    this.demands = demands;
+    this.listener = listener;
+    time = startTime;
+    views = AggregatorViews.loadViews(context, demands, this::findOldestBar, recordings, startTime);
+    for (List<Series> group : Series.groupByScan(demands)) {
+      var scan = new LiveScan(group, demands, startTime, views);
+      scans.add(scan);
+      group
+          .getFirst()
+          .findReaches()
+          .forEach((input, reach) -> views.getDataset(input).addScan(scan, reach));
+    }
+    // The datasets of a scan both mark its changes, so they cannot be prepared in parallel.
+    views.datasets().values().forEach(LiveDataset::prepareScans);
+    views.endReads();
+    recordings.forEach((name, each) -> each.segments().forEach(segment -> append(name, segment)));
   }
 
   /** Returns the as-of time of the views. */
   public long getTime() {
     return time;
-  }
-
-  /** Tells whether {@link #subscribe} would need no segment. */
-  public boolean hasLookback(Plan plan, long firstWindow) {
-    return joiner.hasLookback(plan, firstWindow);
-  }
-
-  /**
-   * Subscribes to the steps that the windows from {@code firstWindow} on read. The calling thread
-   * computes those before {@link LiveBarSource#getFirstStep}. A failure does not affect the other
-   * subscribers, unless it shows that a view is damaged.
-   *
-   * @param manifests returns, by dataset name, at least every segment with a row known by the given
-   *     time. It is called only if a view lacks something. Later rows must still be appended
-   */
-  public LiveBarSource subscribe(
-      Plan plan, long firstWindow, LongFunction<Map<String, List<SegmentRef>>> manifests) {
-    return joiner.joinAggregator(
-        plan,
-        firstWindow,
-        name ->
-            new Recording(
-                knownTime -> manifests.apply(knownTime).getOrDefault(name, List.of()), loader));
-  }
-
-  /** Subscribes with {@code manifests} that are complete for as long as the call lasts. */
-  public LiveBarSource subscribe(
-      Plan plan, long firstWindow, Map<String, List<SegmentRef>> manifests) {
-    return subscribe(plan, firstWindow, _ -> manifests);
-  }
-
-  public void unsubscribe(LiveBarSource source) {
-    lock.runUpdate(() -> scans.removeRoutes(source, time));
   }
 
   /** Queues a segment, in any order. Its rows known by {@link #getTime} are ignored. */
@@ -133,43 +92,113 @@ public final class LiveAggregator {
 
   /** Queues a segment that is loaded only when its first row becomes known. */
   public void append(String datasetName, SegmentRef segment) {
-    enqueueSegment(datasetName, segment.statistics(), () -> loader.load(segment));
+    enqueueSegment(datasetName, segment.statistics(), () -> views.context().loader().load(segment));
   }
 
   /**
-   * Applies the rows known by {@code frontier}, and queues the steps up to it at the subscribers.
-   * Every such row of every dataset must have been appended. The caller bounds the queues, by not
-   * advancing far ahead of a subscriber. After an exception the aggregator must be discarded.
+   * Replaces a dataset's recording by a later one, whose archived rows then need no memory. Its
+   * rows must still be appended.
+   */
+  public void updateRecording(String datasetName, Recording recording) {
+    LiveDataset dataset = views.datasets().get(datasetName);
+    if (dataset != null) {
+      dataset.updateRecording(recording);
+    }
+  }
+
+  /**
+   * Applies the rows known by {@code frontier}, and passes the steps up to it to the listener.
+   * Every such row of every dataset must have been appended.
    */
   public void advanceTo(long frontier) {
     while (time < frontier) {
-      lock.runUpdate(() -> applyRowsThrough(Math.min(frontier, scans.findNextAsOfTime())));
+      long nextTime = frontier;
+      for (LiveScan scan : scans) {
+        nextTime = Math.min(nextTime, scan.getNextAsOfTime());
+      }
+      applyRowsThrough(nextTime);
+      runDueScans();
     }
+  }
+
+  /** Frees old records now, which otherwise happens later and delays a step. */
+  public void trimMemory() {
+    views.datasets().values().forEach(dataset -> dataset.trimIfGrown(IDLE_TRIM_FRACTION, 0));
+  }
+
+  /** Passes the steps within each horizon before the next one to the listener. */
+  void computePastSteps() {
+    new PastSteps(views, demands).computeSteps(this::findOldestBar, listener);
+  }
+
+  private long findOldestBar(Series series) {
+    return series.findNextStep(time) - requireNonNull(demands.get(series)).horizon();
   }
 
   /** Moves the time to {@code nextTime}, which is at most the next as-of time of any scan. */
   private void applyRowsThrough(long nextTime) {
-    for (LiveDataset dataset : datasets.values()) {
-      dataset.getView().getPool().checkUndamaged();
-      dataset.updateBounds(time);
-      dataset.applyPendingRows(time, nextTime);
+    for (LiveDataset dataset : views.datasets().values()) {
+      dataset.startAdvance(nextTime);
+      dataset.trimIfGrown(URGENT_TRIM_FRACTION, URGENT_TRIM_PAGE_COUNT);
     }
     while (!queue.isEmpty() && queue.element().minKnownTime <= nextTime) {
       QueuedSegment next = queue.remove();
-      getDataset(next.datasetName).addSegment(next.loader.get(), time, nextTime);
+      next.dataset.addSegment(next.loader.get(), nextTime);
     }
-    scans.runDueScans(time, nextTime);
     time = nextTime;
+    views.datasets().values().forEach(dataset -> dataset.getView().setTime(nextTime));
+  }
+
+  private void runDueScans() {
+    Map<LiveScan, List<BarUpdate>> updates = new ConcurrentHashMap<>();
+    Map<LiveScan, FencelineException> failures = new ConcurrentHashMap<>();
+    List<Runnable> tasks = new ArrayList<>();
+    for (LiveScan scan : scans) {
+      if (scan.getNextAsOfTime() <= time) {
+        tasks.add(() -> runScan(scan, () -> updates.put(scan, scan.computeStep()), failures));
+      } else if (scan.isPreparationDue(time)) {
+        tasks.add(() -> runScan(scan, () -> scan.prepareStep(time), failures));
+      }
+    }
+    if (tasks.isEmpty()) {
+      return;
+    }
+    try {
+      views.context().taskRunner().accept(tasks);
+    } finally {
+      views.endReads();
+    }
+    failures.forEach(this::stopScan);
+    updates.forEach((scan, list) -> {
+      for (int index = 0; index < list.size(); index++) {
+        listener.addUpdate(scan.getGroup().get(index), list.get(index));
+      }
+    });
+  }
+
+  private static void runScan(
+      LiveScan scan, Runnable work, Map<LiveScan, FencelineException> failures) {
+    try {
+      work.run();
+    } catch (FencelineException e) {
+      if (e.getErrorCode().getCategory() != ErrorCode.Category.USER) {
+        throw e;
+      }
+      failures.put(scan, e);
+    }
+  }
+
+  private void stopScan(LiveScan scan, FencelineException cause) {
+    scans.remove(scan);
+    views.datasets().values().forEach(dataset -> dataset.removeScan(scan));
+    listener.failSeries(scan.getGroup(), cause);
   }
 
   private void enqueueSegment(
       String datasetName, SegmentStatistics statistics, Supplier<Segment> segment) {
-    if (statistics.maxKnownTime() > time) {
-      queue.add(new QueuedSegment(datasetName, statistics.minKnownTime(), segment));
+    LiveDataset dataset = views.datasets().get(datasetName);
+    if (dataset != null && statistics.maxKnownTime() > time) {
+      queue.add(new QueuedSegment(dataset, statistics.minKnownTime(), segment));
     }
-  }
-
-  private LiveDataset getDataset(String name) {
-    return datasets.computeIfAbsent(name, _ -> new LiveDataset(name, keys, strings, allocator));
   }
 }

@@ -1,168 +1,263 @@
 package io.fenceline.engine.bars.live;
 
+import static io.fenceline.engine.bars.live.PagePool.EVENT_TIME;
+import static io.fenceline.engine.bars.live.PagePool.KNOWN_TIME;
+
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.engine.bars.fold.BarRange;
-import io.fenceline.engine.bars.live.DatasetView.Coverage;
-import java.lang.foreign.SegmentAllocator;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
-/**
- * Moves one dataset's segments into its view as their rows become known. Guarded by the {@link
- * AggregatorLock}.
- */
+/** Moves one dataset's rows into its view as they become known, and out of it. Not thread-safe. */
 final class LiveDataset {
-  /** Rows stay this much longer than a scan needs them, for streams that join a little behind. */
-  private static final long RETENTION_MARGIN = 5 * Times.SECOND;
+  /** The rows before the recent ones that each key starts with, if a scan looks back. */
+  private static final int EARLIER_ROW_COUNT = 8;
 
-  /** Nothing expires for this long, because the streams of a failed worker join in a series. */
-  private static final long RETENTION_AFTER_REBUILD = 5 * Times.SECOND;
+  /** A longer bar is folded from the archive. */
+  private static final long MAX_RECENT_BAR_DURATION = 65 * Times.SECOND;
 
-  private final String name;
-  private final AggregatorKeys keys;
-  private final AggregatorStrings strings;
+  /** Above this, the pages keep only what the archive lacks, as in a burst. */
+  private static final long MAX_RECENT_BYTE_COUNT = 256 << 20;
+
+  /** A replay's archive lists the segments that become known this far ahead. */
+  private static final long ARCHIVE_LEAD = 2 * Times.MINUTE;
+
+  private final AggregatorContext context;
+  private final DatasetView view;
   private final List<PendingSegment> pendingSegments = new ArrayList<>();
-  private final List<LiveScan> readers = new ArrayList<>();
-  private final SegmentAllocator allocator;
 
-  /** What the joins in progress will read. */
-  private final List<Coverage> retainedCoverages = new ArrayList<>();
+  /** How long before a bar's start each scan reads. */
+  private final Map<LiveScan, Long> reaches = new LinkedHashMap<>();
 
-  private DatasetView view;
-  private @Nullable ViewLoader nextViewLoader;
-  private long expiryStartTime = Long.MIN_VALUE;
+  private Recording recording;
+  private LiveScan[] scans = {};
+  private int keptPageCount;
 
-  /** The greatest event time at which a changed record concerns a reader. */
-  private long foldedTime = Long.MIN_VALUE;
+  /** The greatest event time at which a changed record concerns a scan. */
+  private long foldedTime;
 
+  /** Archived rows up to this event time are not stored. */
+  private long skippedTime;
+
+  /** Loads the rows that are known by {@code time} and not archived. */
   LiveDataset(
-      String name, AggregatorKeys keys, AggregatorStrings strings, SegmentAllocator allocator) {
-    this.name = name;
-    this.keys = keys;
-    this.strings = strings;
-    this.allocator = allocator;
-    view = new DatasetView(Coverage.EMPTY, keys, allocator);
+      ViewCoverage coverage,
+      Recording recording,
+      long time,
+      AggregatorContext context,
+      AggregatorStrings strings) {
+    this.context = context;
+    this.recording = recording;
+    var archive = new RecordArchive(limitRecording(time), coverage.expiryTime(), context, null);
+    view = new DatasetView(coverage, archive, time, context, strings);
+    readRecording(archive.getArchivedTime(), Long.MAX_VALUE, view::addVersions);
   }
 
-  String getName() {
-    return name;
+  Recording getRecording() {
+    return recording;
   }
 
   DatasetView getView() {
     return view;
   }
 
-  boolean covers(Coverage required) {
-    return view.getCoverage().extend(required).equals(view.getCoverage());
+  void addScan(LiveScan scan, long reach) {
+    reaches.put(scan, reach);
+    scans = reaches.keySet().toArray(LiveScan[]::new);
   }
 
-  /** Keeps the view from dropping any part of {@code coverage}, until {@link #releaseRows}. */
-  void retainRows(Coverage coverage) {
-    retainedCoverages.add(coverage);
+  void removeScan(LiveScan scan) {
+    reaches.remove(scan);
+    scans = reaches.keySet().toArray(LiveScan[]::new);
   }
 
-  void releaseRows(Coverage coverage) {
-    retainedCoverages.remove(coverage);
-    dropUnusedView();
+  /** Loads the archived rows that the scans' next bars read, and marks their pending revisions. */
+  void prepareScans() {
+    long firstTime = Long.MAX_VALUE;
+    long lastAsOfTime = Long.MAX_VALUE;
+    long releasedTime = Long.MIN_VALUE;
+    for (Map.Entry<LiveScan, Long> reach : reaches.entrySet()) {
+      LiveScan scan = reach.getKey();
+      firstTime =
+          Math.min(
+              firstTime, Schedule.subtractSaturating(scan.getNextBarStart(), reach.getValue()));
+      lastAsOfTime = Math.min(lastAsOfTime, scan.getLastAsOfTime());
+      releasedTime = Math.max(releasedTime, scan.getFoldedTime());
+    }
+    view.getArchive().discoverKeys(firstTime, Long.MAX_VALUE, view.getTime());
+    BitSet slots = view.getSelection().listSlots(context.keys());
+    view.boundLaterSlots(slots.length(), firstTime);
+    loadRecentRows(slots, Schedule.subtractSaturating(view.getTime(), findOpenDuration()));
+    foldedTime = releasedTime;
+    readRecording(lastAsOfTime, releasedTime, this::markChanges);
+    keptPageCount = view.getPool().getUsedPageCount();
   }
 
-  /**
-   * Returns the loader of a view that covers both the current one and {@code required}. It gets the
-   * rows known after {@code time} until {@link #endLoad}.
-   */
-  ViewLoader startLoad(Coverage required, ViewLoader.Recording recording, long time) {
-    // A first subscriber, such as a replay, may stay the only one, so it loads no margin.
-    Coverage current = view.getCoverage();
-    Coverage coverage =
-        current.equals(Coverage.EMPTY)
-            ? required
-            : current.extend(required.withExpiryTime(subtractMargin(required.expiryTime())));
-    var nextView = new DatasetView(coverage, keys, allocator);
-    nextViewLoader = new ViewLoader(nextView, keys, strings, recording, time);
-    return nextViewLoader;
+  /** Lets the view drop what {@code newRecording} has archived. */
+  void updateRecording(Recording newRecording) {
+    long archivedTime = Math.max(recording.archivedTime(), newRecording.archivedTime());
+    KeyTails tails =
+        newRecording.tails().snapshots().isEmpty() ? recording.tails() : newRecording.tails();
+    recording = new Recording(newRecording.segments(), archivedTime, tails);
+    replaceArchive(view.getTime());
   }
 
-  /** Switches to {@code loadedView}, which is as of {@code time} like the current view. */
-  void replaceView(DatasetView loadedView, long time) {
-    view = loadedView;
-    expiryStartTime = BarRange.addSaturating(time, RETENTION_AFTER_REBUILD);
-  }
-
-  void endLoad() {
-    nextViewLoader = null;
-  }
-
-  void addReader(LiveScan scan) {
-    readers.add(scan);
-  }
-
-  void removeReader(LiveScan scan) {
-    readers.remove(scan);
-    dropUnusedView();
-  }
-
-  /** Follows the readers' steps and lookbacks, before rows known after {@code time} are applied. */
-  void updateBounds(long time) {
+  /** Starts to apply the rows that become known up to {@code time}. */
+  void startAdvance(long time) {
     long expiryTime = Long.MAX_VALUE;
     foldedTime = Long.MIN_VALUE;
-    for (LiveScan scan : readers) {
-      expiryTime = Math.min(expiryTime, subtractMargin(scan.findExpiryTime(name)));
-      foldedTime = Math.max(foldedTime, scan.getFoldedTime());
+    for (Map.Entry<LiveScan, Long> reach : reaches.entrySet()) {
+      long lookbackStart = reach.getKey().getLookbackStart();
+      expiryTime =
+          Math.min(expiryTime, Schedule.subtractSaturating(lookbackStart, reach.getValue()));
+      foldedTime = Math.max(foldedTime, reach.getKey().getFoldedTime());
     }
-    for (Coverage coverage : retainedCoverages) {
-      expiryTime = Math.min(expiryTime, subtractMargin(coverage.expiryTime()));
+    view.expireThrough(expiryTime);
+    if (view.getArchive().getArchivedTime() < Math.min(time, recording.archivedTime())) {
+      replaceArchive(time);
     }
-    if (time >= expiryStartTime) {
-      view.expireThrough(expiryTime);
-    }
+    long recentTime = findRecentTime(time);
+    skippedTime = recentTime > view.getTime() ? recentTime : Long.MIN_VALUE;
+    pendingSegments.forEach(segment -> segment.drainRows(time, view, this::applyVersions));
+    pendingSegments.removeIf(PendingSegment::isEmpty);
   }
 
-  /** Applies the rows known in (afterTime, time], and keeps the later ones pending. */
-  void addSegment(Segment segment, long afterTime, long time) {
-    var pending = new PendingSegment(segment, afterTime, keys, strings);
-    applyRows(pending, afterTime, time);
+  /** Applies the rows that become known up to {@code time}, and keeps the later ones pending. */
+  void addSegment(Segment segment, long time) {
+    var pending = new PendingSegment(segment, view.getTime(), context.keys());
+    pending.drainRows(time, view, this::applyVersions);
     if (!pending.isEmpty()) {
       pendingSegments.add(pending);
     }
   }
 
-  /** Applies the pending rows, which are known after {@code afterTime}, through {@code time}. */
-  void applyPendingRows(long afterTime, long time) {
-    pendingSegments.forEach(segment -> applyRows(segment, afterTime, time));
-    pendingSegments.removeIf(PendingSegment::isEmpty);
-  }
-
-  private void applyRows(PendingSegment pending, long afterTime, long time) {
-    if (nextViewLoader != null && pending.hasRowsKnownBy(time)) {
-      nextViewLoader.addToBacklog(pending.getSegment(), afterTime, time);
-    }
-    pending.drainRows(time, view, this::applyVersions);
-  }
-
-  private void dropUnusedView() {
-    if (readers.isEmpty() && retainedCoverages.isEmpty()) {
-      view = new DatasetView(Coverage.EMPTY, keys, allocator);
+  /**
+   * Frees pages if they have grown by {@code fraction} and {@code minPageCount} since the last
+   * time.
+   */
+  void trimIfGrown(double fraction, int minPageCount) {
+    PagePool pool = view.getPool();
+    if (pool.getUsedPageCount() > minPageCount + (1 + fraction) * keptPageCount) {
+      view.trimPages(findRecentTime(view.getTime()));
+      if (pool.getUsedByteCount() > getMaxRecentByteCount()) {
+        view.trimPages(Schedule.subtractSaturating(view.getTime(), findOpenDuration()));
+      }
+      keptPageCount = pool.getUsedPageCount();
     }
   }
 
-  /** Reports the changes to the readers before the view applies them. */
+  private double getMaxRecentByteCount() {
+    return (double) MAX_RECENT_BYTE_COUNT
+        * Math.max(1, context.revisionRetention() / AggregatorContext.DEFAULT_REVISION_RETENTION);
+  }
+
+  /** Returns the event time after which rows stay in memory when the view is as of {@code time}. */
+  private long findRecentTime(long time) {
+    return Schedule.subtractSaturating(time, findOpenDuration() + context.revisionRetention());
+  }
+
+  /** Returns how long a bar stays in memory before its first release. */
+  private long findOpenDuration() {
+    long duration = Arrays.stream(scans).mapToLong(LiveScan::getOpenDuration).max().orElse(0);
+    return Math.min(duration, MAX_RECENT_BAR_DURATION);
+  }
+
+  private Recording limitRecording(long time) {
+    long archivedTime =
+        Math.min(recording.archivedTime(), BarRange.addSaturating(time, ARCHIVE_LEAD));
+    return new Recording(recording.segments(), archivedTime, recording.tails());
+  }
+
+  private void replaceArchive(long time) {
+    RecordArchive archive = view.getArchive();
+    archive.endReads();
+    view.setArchive(
+        new RecordArchive(limitRecording(time), view.getExpiryTime(), context, archive));
+  }
+
+  /**
+   * Passes on the recorded rows that are known after {@code knownTime}, some only if they may be up
+   * to {@code eventTime}.
+   */
+  private void readRecording(long knownTime, long eventTime, RowDecoder.VersionSink sink) {
+    recording.segments().stream()
+        .filter(segment -> segment.statistics().maxKnownTime() > knownTime)
+        .filter(segment -> segment.statistics().minKnownTime() <= view.getTime())
+        .filter(segment -> segment.statistics().overlapsEventTimes(view.getExpiryTime(), eventTime))
+        .filter(_ -> knownTime < view.getTime())
+        .sorted(Comparator.comparingLong(segment -> segment.statistics().maxEventTime()))
+        .forEach(segment ->
+            new PendingSegment(context.loader().load(segment), knownTime, context.keys())
+                .drainRows(view.getTime(), view, sink));
+  }
+
+  private void loadRecentRows(BitSet slots, long recentTime) {
+    boolean looksBack = reaches.values().stream().anyMatch(reach -> reach > 0);
+    var reader = new ArchiveReader(view);
+    int fieldCount = view.getPool().getFieldCount();
+    var runs = new VersionRuns(fieldCount);
+    for (int slot : slots.stream().toArray()) {
+      long afterTime = Math.max(recentTime, view.getExpiryTime());
+      if (looksBack) {
+        afterTime = reader.findCutoffTime(slot, view.getExpiryTime(), afterTime, EARLIER_ROW_COUNT);
+      }
+      if (afterTime < view.getCompleteAfterTime(slot)) {
+        runs.clear();
+        reader.readRuns(slot, afterTime, Long.MAX_VALUE, runs);
+        long[] fields = new long[runs.getRowCount() * fieldCount];
+        int[] rowSlots = new int[runs.mergeInto(fields, 0)];
+        Arrays.fill(rowSlots, slot);
+        view.addVersions(rowSlots, fields, rowSlots.length);
+        view.setCompleteAfterTime(slot, afterTime);
+      }
+    }
+  }
+
+  /** Reports the changes to the scans before the view applies them. */
   private void applyVersions(int[] slots, long[] fields, int versionCount) {
+    markChanges(slots, fields, versionCount);
+    boolean hasArchivedRows = view.getArchive().getArchivedTime() > view.getTime();
+    view.addVersions(
+        slots, fields, hasArchivedRows ? skipOldRows(slots, fields, versionCount) : versionCount);
+  }
+
+  private void markChanges(int[] slots, long[] fields, int versionCount) {
     int fieldCount = view.getPool().getFieldCount();
     for (int index = 0; index < versionCount; index++) {
-      long eventTime = fields[index * fieldCount + PagePool.EVENT_TIME];
+      long eventTime = fields[index * fieldCount + EVENT_TIME];
       if (eventTime <= foldedTime) {
-        for (LiveScan scan : readers) {
+        for (LiveScan scan : scans) {
           scan.markChanged(slots[index], eventTime);
         }
       }
     }
-    view.addVersions(slots, fields, versionCount);
   }
 
-  private static long subtractMargin(long expiryTime) {
-    return Schedule.subtractSaturating(expiryTime, RETENTION_MARGIN);
+  /** Removes the rows that will be read from the archive, and returns the count of the others. */
+  private int skipOldRows(int[] slots, long[] fields, int versionCount) {
+    int fieldCount = view.getPool().getFieldCount();
+    long archivedTime = view.getArchive().getArchivedTime();
+    int count = 0;
+    for (int index = 0; index < versionCount; index++) {
+      long eventTime = fields[index * fieldCount + EVENT_TIME];
+      long completeAfterTime = view.getCompleteAfterTime(slots[index]);
+      if (eventTime > Math.max(skippedTime, completeAfterTime)
+          || fields[index * fieldCount + KNOWN_TIME] > archivedTime) {
+        if (count < index) {
+          System.arraycopy(fields, index * fieldCount, fields, count * fieldCount, fieldCount);
+        }
+        slots[count++] = slots[index];
+      } else if (eventTime > completeAfterTime) {
+        view.setCompleteAfterTime(slots[index], eventTime);
+      }
+    }
+    return count;
   }
 }

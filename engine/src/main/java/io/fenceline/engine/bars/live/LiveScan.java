@@ -2,34 +2,33 @@ package io.fenceline.engine.bars.live;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
-import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.engine.bars.fold.KeyAggregator;
-import io.fenceline.flow.plan.Input;
-import io.fenceline.flow.plan.Node;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
- * Computes aggregates that read the same rows, step by step from the current views. A step folds
- * the new bar, and revises earlier ones. If time advances finely enough, both happen ahead of the
- * as-of time, and only the keys that change in between delay the step. Not thread-safe.
+ * Computes series that read the same rows, step by step from the current views. A step folds the
+ * new bar, and revises earlier ones. If time advances finely enough, both happen ahead of the as-of
+ * time, and only the keys that change in between delay the step. Not thread-safe.
  */
 final class LiveScan {
-  // The fractions of a bar that are left when the revisions, and then the new bar, are folded.
-  private static final int REVISION_LEAD_DIVISOR = 5;
-  private static final int NEW_BAR_LEAD_DIVISOR = 12;
+  /** The new bar is folded this long before its as-of time, or half the delay if that is more. */
+  private static final long NEW_BAR_LEAD = 85 * Times.MILLISECOND;
 
-  private final List<Node.Aggregate> aggregates;
-  private final Schedule schedule;
-  private final AggregatorKeys keys;
-  private final Map<String, Long> reaches = new HashMap<>();
-  private final List<LiveDataset> inputs;
+  private static final int MIN_BARS_PER_LEAD = 12;
+
+  private final List<Series> group;
+  private final Series first;
+  private final int[] horizons;
+  private final int maxHorizon;
+  private final AggregatorViews views;
+  private final KeySelection selection;
   private final List<CellRow> newCells;
   private final KeyAggregator aggregator;
   private final CellReviser reviser;
@@ -38,172 +37,133 @@ final class LiveScan {
   private final BitSet foldedSlots = new BitSet();
 
   private final BitSet staleSlots = new BitSet();
-
-  /** The slots whose changes since the last step were not marked, because of a lower demand. */
-  private final BitSet unmarkedSlots = new BitSet();
-
-  private KeySelection selection = KeySelection.NONE;
-  private int lookbackBars;
   private long nextStep;
   private long releasedTime;
 
-  LiveScan(
-      List<Node.Aggregate> aggregates, Schedule schedule, long firstStep, AggregatorViews views) {
-    this.aggregates = aggregates;
-    this.schedule = schedule;
-    keys = views.keys();
-    Map<Input, Long> reachByInput = new InputUsage(aggregates).getReaches();
-    reachByInput.forEach((input, reach) -> reaches.put(input.name(), reach));
-    inputs = reachByInput.keySet().stream().map(views.datasets()).toList();
-    newCells = aggregates.stream().map(_ -> new CellRow()).toList();
-    aggregator = views.createAggregator(aggregates, newCells, schedule, staleSlots, false);
-    reviser = new CellReviser(aggregates, schedule, views);
-    moveToStep(firstStep);
+  /** The time that was left until the as-of time when the revisions were last folded. */
+  private long remainingNanos;
+
+  /** Starts at the first step after {@code time}. The group's demands have the same keys. */
+  LiveScan(List<Series> group, Map<Series, Demand> demands, long time, AggregatorViews views) {
+    this.group = group;
+    this.views = views;
+    first = group.getFirst();
+    horizons =
+        group.stream().mapToInt(each -> requireNonNull(demands.get(each)).horizon()).toArray();
+    maxHorizon = Arrays.stream(horizons).max().orElseThrow();
+    selection = views.context().keys().selectKeys(requireNonNull(demands.get(first)).keys());
+    newCells = group.stream().map(_ -> new CellRow()).toList();
+    aggregator = views.createAggregator(group, newCells, staleSlots, false);
+    reviser = new CellReviser(group, views);
+    moveToStep(first.findNextStep(time));
   }
 
-  /**
-   * Returns the exclusive lower bound of the event times that the bars from {@code bar} on read.
-   */
-  static long findExpiryTime(Schedule schedule, long bar, long reach) {
-    long firstBar = Math.clamp(bar, schedule.getFirstBar(), schedule.getLastBar());
-    return Schedule.subtractSaturating(schedule.getBarStart(firstBar), reach);
-  }
-
-  long findExpiryTime(String datasetName) {
-    return findExpiryTime(
-        schedule, nextStep - lookbackBars, requireNonNull(reaches.get(datasetName)));
-  }
-
-  List<LiveDataset> getInputs() {
-    return inputs;
-  }
-
-  /** Returns the index of an aggregate that gives the same updates, or -1. */
-  int findAggregate(Node.Aggregate aggregate, Schedule other) {
-    boolean hasSameSteps =
-        other.getDelay() == schedule.getDelay()
-            && other.getBarStep() == schedule.getBarStep()
-            && Objects.equals(other.getCalendar(), schedule.getCalendar());
-    return hasSameSteps ? aggregates.indexOf(aggregate) : -1;
-  }
-
-  /** Sets the keys to compute, and the greatest age to revise. The views are as of {@code time}. */
-  void setDemand(KeySelection newSelection, int newLookbackBars, long time) {
-    BitSet addedSlots = newSelection.listSlots(keys);
-    if (newLookbackBars <= lookbackBars) {
-      addedSlots.andNot(selection.listSlots(keys));
-    }
-    selection = newSelection;
-    lookbackBars = newLookbackBars;
-    if (!addedSlots.isEmpty()) {
-      reviser.discardSummaries();
-      staleSlots.or(addedSlots);
-      if (time > getLastAsOfTime()) {
-        unmarkedSlots.or(addedSlots);
-      }
-    }
-  }
-
-  /** Tells whether the next step would lack revisions that {@link #setDemand} has asked for. */
-  boolean hasMissedChanges() {
-    return !unmarkedSlots.isEmpty();
-  }
-
-  /** Marks a few keys' changes that arrived while they, or their older bars, were not in demand. */
-  void markMissedChanges() {
-    reviser.discardSummaries();
-    for (int slot : unmarkedSlots.stream().limit(AggregatorLock.SLICE_KEY_COUNT).toArray()) {
-      for (LiveDataset dataset : inputs) {
-        dataset
-            .getView()
-            .listChangedTimes(slot, getLastAsOfTime(), time -> markChanged(slot, time));
-      }
-      unmarkedSlots.clear(slot);
-    }
+  List<Series> getGroup() {
+    return group;
   }
 
   /** Returns the as-of time of the next step, or the maximum after the schedule's last bar. */
   long getNextAsOfTime() {
-    return nextStep > schedule.getLastBar()
-        ? Long.MAX_VALUE
-        : BarRange.addSaturating(schedule.getBarEnd(nextStep), schedule.getDelay());
+    return first.getAsOfTime(nextStep);
+  }
+
+  /** Returns the time after which a change is a revision for the next step. */
+  long getLastAsOfTime() {
+    return releasedTime == Long.MIN_VALUE ? Long.MAX_VALUE : first.getAsOfTime(nextStep - 1);
+  }
+
+  long getNextBarStart() {
+    return first.getBarStart(nextStep);
+  }
+
+  /** Returns the start of the oldest bar that the next step can revise. */
+  long getLookbackStart() {
+    return first.getBarStart(nextStep - maxHorizon);
+  }
+
+  /** Returns the time from a bar's start to its first release. */
+  long getOpenDuration() {
+    return BarRange.addSaturating(first.schedule().getBarDuration(), first.schedule().getDelay());
   }
 
   /** Returns the greatest event time at which a changed record can affect a folded cell. */
   long getFoldedTime() {
-    return foldedSlots.isEmpty() ? releasedTime : schedule.getBarEnd(nextStep);
+    return foldedSlots.isEmpty() ? releasedTime : first.schedule().getBarEnd(nextStep);
   }
 
   /** Notes a change before the view applies it. */
   void markChanged(int slot, long eventTime) {
-    if (selection.contains(slot)) {
+    if (selection.contains(slot) && reviser.canReachLookback(slot, eventTime)) {
       staleSlots.set(slot);
-      if (eventTime <= releasedTime) {
+      if (eventTime <= releasedTime && maxHorizon > 0) {
         reviser.markChanged(slot, eventTime);
       }
     }
   }
 
-  /** Tells whether a lead time is in (oldTime, time]. */
-  boolean isPreparationDue(long oldTime, long time) {
-    return nextStep <= schedule.getLastBar()
-        && IntStream.of(REVISION_LEAD_DIVISOR, NEW_BAR_LEAD_DIVISOR)
-            .mapToLong(this::getLeadTime)
-            .anyMatch(leadTime -> oldTime < leadTime && leadTime <= time);
+  /** Tells whether {@link #prepareStep} is worth its cost at {@code time}. */
+  boolean isPreparationDue(long time) {
+    return getNextAsOfTime() < Long.MAX_VALUE
+        && (isNewBarDue(time) || getNextAsOfTime() - time <= remainingNanos / 2);
   }
 
   /** Works ahead on the next step. The views are as of {@code time}. */
   void prepareStep(long time) {
-    reviser.reviseChangedCells(nextStep - lookbackBars, nextStep);
-    if (time >= getLeadTime(NEW_BAR_LEAD_DIVISOR)) {
+    remainingNanos = getNextAsOfTime() - time;
+    reviser.reviseChangedCells();
+    if (isNewBarDue(time)) {
       foldNewBar();
     }
   }
 
-  /** Computes the next step, at whose as-of time the views must be. One update an aggregate. */
+  /** Computes the next step, at whose as-of time the views must be. One update a series. */
   List<BarUpdate> computeStep() {
     foldNewBar();
-    reviser.reviseChangedCells(nextStep - lookbackBars, nextStep);
-    List<BarUpdate> updates = newCells.stream().map(this::takeNewCells).toList();
+    reviser.reviseChangedCells();
+    List<BarUpdate> updates = new ArrayList<>();
+    for (int index = 0; index < horizons.length; index++) {
+      var update = new BarUpdate(nextStep, nextStep - horizons[index]);
+      CellRow cells = newCells.get(index);
+      foldedSlots.stream().forEach(slot -> update.addCell(slot, cells.takeValue(slot)));
+      updates.add(update);
+    }
     reviser.moveRevisionsTo(updates);
+    for (int index = 0; index < horizons.length; index++) {
+      updates.get(index).finish(group.get(index), views.strings());
+    }
     foldedSlots.clear();
-    unmarkedSlots.clear();
     moveToStep(nextStep + 1);
     return updates;
   }
 
-  private long getLeadTime(int divisor) {
-    return Schedule.subtractSaturating(getNextAsOfTime(), schedule.getBarDuration() / divisor);
+  private boolean isNewBarDue(long time) {
+    Schedule schedule = first.schedule();
+    long lead =
+        Math.min(
+            schedule.getBarDuration() / MIN_BARS_PER_LEAD,
+            Math.max(NEW_BAR_LEAD, schedule.getDelay() / 2));
+    return foldedSlots.isEmpty() && getNextAsOfTime() - time <= lead;
   }
 
   private void foldNewBar() {
-    BitSet unfoldedSlots = selection.listSlots(keys);
+    BitSet unfoldedSlots = selection.listSlots(views.context().keys());
     unfoldedSlots.andNot(foldedSlots);
     staleSlots.and(foldedSlots);
     for (CellRow cells : newCells) {
       staleSlots.stream().forEach(cells::takeValue);
     }
     staleSlots.or(unfoldedSlots);
-    aggregator.foldKeys(staleSlots, new BarRange(schedule, nextStep, 1, 0));
+    aggregator.foldKeys(staleSlots, new BarRange(first.schedule(), nextStep, 1, 0));
     foldedSlots.or(staleSlots);
     staleSlots.clear();
   }
 
-  private BarUpdate takeNewCells(CellRow cells) {
-    var update = new BarUpdate(nextStep, foldedSlots.cardinality());
-    for (int slot = foldedSlots.nextSetBit(0); slot >= 0; slot = foldedSlots.nextSetBit(slot + 1)) {
-      update.addCell(slot, cells.takeValue(slot));
-    }
-    return update;
-  }
-
-  private long getLastAsOfTime() {
-    return BarRange.addSaturating(releasedTime, schedule.getDelay());
-  }
-
   private void moveToStep(long step) {
+    Schedule schedule = first.schedule();
     nextStep = step;
     boolean canRevise = step > schedule.getFirstBar() && step <= schedule.getLastBar();
     releasedTime = canRevise ? schedule.getBarEnd(step - 1) : Long.MIN_VALUE;
+    remainingNanos = schedule.getBarDuration();
+    reviser.setLookback(Math.max(schedule.getFirstBar(), step - maxHorizon), step);
   }
 }

@@ -9,15 +9,13 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Pages of record versions outside the heap. A row's 64-bit fields are adjacent, because a feed
  * batch has one or two rows for each key: an append then misses the cache once, not once a field.
  * Released pages are reused, so the memory stays at its high-water mark.
  *
- * <p>Invariant: a faulty disk can change a mapped slab at any time, so its pages are read only
- * through verified copies. Reads may run concurrently, but not with a change.
+ * <p>Reads may run concurrently, but not with a change.
  */
 final class PagePool {
   // Rows are ordered by these four fields.
@@ -42,7 +40,6 @@ final class PagePool {
   private final SegmentAllocator allocator;
   private final int fieldCount;
   private final IntArrayList freePages = new IntArrayList();
-  private final PageChecksums checksums;
 
   /** The fields of the rows that {@link #removeRowsFrom} removed last. */
   private final long[] removedFields;
@@ -57,7 +54,7 @@ final class PagePool {
   PagePool(SegmentAllocator allocator, int fieldCount) {
     this.allocator = allocator;
     this.fieldCount = fieldCount;
-    checksums = new PageChecksums(ROWS_PER_PAGE * fieldCount);
+
     removedFields = new long[ROWS_PER_PAGE * fieldCount];
   }
 
@@ -72,9 +69,7 @@ final class PagePool {
     }
     int page = freePages.popInt();
     previousPages[page] = previousPage;
-    if (isMapped(page)) {
-      checksums.clearPage(page);
-    }
+
     return page;
   }
 
@@ -99,40 +94,44 @@ final class PagePool {
     previousPages[page] = previousPage;
   }
 
-  /** Throws a retryable error if a read on any thread has found a damaged page. */
-  void checkUndamaged() {
-    checksums.checkUndamaged();
+  int getUsedPageCount() {
+    return slabs.length * PAGES_PER_SLAB - freePages.size();
+  }
+
+  long getUsedByteCount() {
+    return (long) Long.BYTES * ROWS_PER_PAGE * fieldCount * getUsedPageCount();
   }
 
   long getField(int page, int row, int field) {
-    return isMapped(page)
-        ? readVerifiedPage(page)[row * fieldCount + field]
-        : getSlab(page).get(JAVA_LONG_UNALIGNED, getOffset(page, row, field));
-  }
-
-  /** Loads a field into the CPU cache. The result has no meaning. */
-  long prefetchField(int page, int row, int field) {
     return getSlab(page).get(JAVA_LONG_UNALIGNED, getOffset(page, row, field));
   }
 
   void markSuperseded(int page, int row) {
-    int removedCount = removeRowsFrom(page, row);
-    removedFields[ORDINAL_AND_FLAGS] |= SUPERSEDED;
-    appendRows(page, removedFields, 0, removedCount);
+    long flags = getField(page, row, ORDINAL_AND_FLAGS) | SUPERSEDED;
+    getSlab(page).set(JAVA_LONG_UNALIGNED, getOffset(page, row, ORDINAL_AND_FLAGS), flags);
+  }
+
+  /**
+   * Removes a page's rows that are known by {@code knownTime}, and returns their greatest event
+   * time, or the minimum.
+   */
+  long removeRowsKnownBy(int page, long knownTime) {
+    long removedTime = Long.MIN_VALUE;
+    int rowCount = removeRowsFrom(page, 0);
+    for (int offset = 0; offset < rowCount * fieldCount; offset += fieldCount) {
+      if (removedFields[offset + KNOWN_TIME] <= knownTime) {
+        removedTime = removedFields[offset + EVENT_TIME];
+      } else {
+        appendRows(page, removedFields, offset, 1);
+      }
+    }
+    return removedTime;
   }
 
   /** Returns the number of a page's rows with an event time of at most {@code time}. */
   int countRowsThrough(int page, long time) {
-    return countRowsThrough(page, isMapped(page) ? readVerifiedPage(page) : null, time);
-  }
-
-  private int countRowsThrough(int page, long @Nullable [] verifiedFields, long time) {
     for (int row = rowCounts[page] - 1; row >= 0; row--) {
-      long eventTime =
-          verifiedFields == null
-              ? getField(page, row, EVENT_TIME)
-              : verifiedFields[row * fieldCount + EVENT_TIME];
-      if (eventTime <= time) {
+      if (getField(page, row, EVENT_TIME) <= time) {
         return row + 1;
       }
     }
@@ -160,9 +159,7 @@ final class PagePool {
         JAVA_LONG_UNALIGNED,
         getOffset(page, firstRow, 0),
         wordCount);
-    if (isMapped(page)) {
-      checksums.addWords(page, firstRow * fieldCount, fields, offset, wordCount);
-    }
+
     rowCounts[page] += (byte) rowCount;
   }
 
@@ -178,41 +175,19 @@ final class PagePool {
    * from {@code offset} on, and returns the number of those rows.
    */
   int readRows(int page, long afterTime, long throughTime, long[] target, int offset) {
-    long[] verifiedFields = isMapped(page) ? readVerifiedPage(page) : null;
-    int fromRow =
-        firstEventTimes[page] > afterTime ? 0 : countRowsThrough(page, verifiedFields, afterTime);
+    int fromRow = firstEventTimes[page] > afterTime ? 0 : countRowsThrough(page, afterTime);
     int toRow =
-        throughTime == Long.MAX_VALUE
-            ? rowCounts[page]
-            : countRowsThrough(page, verifiedFields, throughTime);
-    int rowCount = toRow - fromRow;
-    if (verifiedFields == null) {
-      copyRows(page, fromRow, rowCount, target, offset);
-    } else {
-      System.arraycopy(verifiedFields, fromRow * fieldCount, target, offset, rowCount * fieldCount);
-    }
-    return rowCount;
+        throughTime == Long.MAX_VALUE ? rowCounts[page] : countRowsThrough(page, throughTime);
+    copyRows(page, fromRow, toRow - fromRow, target, offset);
+    return toRow - fromRow;
   }
 
   /** Moves the rows from {@code row} on to {@link #removedFields}, and returns their count. */
   private int removeRowsFrom(int page, int row) {
     int removedCount = rowCounts[page] - row;
-    if (isMapped(page)) {
-      int wordCount = removedCount * fieldCount;
-      System.arraycopy(readVerifiedPage(page), row * fieldCount, removedFields, 0, wordCount);
-      checksums.removeWords(page, row * fieldCount, removedFields, wordCount);
-    } else {
-      copyRows(page, row, removedCount, removedFields, 0);
-    }
+    copyRows(page, row, removedCount, removedFields, 0);
     rowCounts[page] = (byte) row;
     return removedCount;
-  }
-
-  private long[] readVerifiedPage(int page) {
-    long[] fields = new long[rowCounts[page] * fieldCount];
-    copyRows(page, 0, rowCounts[page], fields, 0);
-    checksums.verifyPage(page, fields);
-    return fields;
   }
 
   private void copyRows(int page, int fromRow, int rowCount, long[] target, int offset) {
@@ -232,10 +207,6 @@ final class PagePool {
     for (int index = 1; index <= PAGES_PER_SLAB; index++) {
       freePages.add(pageCount - index);
     }
-  }
-
-  private boolean isMapped(int page) {
-    return getSlab(page).isMapped();
   }
 
   private MemorySegment getSlab(int page) {

@@ -2,117 +2,213 @@ package io.fenceline.engine.bars.live;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.core.Times;
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
-import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.engine.bars.fold.KeyAggregator;
-import io.fenceline.engine.bars.live.LiveBarSource.Publication;
-import io.fenceline.flow.plan.Node;
-import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Input;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.ToIntFunction;
-import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the steps before a subscription from the versions in the views, as a bar block does from
- * segments. So a stream joins an aggregator without reading any segment that the aggregator has
- * applied. The aggregator may advance between slices: those steps do not see the versions that it
- * adds.
+ * Computes the steps up to the time of some views from the versions in them, as bar blocks do from
+ * segments. Unlike those, it reads only a key's last records before a bar, whatever {@code
+ * max_age}.
  */
-record PastSteps(AggregatorViews views, AggregatorLock lock, Plan plan, LiveBarSource source) {
+public final class PastSteps {
   /** Bounds the rows of one key that are loaded together. */
-  private static final long MAX_RANGE_DURATION = Times.MINUTE;
+  private static final int MAX_RANGE_ROW_COUNT = 4 << 20;
 
   private static final int MAX_RANGE_BAR_COUNT = 256;
+  private static final int MAX_TASK_COUNT = 16;
+  private static final int MIN_TASK_KEY_COUNT = 32;
 
-  /** Publishes the steps before the source's first that the windows from firstWindow on read. */
-  void publishSteps(long firstWindow) {
-    Schedule schedule = plan.getSchedule();
-    List<Node.Aggregate> aggregates = plan.getAggregates();
-    ToIntFunction<Node.Aggregate> lookbacks = InputUsage.indexLookbacks(plan);
-    var sinks = new IdentityHashMap<Node.Aggregate, UpdateSink>();
-    for (Node.Aggregate aggregate : aggregates) {
-      long firstBar = schedule.getLastBarOfWindow(firstWindow) - lookbacks.applyAsInt(aggregate);
-      sinks.put(
-          aggregate,
-          new UpdateSink(Math.max(schedule.getFirstBar(), firstBar), source.getFirstStep()));
-    }
-    for (List<Node.Aggregate> group : InputUsage.groupByScan(aggregates)) {
-      foldSteps(group, group.stream().map(sinks::get).toList());
-    }
-    String[] keys = views.keys().listKeys();
-    String[] strings = views.strings().listStrings();
-    for (int index = 0; index < aggregates.size(); index++) {
-      for (BarUpdate update : requireNonNull(sinks.get(aggregates.get(index))).updates) {
-        source.addPublication(new Publication(index, update, keys, strings));
+  private final AggregatorViews views;
+  private final Map<Series, Demand> demands;
+
+  PastSteps(AggregatorViews views, Map<Series, Demand> demands) {
+    this.views = views;
+    this.demands = demands;
+  }
+
+  /**
+   * Passes the steps from each series' first bar to the last that is sealed at {@code time} to the
+   * listener, with all revisions of those bars.
+   *
+   * @param recordings by dataset name, with at least every row that is known by {@code time}
+   */
+  public static void computeSteps(
+      AggregatorContext context,
+      Map<Series, Demand> demands,
+      ToLongFunction<Series> firstBars,
+      Map<String, Recording> recordings,
+      long time,
+      LiveAggregator.Listener listener) {
+    new PastSteps(AggregatorViews.loadViews(context, demands, firstBars, recordings, time), demands)
+        .computeSteps(firstBars, listener);
+  }
+
+  void computeSteps(ToLongFunction<Series> firstBars, LiveAggregator.Listener listener) {
+    for (List<Series> group : Series.groupByScan(demands)) {
+      Series first = group.getFirst();
+      long endStep =
+          first.findNextStep(views.getDataset(first.aggregate().input()).getView().getTime());
+      List<UpdateSink> sinks =
+          group.stream()
+              .map(each -> new UpdateSink(each, firstBars.applyAsLong(each), endStep))
+              .toList();
+      foldSteps(group, sinks, endStep);
+      for (UpdateSink sink : sinks) {
+        for (long step = sink.firstStep; step < endStep; step++) {
+          BarUpdate update = sink.getUpdate(step);
+          update.finish(sink.series, views.strings());
+          listener.addUpdate(sink.series, update);
+        }
       }
     }
   }
 
-  /** Fills the sinks of some aggregates that read the same rows. */
-  private void foldSteps(List<Node.Aggregate> aggregates, List<UpdateSink> sinks) {
-    Schedule schedule = plan.getSchedule();
-    BitSet slots =
-        views.keys().selectKeys(aggregates.getFirst().input().keys()).listSlots(views.keys());
-    List<List<Integer>> slices =
-        slots.stream()
-            .boxed()
-            .gather(Gatherers.windowFixed(AggregatorLock.SLICE_KEY_COUNT))
-            .toList();
-    var sliceSlots = new BitSet();
-    KeyAggregator aggregator =
-        views.createAggregator(aggregates, sinks, schedule, sliceSlots, true);
-    int maxBarCount =
-        Math.clamp(MAX_RANGE_DURATION / schedule.getBarDuration(), 1, MAX_RANGE_BAR_COUNT);
-    long endStep = source.getFirstStep();
+  private void foldSteps(List<Series> group, List<UpdateSink> sinks, long endStep) {
+    Series first = group.getFirst();
+    AggregatorKeys keys = views.context().keys();
+    KeySelection selection = keys.selectKeys(requireNonNull(demands.get(first)).keys());
+    Queue<Workspace> idleWorkspaces = new ConcurrentLinkedQueue<>();
     long firstBar = sinks.stream().mapToLong(sink -> sink.firstStep).min().orElseThrow();
-    for (; firstBar < endStep; firstBar += maxBarCount) {
-      int barCount = (int) Math.min(maxBarCount, endStep - firstBar);
-      var range = new BarRange(schedule, firstBar, barCount, (int) (endStep - firstBar - barCount));
-      sinks.forEach(sink -> sink.rangeOffset = range.getFirstBar() - sink.firstStep);
-      for (List<Integer> slice : slices) {
-        sliceSlots.clear();
-        slice.forEach(sliceSlots::set);
-        lock.runSlice(() -> aggregator.foldKeys(sliceSlots, range));
+    while (firstBar < endStep) {
+      BarRange range = chooseRange(first, firstBar, endStep);
+      discoverKeys(first, range);
+      BitSet slots = selection.listSlots(keys);
+      int taskCount = Math.clamp(slots.cardinality() / MIN_TASK_KEY_COUNT, 1, MAX_TASK_COUNT);
+      List<Runnable> tasks = new ArrayList<>();
+      for (int index = 0; index < taskCount; index++) {
+        int remainder = index;
+        tasks.add(() -> {
+          Workspace workspace =
+              Objects.requireNonNullElseGet(
+                  idleWorkspaces.poll(), () -> new Workspace(group, sinks));
+          workspace.foldKeys(slots.stream().filter(slot -> slot % taskCount == remainder), range);
+          idleWorkspaces.add(workspace);
+        });
       }
+      try {
+        views.context().taskRunner().accept(tasks);
+      } finally {
+        views.endReads();
+      }
+      firstBar += range.getBarCount();
+    }
+    for (Workspace workspace : idleWorkspaces) {
+      for (int index = 0; index < sinks.size(); index++) {
+        sinks.get(index).addUpdates(workspace.sinks.get(index));
+      }
+    }
+  }
+
+  private BarRange chooseRange(Series series, long firstBar, long endStep) {
+    int barCount = (int) Math.min(MAX_RANGE_BAR_COUNT, endStep - firstBar);
+    while (barCount > 1 && estimateRowCount(series, firstBar, barCount) > MAX_RANGE_ROW_COUNT) {
+      barCount /= 2;
+    }
+    return new BarRange(
+        series.schedule(), firstBar, barCount, Math.toIntExact(endStep - firstBar - barCount));
+  }
+
+  private double estimateRowCount(Series series, long firstBar, int barCount) {
+    long startTime = series.getBarStart(firstBar);
+    long endTime = series.schedule().getBarEnd(firstBar + barCount - 1);
+    return series.findReaches().keySet().stream()
+        .map(input -> views.getDataset(input).getRecording().segments())
+        .mapToDouble(segments -> Recording.estimateRowCount(segments, startTime, endTime))
+        .sum();
+  }
+
+  private void discoverKeys(Series series, BarRange range) {
+    Input input = series.aggregate().input();
+    DatasetView view = views.getDataset(input).getView();
+    view.getArchive()
+        .discoverKeys(
+            range.getStartTime(series.aggregate().maxAge()), range.getEndTime(), view.getTime());
+  }
+
+  /** What one thread folds with. */
+  private final class Workspace {
+    private final BitSet slots = new BitSet();
+    private final List<UpdateSink> sinks;
+    private final KeyAggregator aggregator;
+
+    Workspace(List<Series> group, List<UpdateSink> targets) {
+      sinks =
+          targets.stream()
+              .map(each -> new UpdateSink(each.series, each.minBar, each.endStep))
+              .toList();
+      aggregator = views.createAggregator(group, sinks, slots, true);
+    }
+
+    void foldKeys(IntStream keySlots, BarRange range) {
+      slots.clear();
+      keySlots.forEach(slots::set);
+      sinks.forEach(sink -> sink.rangeStart = range.getFirstBar());
+      aggregator.foldKeys(slots, range);
     }
   }
 
   /** Collects the steps [firstStep, endStep), and ignores earlier bars. */
   private static final class UpdateSink implements CellSink {
+    private final Series series;
+    private final long minBar;
     private final long firstStep;
-    private final List<BarUpdate> updates;
+    private final long endStep;
+    private final @Nullable BarUpdate[] updates;
+    private long rangeStart;
 
-    /** The index in {@link #updates} of the current range's first bar, which can be negative. */
-    private long rangeOffset;
-
-    UpdateSink(long firstStep, long endStep) {
-      this.firstStep = firstStep;
-      updates =
-          LongStream.range(firstStep, endStep).mapToObj(step -> new BarUpdate(step, 0)).toList();
+    UpdateSink(Series series, long minBar, long endStep) {
+      this.series = series;
+      this.minBar = minBar;
+      this.endStep = endStep;
+      firstStep = Math.clamp(minBar, Math.min(endStep, series.schedule().getFirstBar()), endStep);
+      updates = new BarUpdate[Math.toIntExact(endStep - firstStep)];
     }
 
     @Override
     public void addCell(int slot, int bar, double value) {
-      if (rangeOffset + bar >= 0) {
-        getUpdate(bar).addCell(slot, value);
+      if (rangeStart + bar >= firstStep) {
+        getUpdate(rangeStart + bar).addCell(slot, value);
       }
     }
 
     @Override
     public void addRevision(int slot, int bar, int step, double value) {
-      if (rangeOffset + bar >= 0) {
-        getUpdate(step).addRevision(getUpdate(bar).step, slot, value);
+      if (rangeStart + bar >= firstStep) {
+        getUpdate(rangeStart + step).addRevision(rangeStart + bar, slot, value);
       }
     }
 
-    private BarUpdate getUpdate(int step) {
-      return updates.get((int) (rangeOffset + step));
+    /** Moves the cells of {@code other} here. */
+    void addUpdates(UpdateSink other) {
+      for (int index = 0; index < updates.length; index++) {
+        BarUpdate update = other.updates[index];
+        if (update != null) {
+          getUpdate(update.step).addCells(update);
+          other.updates[index] = null;
+        }
+      }
+    }
+
+    BarUpdate getUpdate(long step) {
+      int index = (int) (step - firstStep);
+      BarUpdate update = updates[index];
+      if (update == null) {
+        update = new BarUpdate(step, minBar);
+        updates[index] = update;
+      }
+      return update;
     }
   }
 }

@@ -11,15 +11,14 @@ final class PendingSegment {
 
   private final Segment segment;
   private final int[] slotsByKeyIndex;
-  private final AggregatorStrings strings;
 
   /** The rows of each part become known before those of the next. No part is empty. */
   private final Deque<PendingRows> parts = new ArrayDeque<>();
 
   /** Selects the rows of {@code segment} that become known after {@code afterTime}. */
-  PendingSegment(Segment segment, long afterTime, AggregatorKeys keys, AggregatorStrings strings) {
+  PendingSegment(Segment segment, long afterTime, AggregatorKeys keys) {
     this.segment = segment;
-    this.strings = strings;
+
     PendingRows rows;
     try {
       slotsByKeyIndex = keys.resolveSlots(segment.getKeys());
@@ -33,11 +32,7 @@ final class PendingSegment {
     pushPart(rows);
   }
 
-  Segment getSegment() {
-    return segment;
-  }
-
-  boolean hasRowsKnownBy(long time) {
+  private boolean hasRowsKnownBy(long time) {
     return !parts.isEmpty() && parts.getFirst().hasRowsKnownBy(time);
   }
 
@@ -51,7 +46,7 @@ final class PendingSegment {
       PendingRows part = parts.pop();
       int oldRowCount = part.getRowCount();
       try {
-        part.drainRows(time, new RowDecoder(segment, slotsByKeyIndex, view, strings, sink));
+        part.drainRows(time, new RowDecoder(segment, slotsByKeyIndex, view, sink));
       } finally {
         segment.verifyReads();
       }

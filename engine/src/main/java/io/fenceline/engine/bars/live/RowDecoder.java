@@ -44,19 +44,14 @@ final class RowDecoder implements PendingRows.RowSink {
   private int keyEndRow;
   private boolean isKeyCovered;
 
-  RowDecoder(
-      Segment segment,
-      int[] slotsByKeyIndex,
-      DatasetView view,
-      AggregatorStrings strings,
-      VersionSink sink) {
+  RowDecoder(Segment segment, int[] slotsByKeyIndex, DatasetView view, VersionSink sink) {
     this.segment = segment;
     this.slotsByKeyIndex = slotsByKeyIndex;
     this.view = view;
     this.sink = sink;
     fieldCount = view.getPool().getFieldCount();
     fields = new long[MAX_CHUNK_ROW_COUNT * fieldCount];
-    List<String> names = view.getCoverage().columnNames();
+    List<String> names = view.getColumnNames();
     columns = new BoundColumn[names.size()];
     for (int index = 0; index < columns.length; index++) {
       SegmentColumn values = segment.findColumn(names.get(index));
@@ -64,7 +59,8 @@ final class RowDecoder implements PendingRows.RowSink {
         StringTable table = values.getDictionary();
         columns[index] =
             new BoundColumn(
-                values, table.size() == 0 ? null : new StringCodes(table, strings::internString));
+                values,
+                table.size() == 0 ? null : new StringCodes(table, view.getStrings()::internString));
       }
     }
   }
@@ -88,7 +84,7 @@ final class RowDecoder implements PendingRows.RowSink {
   /** Moves the covered rows to the front, with their slots and times, and returns their count. */
   private int selectCoveredRows(int[] rows, long[] knownTimes, int rowCount) {
     segment.getEventTimes().gather(rows, rowCount, column);
-    long expiryTime = view.getCoverage().expiryTime();
+    long expiryTime = view.getExpiryTime();
     int count = 0;
     for (int index = 0; index < rowCount; index++) {
       if (rows[index] >= keyEndRow) {
@@ -110,7 +106,7 @@ final class RowDecoder implements PendingRows.RowSink {
       keyIndex = segment.findKeyIndex(row, keyIndex + 1);
       keyEndRow = segment.getKeyStart(keyIndex + 1);
     }
-    isKeyCovered = view.includesSlot(slotsByKeyIndex[keyIndex]);
+    isKeyCovered = view.getSelection().contains(slotsByKeyIndex[keyIndex]);
   }
 
   private void gatherOrdinalsAndFlags(int[] rows, int count) {

@@ -4,24 +4,34 @@ import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.flow.plan.Plan;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 
-/** Evaluates windows over steps that an aggregator computes one by one. Not thread-safe. */
-public final class StepEvaluator {
+/** Evaluates windows over steps that arrive one by one. Not thread-safe. */
+public final class StepEvaluator implements AutoCloseable {
+  /** Adds steps to the source, in order. */
+  @FunctionalInterface
+  public interface StepProvider {
+    /**
+     * Returns once the source has {@code step}, as the window that ends with {@code windowBar}
+     * reads it.
+     */
+    void addStep(long step, long windowBar);
+  }
+
   private final Plan plan;
+  private final int lookbackBars;
   private final LiveBarSource source;
-  private final LongConsumer stepProvider;
+  private final StepProvider provider;
   private final Evaluator evaluator;
   private long nextStep;
 
-  /** {@code stepProvider} returns once the aggregator has computed the given step. */
-  public StepEvaluator(Plan plan, LiveBarSource source, LongConsumer stepProvider) {
+  /** The source has the steps before {@code nextStep}, if the first window reads them. */
+  public StepEvaluator(Plan plan, LiveBarSource source, long nextStep, StepProvider provider) {
     this.plan = plan;
     this.source = source;
-    this.stepProvider = stepProvider;
+    this.nextStep = Math.max(nextStep, plan.getSchedule().getFirstBar());
+    this.provider = provider;
+    lookbackBars = plan.getLookbackBars();
     evaluator = new Evaluator(plan, source);
-    nextStep = source.getFirstStep();
-    source.acceptSteps();
   }
 
   /** Evaluates {@code window}, which must be later than the previous call's. */
@@ -33,13 +43,17 @@ public final class StepEvaluator {
   public WindowResult evaluateWindow(long window, IntConsumer reserver) {
     long lastStep = plan.getSchedule().getLastBarOfWindow(window);
     for (; nextStep <= lastStep; nextStep++) {
-      stepProvider.accept(nextStep);
-      source.acceptSteps();
-      source.releaseSteps(lastStep - plan.getLookbackBars() - 1);
+      provider.addStep(nextStep, lastStep);
+      source.releaseSteps(lastStep - lookbackBars - 1);
     }
     reserver.accept(source.getKeyCount());
     WindowResult result = evaluator.evaluateWindow(window);
     source.releaseSteps(lastStep);
     return result;
+  }
+
+  @Override
+  public void close() {
+    evaluator.close();
   }
 }

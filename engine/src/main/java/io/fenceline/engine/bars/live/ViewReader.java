@@ -13,6 +13,7 @@ import io.fenceline.engine.bars.fold.RecordTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Loads keys from a dataset's {@link DatasetView}. Not thread-safe. */
 final class ViewReader extends RecordReader {
@@ -21,13 +22,16 @@ final class ViewReader extends RecordReader {
 
   private static final int BATCH_ROW_COUNT = 1024;
 
-  private final LiveDataset dataset;
+  private final DatasetView view;
+  private final PagePool pool;
+  private final int fieldCount;
+  private final VersionRuns runs;
+  private @Nullable ArchiveReader archiveReader;
   private final BitSet batchSlots;
   private final boolean readsPastSteps;
   private final int[] slots = new int[BATCH_KEY_COUNT];
   private final IntArrayList pageStack = new IntArrayList();
   private long[] fields = {};
-  private int fieldCount;
   private int rowCount;
   private long[] eventTimes = {};
 
@@ -38,26 +42,34 @@ final class ViewReader extends RecordReader {
    * @param readsPastSteps whether each version is visible at the steps that knew it. Otherwise the
    *     newest version of each record is visible at all steps
    */
-  ViewReader(
-      LiveDataset dataset, KeySelection selection, BitSet batchSlots, boolean readsPastSteps) {
+  ViewReader(DatasetView view, KeySelection selection, BitSet batchSlots, boolean readsPastSteps) {
     super(selection::contains);
-    this.dataset = dataset;
+    this.view = view;
+    pool = view.getPool();
+    fieldCount = pool.getFieldCount();
+    runs = new VersionRuns(fieldCount);
     this.batchSlots = batchSlots;
     this.readsPastSteps = readsPastSteps;
   }
 
   @Override
   protected long findCutoffTime(int slot, long earliestTime, long startTime, int minRowCount) {
-    PagePool pool = dataset.getView().getPool();
+    long completeAfterTime = view.getCompleteAfterTime(slot);
     int row = -minRowCount;
-    int page = dataset.getView().findPage(slot, startTime);
-    for (; page != NO_PAGE; page = pool.getPreviousPage(page)) {
+    int page = startTime > completeAfterTime ? view.findPage(slot, startTime) : NO_PAGE;
+    while (page != NO_PAGE) {
       row += pool.countRowsThrough(page, startTime);
-      if (row >= 0) {
+      if (row >= 0 && pool.getField(page, row, EVENT_TIME) > completeAfterTime) {
         return Math.max(earliestTime, pool.getField(page, row, EVENT_TIME) - 1);
       }
+      page =
+          pool.getFirstEventTime(page) > completeAfterTime ? pool.getPreviousPage(page) : NO_PAGE;
     }
-    return earliestTime;
+    return completeAfterTime <= earliestTime
+        ? earliestTime
+        : getArchiveReader()
+            .findCutoffTime(
+                slot, earliestTime, Math.min(startTime, completeAfterTime), minRowCount);
   }
 
   @Override
@@ -76,7 +88,7 @@ final class ViewReader extends RecordReader {
       slots[keyCount++] = slot;
     }
     if (!readsPastSteps) {
-      dataset.getView().prefetchLastRows(slots, keyCount, range.getStartTime(0));
+      view.prefetchLastRows(slots, keyCount, range.getStartTime(0));
     }
     int index = 0;
     for (; index < keyCount && rowCount < BATCH_ROW_COUNT; index++) {
@@ -87,21 +99,23 @@ final class ViewReader extends RecordReader {
 
   @Override
   protected void readColumn(String name, double[] values) {
-    int field = PagePool.FIRST_VALUE + dataset.getView().getCoverage().columnNames().indexOf(name);
+    int field = PagePool.FIRST_VALUE + view.getColumnNames().indexOf(name);
     for (int row = 0; row < rowCount; row++) {
       values[row] = Double.longBitsToDouble(getField(row, field));
     }
   }
 
   private void clearRows() {
-    fieldCount = dataset.getView().getPool().getFieldCount();
+
     rowCount = 0;
     getTable().clear();
   }
 
   private void addKey(int slot, int slotOffset, BarRange range, long afterTime) {
     int firstRow = rowCount;
-    if (dataset.getView().getLastEventTime(slot) > afterTime) {
+    if (afterTime < view.getCompleteAfterTime(slot)) {
+      mergeRows(slot, afterTime, range.getEndTime());
+    } else if (view.getLastEventTime(slot) > afterTime) {
       copyRows(slot, afterTime, range.getEndTime());
     }
     RecordTable table = getTable();
@@ -121,11 +135,34 @@ final class ViewReader extends RecordReader {
     }
   }
 
-  /** Appends a key's rows with an event time in (afterTime, throughTime] to {@link #fields}. */
+  private ArchiveReader getArchiveReader() {
+    if (archiveReader == null) {
+      archiveReader = new ArchiveReader(view);
+    }
+    return archiveReader;
+  }
+
+  /** As {@link #copyRows}, with the rows of the archive. */
+  private void mergeRows(int slot, long afterTime, long throughTime) {
+    int firstRow = rowCount;
+    copyRows(slot, afterTime, throughTime);
+    int copiedCount = rowCount - firstRow;
+    runs.clear();
+    System.arraycopy(
+        fields, firstRow * fieldCount, runs.reserveRows(copiedCount), 0, copiedCount * fieldCount);
+    runs.addRows(copiedCount, true);
+    getArchiveReader()
+        .readRuns(slot, afterTime, Math.min(throughTime, view.getCompleteAfterTime(slot)), runs);
+    fields = LongArrays.grow(fields, Math.multiplyExact(firstRow + runs.getRowCount(), fieldCount));
+    rowCount = firstRow + runs.mergeInto(fields, firstRow);
+  }
+
+  /**
+   * Appends a key's pages' rows with an event time in (afterTime, throughTime] to {@link #fields}.
+   */
   private void copyRows(int slot, long afterTime, long throughTime) {
-    PagePool pool = dataset.getView().getPool();
     pageStack.clear();
-    int page = dataset.getView().findPage(slot, throughTime);
+    int page = view.findPage(slot, throughTime);
     while (page != NO_PAGE) {
       pageStack.push(page);
       page = pool.getFirstEventTime(page) <= afterTime ? NO_PAGE : pool.getPreviousPage(page);

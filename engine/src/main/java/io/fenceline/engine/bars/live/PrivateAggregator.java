@@ -1,0 +1,78 @@
+package io.fenceline.engine.bars.live;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.plan.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** An aggregator for one plan alone, as in a replay. It reads no cached bars. Not thread-safe. */
+public final class PrivateAggregator {
+  private final Plan plan;
+  private final long firstStep;
+  private final LiveBarSource source;
+  private final LiveAggregator aggregator;
+
+  /**
+   * Folds the lookback of {@code firstWindow}, before its last bar.
+   *
+   * @param recordings by dataset name, with at least every row known by {@link #findStartTime}
+   */
+  public PrivateAggregator(
+      Plan plan, long firstWindow, AggregatorContext context, Map<String, Recording> recordings) {
+    this.plan = plan;
+    firstStep = plan.getSchedule().getLastBarOfWindow(firstWindow);
+    source = new LiveBarSource(plan);
+    List<Demand> planDemands = Demand.listDemands(plan);
+    Map<Series, Demand> demands = new LinkedHashMap<>();
+    Map<Series, List<Integer>> indexes = new HashMap<>();
+    for (int index = 0; index < planDemands.size(); index++) {
+      Series series = Series.of(plan, index, false);
+      demands.merge(series, planDemands.get(index), Demand::merge);
+      indexes.computeIfAbsent(series, _ -> new ArrayList<>()).add(index);
+    }
+    aggregator =
+        new LiveAggregator(
+            context,
+            demands,
+            recordings,
+            findStartTime(plan.getSchedule(), firstWindow),
+            (series, update) ->
+                requireNonNull(indexes.get(series))
+                    .forEach(index -> source.addUpdate(index, update, context.keys().listKeys())));
+    aggregator.computePastSteps();
+  }
+
+  /** Returns the time from which the first step is the last that {@code window} reads. */
+  public static long findStartTime(Schedule schedule, long window) {
+    return schedule.getBarStart(schedule.getLastBarOfWindow(window)) + schedule.getDelay();
+  }
+
+  public LiveAggregator getAggregator() {
+    return aggregator;
+  }
+
+  public LiveBarSource getSource() {
+    return source;
+  }
+
+  /** {@code beforeStep} gets each step's as-of time, and appends the rows that the step lacks. */
+  public StepEvaluator createEvaluator(LongConsumer beforeStep) {
+    Schedule schedule = plan.getSchedule();
+    return new StepEvaluator(
+        plan,
+        source,
+        firstStep,
+        (step, _) -> {
+          long asOfTime = schedule.getBarEnd(step) + schedule.getDelay();
+          beforeStep.accept(asOfTime);
+          aggregator.advanceTo(asOfTime);
+          aggregator.trimMemory();
+        });
+  }
+}

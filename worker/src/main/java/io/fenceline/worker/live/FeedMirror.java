@@ -1,0 +1,142 @@
+package io.fenceline.worker.live;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.FencelineException;
+import io.fenceline.engine.bars.live.AggregatorKeys;
+import io.fenceline.engine.bars.live.Demand;
+import io.fenceline.engine.bars.live.KeyPartition;
+import io.fenceline.engine.bars.live.Series;
+import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.worker.live.PartitionProtocol.PartitionId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A worker's copy of the recent steps of one group of series, from all partitions. The worker's
+ * streams share it, so it receives each changed bar once for all of them. Thread-safe.
+ */
+final class FeedMirror {
+  private final FlowDescriptor flow;
+  private final AggregatorKeys keys = new AggregatorKeys(KeyPartition.ALL);
+  private final List<PartitionClient> partitions = new ArrayList<>();
+  private final Map<Series, MirroredSeries> mirroredSeries = new LinkedHashMap<>();
+  private final NavigableMap<Long, CompletableFuture<Boolean>> waitersByTime = new TreeMap<>();
+
+  /** The time through which each partition has published. */
+  private final long[] times;
+
+  private volatile boolean isClosed;
+
+  /** {@code flow} is one that has the group's datasets. */
+  FeedMirror(ContentHash feedId, int partitionCount, FlowDescriptor flow, Peers peers) {
+    this.flow = flow;
+    times = new long[partitionCount];
+    Arrays.fill(times, Long.MIN_VALUE);
+    for (int index = 0; index < partitionCount; index++) {
+      var partition = new PartitionId(feedId, new KeyPartition(index, partitionCount));
+      partitions.add(new PartitionClient(partition, peers, this));
+    }
+  }
+
+  void start() {
+    partitions.forEach(each -> Thread.ofVirtual().name("live-hosts").start(each::maintainLinks));
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  FlowDescriptor getFlow() {
+    return flow;
+  }
+
+  AggregatorKeys getKeys() {
+    return keys;
+  }
+
+  List<PartitionClient> getPartitions() {
+    return partitions;
+  }
+
+  synchronized MirroredSeries.Reader addReader(
+      Series series, FlowDescriptor readerFlow, int aggregateIndex, Demand demand) {
+    return mirroredSeries
+        .computeIfAbsent(series, _ -> new MirroredSeries(series, times.length))
+        .addReader(readerFlow, aggregateIndex, demand);
+  }
+
+  synchronized void removeReader(MirroredSeries.Reader reader) {
+    if (!reader.mirrored.removeReader(reader)) {
+      mirroredSeries.remove(reader.mirrored.series, reader.mirrored);
+    }
+  }
+
+  synchronized List<MirroredSeries.Request> listRequests() {
+    return mirroredSeries.values().stream().map(MirroredSeries::getRequest).toList();
+  }
+
+  synchronized long getByteCount() {
+    return mirroredSeries.values().stream().mapToLong(MirroredSeries::getByteCount).sum();
+  }
+
+  synchronized long getTime(int partitionIndex) {
+    return times[partitionIndex];
+  }
+
+  /** Returns the time through which all partitions have published. */
+  synchronized long getTime() {
+    return Arrays.stream(times).min().orElseThrow();
+  }
+
+  /**
+   * Returns a future that completes when {@link #getTime} reaches {@code time}, or earlier when any
+   * series fails. It is complete at once if one of {@code readers} has failed.
+   */
+  synchronized CompletableFuture<Boolean> awaitTime(
+      long time, List<MirroredSeries.Reader> readers) {
+    return getTime() >= time
+            || readers.stream().anyMatch(each -> each.mirrored.getFailure() != null)
+        ? CompletableFuture.completedFuture(true)
+        : waitersByTime.computeIfAbsent(time, _ -> new CompletableFuture<>());
+  }
+
+  void advancePartition(int partitionIndex, long time) {
+    synchronized (this) {
+      times[partitionIndex] = Math.max(times[partitionIndex], time);
+    }
+    wakeWaiters(getTime());
+  }
+
+  /** A later stream with the same series starts afresh. */
+  void failSeries(MirroredSeries mirrored, FencelineException cause) {
+    synchronized (this) {
+      mirrored.fail(cause);
+      mirroredSeries.remove(mirrored.series, mirrored);
+    }
+    wakeWaiters(Long.MAX_VALUE);
+  }
+
+  void failAllSeries(FencelineException cause) {
+    listRequests().forEach(request -> failSeries(request.first().mirrored, cause));
+  }
+
+  private void wakeWaiters(long time) {
+    List<CompletableFuture<Boolean>> waiters;
+    synchronized (this) {
+      Map<Long, CompletableFuture<Boolean>> due = waitersByTime.headMap(time, true);
+      waiters = List.copyOf(due.values());
+      due.clear();
+    }
+    waiters.forEach(waiter -> waiter.complete(true));
+  }
+}

@@ -1,0 +1,51 @@
+package io.fenceline.worker.live;
+
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.engine.bars.live.AggregatorContext;
+import io.fenceline.engine.bars.live.AggregatorKeys;
+import io.fenceline.worker.input.InputServices;
+import java.lang.foreign.SegmentAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * What the partitions on one worker share.
+ *
+ * @param stepPool folds the steps that are due
+ * @param loadPool folds past steps, and so delays no step that is due
+ */
+record HostServices(
+    InputServices inputs,
+    RecordingCache recordings,
+    ViewMemory memory,
+    Executor stepPool,
+    Executor loadPool) {
+  /**
+   * Seconds for which records stay in memory for their revisions. At 300 s of 150,000 events a
+   * second each host needs 2 GB more: journal/live-partitions.md. Raise it if revisions take too
+   * much CPU time.
+   */
+  private static final long REVISION_RETENTION =
+      Times.SECOND
+          * Long.getLong(
+              "fenceline.live.retentionSeconds",
+              AggregatorContext.DEFAULT_REVISION_RETENTION / Times.SECOND);
+
+  AggregatorContext createContext(AggregatorKeys keys, SegmentAllocator allocator, Executor pool) {
+    return new AggregatorContext(
+        keys, inputs.segments(), allocator, tasks -> runTasks(tasks, pool), REVISION_RETENTION);
+  }
+
+  /** Runs the first task on the calling thread. Even after a failure it waits for all. */
+  private static void runTasks(List<Runnable> tasks, Executor executor) {
+    List<CompletableFuture<?>> futures = new ArrayList<>();
+    for (Runnable task : tasks.reversed()) {
+      boolean isFirst = futures.size() == tasks.size() - 1;
+      futures.add(CompletableFuture.runAsync(task, isFirst ? Runnable::run : executor));
+    }
+    Futures.await(CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)));
+  }
+}

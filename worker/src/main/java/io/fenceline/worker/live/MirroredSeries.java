@@ -1,0 +1,116 @@
+package io.fenceline.worker.live;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.FencelineException;
+import io.fenceline.engine.bars.live.BarUpdate;
+import io.fenceline.engine.bars.live.Demand;
+import io.fenceline.engine.bars.live.Series;
+import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.worker.live.PartitionProtocol.SeriesRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A series that a worker's streams read, and its recent steps in each partition. Thread-safe. */
+final class MirroredSeries {
+  /** One stream's use of the series, as one of its flow's aggregates. */
+  static final class Reader {
+    final MirroredSeries mirrored;
+    final FlowDescriptor flow;
+    final int aggregateIndex;
+    final Demand demand;
+
+    /** The oldest step that it has not read. */
+    volatile long unreadStep = Long.MAX_VALUE;
+
+    private Reader(
+        MirroredSeries mirrored, FlowDescriptor flow, int aggregateIndex, Demand demand) {
+      this.mirrored = mirrored;
+      this.flow = flow;
+      this.aggregateIndex = aggregateIndex;
+      this.demand = demand;
+    }
+  }
+
+  /** What to ask hosts for. {@code first} is the reader whose flow names the series. */
+  record Request(SeriesRequest message, Reader first) {}
+
+  final Series series;
+  private final List<StepLog<BarUpdate>> logs;
+  private final List<Lock> fetchLocks;
+  private final List<Reader> readers = new ArrayList<>();
+  private @Nullable Request request;
+  private volatile @Nullable FencelineException failure;
+
+  MirroredSeries(Series series, int partitionCount) {
+    this.series = series;
+    logs = Stream.generate(StepLog<BarUpdate>::new).limit(partitionCount).toList();
+    fetchLocks = Stream.<Lock>generate(ReentrantLock::new).limit(partitionCount).toList();
+  }
+
+  synchronized Reader addReader(FlowDescriptor flow, int aggregateIndex, Demand demand) {
+    readers.add(new Reader(this, flow, aggregateIndex, demand));
+    updateRequest();
+    return readers.getLast();
+  }
+
+  /** Returns whether any reader is left. */
+  synchronized boolean removeReader(Reader reader) {
+    readers.remove(reader);
+    if (!readers.isEmpty()) {
+      updateRequest();
+    }
+    return !readers.isEmpty();
+  }
+
+  synchronized Request getRequest() {
+    return requireNonNull(request);
+  }
+
+  StepLog<BarUpdate> getLog(int partitionIndex) {
+    return logs.get(partitionIndex);
+  }
+
+  /** Returns the lock under which one stream fetches what several may lack. */
+  Lock getFetchLock(int partitionIndex) {
+    return fetchLocks.get(partitionIndex);
+  }
+
+  synchronized void trimLog(int partitionIndex) {
+    long unreadStep =
+        readers.stream().mapToLong(reader -> reader.unreadStep).min().orElse(Long.MAX_VALUE);
+    getLog(partitionIndex).trimEntries(getRequest().message.horizon(), unreadStep);
+  }
+
+  long getByteCount() {
+    return logs.stream().mapToLong(StepLog::getByteCount).sum();
+  }
+
+  void fail(FencelineException cause) {
+    failure = cause;
+  }
+
+  @Nullable FencelineException getFailure() {
+    return failure;
+  }
+
+  private void updateRequest() {
+    Reader first = readers.getFirst();
+    Demand demand = first.demand;
+    for (Reader reader : readers) {
+      demand = demand.merge(reader.demand);
+    }
+    var message =
+        new SeriesRequest(
+            first.flow.flowId(),
+            first.aggregateIndex,
+            series.owner() == null,
+            demand.keys() == null,
+            demand.roundHorizon().horizon());
+    request = new Request(message, first);
+  }
+}

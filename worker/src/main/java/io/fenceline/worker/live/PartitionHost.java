@@ -1,0 +1,252 @@
+package io.fenceline.worker.live;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.engine.bars.live.AggregatorKeys;
+import io.fenceline.engine.bars.live.Demand;
+import io.fenceline.engine.bars.live.Series;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.live.PartitionProtocol.PartitionId;
+import io.fenceline.worker.live.RunningAggregator.Update;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Computes the steps of one partition for the workers that ask for them, and keeps the recent ones.
+ *
+ * <p>An aggregator's series are fixed. For other series, or after a failure, a thread loads the
+ * next aggregator beside the current one, which stops once the next has caught up. Thread-safe: its
+ * monitor guards all state, and is notified of every change.
+ */
+final class PartitionHost implements RunningAggregator.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionHost.class);
+  private static final long CHECK_INTERVAL_NANOS = Times.SECOND;
+
+  /** An aggregator that computes more than is asked for is replaced at this age. */
+  private static final long MIN_SHRINK_AGE_NANOS = 30 * Times.SECOND;
+
+  /** A failure after this long is not a repeated one. */
+  private static final long HEALTHY_AGE_NANOS = 10 * Times.SECOND;
+
+  private static final long BACKOFF_NANOS = 250 * Times.MILLISECOND;
+  private static final int MAX_BACKOFF_COUNT = 8;
+
+  final long hostId = ThreadLocalRandom.current().nextLong();
+  final PartitionId id;
+  final HostServices services;
+  final AggregatorKeys keys;
+  final SeriesRegistry registry;
+
+  /** In the order of their start. The last one has the newest demands. */
+  private final List<RunningAggregator> aggregators = new ArrayList<>();
+
+  private long time = Long.MIN_VALUE;
+  private long newestTime = Long.MIN_VALUE;
+  private long lastStartNanos;
+  private int failureCount;
+  private @Nullable FencelineException repeatedFailure;
+  private boolean isClosed;
+
+  PartitionHost(PartitionId id, HostServices services, PlanCache plans) {
+    this.id = id;
+    this.services = services;
+    keys = new AggregatorKeys(id.keys());
+    registry = new SeriesRegistry(plans);
+  }
+
+  /** Keeps an aggregator running until nobody asks for the partition any more. */
+  void superviseAggregators() {
+    for (RecordingLoader loader = awaitWork(); loader != null; loader = awaitWork()) {
+      try {
+        long startNanos = System.nanoTime();
+        var aggregator = new RunningAggregator(loader, keys, this::getTime, this);
+        LOGGER.info(
+            "Loaded {} series of partition {} in {} ms",
+            loader.demands().size(),
+            id,
+            (System.nanoTime() - startNanos) / Times.MILLISECOND);
+        addAggregator(aggregator);
+      } catch (RuntimeException | Error e) {
+        recordFailure(FencelineException.from(e));
+      }
+    }
+  }
+
+  /** Returns the time through which the steps of some aggregator are in the logs. */
+  synchronized long getTime() {
+    return time;
+  }
+
+  /**
+   * Returns a time up to which the newest aggregator has published, and after which it computes
+   * every step for {@code demand}. Returns the minimum if there is none.
+   */
+  synchronized long findCoveredTime(Series series, Demand demand) {
+    if (aggregators.isEmpty() || aggregators.getLast().isClosed()) {
+      return Long.MIN_VALUE;
+    }
+    Demand computed = aggregators.getLast().getDemands().get(series);
+    return computed != null && computed.covers(demand) ? newestTime : Long.MIN_VALUE;
+  }
+
+  /** Throws if callers should use another host. */
+  synchronized void checkAvailable() {
+    if (isClosed) {
+      throw new FencelineException(ErrorCode.UNAVAILABLE, "The partition has stopped");
+    }
+    if (repeatedFailure != null) {
+      throw new FencelineException(repeatedFailure.getErrorCode(), repeatedFailure.getMessage());
+    }
+  }
+
+  synchronized boolean isClosed() {
+    return isClosed;
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    aggregators.forEach(RunningAggregator::close);
+    notifyAll();
+  }
+
+  /** Waits for a change, and returns false once {@code deadlineNanos} has passed. */
+  synchronized boolean awaitChange(long deadlineNanos) {
+    long remainingNanos = deadlineNanos - System.nanoTime();
+    try {
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    } catch (InterruptedException e) {
+      throw Futures.toCancellation(e);
+    }
+    return remainingNanos > 0;
+  }
+
+  @Override
+  public synchronized void publishSteps(
+      RunningAggregator source, List<Update> updates, long newTime, InputState inputs) {
+    for (Update update : updates) {
+      HostedSeries hosted = registry.findSeries(update.series());
+      if (hosted != null) {
+        Demand demand = requireNonNull(source.getDemands().get(update.series()));
+        hosted.addUpdate(update.update(), demand, inputs);
+        Demand requested = registry.getDemands().getOrDefault(update.series(), demand);
+        hosted.log.trimEntries(requested.horizon(), Long.MAX_VALUE);
+      }
+    }
+    if (!aggregators.isEmpty() && source.equals(aggregators.getLast())) {
+      newestTime = newTime;
+      repeatedFailure = null;
+      while (newTime >= time && aggregators.size() > 1) {
+        aggregators.removeFirst().close();
+      }
+    }
+    time = Math.max(time, newTime);
+    notifyAll();
+  }
+
+  @Override
+  public synchronized void failSeries(List<Series> group, FencelineException cause) {
+    group.forEach(series -> registry.failSeries(series, cause));
+    notifyAll();
+  }
+
+  @Override
+  public synchronized void onClosed() {
+    notifyAll();
+  }
+
+  /** Returns the loader of the next aggregator, or null once the host is closed. */
+  private synchronized @Nullable RecordingLoader awaitWork() {
+    while (!isClosed) {
+      removeFailedAggregators();
+      if (registry.expireSeries()) {
+        close();
+      } else if (needsAggregator()) {
+        long backoffNanos = Math.clamp(failureCount - 1, 0, MAX_BACKOFF_COUNT) * BACKOFF_NANOS;
+        long deadlineNanos = System.nanoTime() + backoffNanos;
+        while (awaitChange(deadlineNanos)) {
+          // Changes do not shorten the backoff.
+        }
+        lastStartNanos = System.nanoTime();
+        return new RecordingLoader(services, id, registry.getInputs(), registry.getDemands());
+      } else {
+        awaitChange(System.nanoTime() + CHECK_INTERVAL_NANOS);
+      }
+    }
+    return null;
+  }
+
+  private boolean needsAggregator() {
+    Map<Series, Demand> demands = registry.getDemands();
+    if (aggregators.isEmpty()) {
+      return !demands.isEmpty()
+          || (registry.listSeries().isEmpty() && !registry.getInputs().isEmpty());
+    }
+    Map<Series, Demand> computed = aggregators.getLast().getDemands();
+    return !coversDemands(computed, demands)
+        || (System.nanoTime() - lastStartNanos > MIN_SHRINK_AGE_NANOS
+            && !coversDemands(demands, computed));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only a shortcut.
+  private static boolean coversDemands(Map<Series, Demand> left, Map<Series, Demand> right) {
+    return left == right
+        || right.entrySet().stream()
+            .allMatch(entry -> {
+              Demand demand = left.get(entry.getKey());
+              return demand != null && demand.covers(entry.getValue());
+            });
+  }
+
+  private synchronized void addAggregator(RunningAggregator aggregator) {
+    aggregators.add(aggregator);
+    newestTime = aggregator.getStartTime();
+    lastStartNanos = System.nanoTime();
+    aggregator.start();
+    if (isClosed) {
+      aggregator.close();
+    }
+    notifyAll();
+  }
+
+  private void removeFailedAggregators() {
+    FencelineException cause = aggregators.isEmpty() ? null : aggregators.getLast().getFailure();
+    if (cause != null) {
+      aggregators.forEach(RunningAggregator::close);
+      aggregators.clear();
+      if (System.nanoTime() - lastStartNanos > HEALTHY_AGE_NANOS) {
+        failureCount = 0;
+      }
+      recordFailure(cause);
+    }
+  }
+
+  /** A new aggregator cures most failures, such as a retired segment or too many strings. */
+  private synchronized void recordFailure(FencelineException cause) {
+    LOGGER
+        .atInfo()
+        .setCause(cause.getErrorCode() == ErrorCode.INTERNAL ? cause : null)
+        .log("The aggregator of partition {} failed: {}", id, cause.getMessage());
+    registry
+        .getInputs()
+        .forEach(input -> services.recordings().invalidateManifest(input.datasetId()));
+    failureCount++;
+    if (failureCount > 1 && cause.getErrorCode().getCategory() == ErrorCode.Category.USER) {
+      failSeries(List.copyOf(registry.getDemands().keySet()), cause);
+      failureCount = 0;
+    } else if (failureCount > 2) {
+      repeatedFailure = cause;
+    }
+    notifyAll();
+  }
+}

@@ -1,0 +1,83 @@
+package io.fenceline.worker.live;
+
+import io.fenceline.rpc.transport.RequestRouter;
+import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.live.PartitionProtocol.FetchSteps;
+import io.fenceline.worker.live.PartitionProtocol.GetKeyTails;
+import io.fenceline.worker.live.PartitionProtocol.Interest;
+import io.fenceline.worker.live.PartitionProtocol.PartitionId;
+import io.fenceline.worker.live.PartitionProtocol.PollSteps;
+import io.fenceline.worker.live.PartitionProtocol.Reply;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Hosts the partitions that other workers, or this one, ask this worker for. Thread-safe. */
+final class PartitionService implements AutoCloseable {
+  private final HostServices services;
+  private final PlanCache plans;
+  private final Map<PartitionId, PartitionHost> hosts = new ConcurrentHashMap<>();
+
+  PartitionService(RequestRouter router, HostServices services, PlanCache plans) {
+    this.services = services;
+    this.plans = plans;
+    router.register(PollSteps.class, this::pollSteps);
+    router.register(FetchSteps.class, this::fetchSteps);
+    router.register(
+        GetKeyTails.class, request -> services.recordings().getTails(request.datasetId()));
+  }
+
+  int getPartitionCount() {
+    return hosts.size();
+  }
+
+  long getByteCount() {
+    long byteCount = 0;
+    for (PartitionHost host : hosts.values()) {
+      synchronized (host) {
+        byteCount +=
+            host.registry.listSeries().stream().mapToLong(each -> each.log.getByteCount()).sum();
+      }
+    }
+    return byteCount;
+  }
+
+  @Override
+  public void close() {
+    hosts.values().forEach(PartitionHost::close);
+  }
+
+  private Reply pollSteps(PollSteps request) {
+    StepServer server = createServer(request.interest());
+    return server.serveRequest(series -> server.pollSteps(series, request.afterTime()));
+  }
+
+  private Reply fetchSteps(FetchSteps request) {
+    StepServer server = createServer(request.interest());
+    return server.serveRequest(
+        series -> server.fetchSteps(series.getFirst(), request.range(), request.mode()));
+  }
+
+  private StepServer createServer(Interest interest) {
+    PartitionHost host =
+        hosts.compute(
+            interest.partition(),
+            (id, current) -> current == null || current.isClosed() ? startHost(id) : current);
+    return new StepServer(host, interest);
+  }
+
+  private PartitionHost startHost(PartitionId id) {
+    var host = new PartitionHost(id, services, plans);
+    Thread.ofPlatform()
+        .daemon()
+        .name("live-partition")
+        .start(() -> {
+          try {
+            host.superviseAggregators();
+          } finally {
+            host.close();
+            hosts.remove(id, host);
+          }
+        });
+    return host;
+  }
+}

@@ -1,0 +1,240 @@
+package io.fenceline.worker.live;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.live.AggregatorKeys;
+import io.fenceline.engine.bars.live.BarUpdate;
+import io.fenceline.engine.bars.live.Demand;
+import io.fenceline.engine.bars.live.LiveAggregator;
+import io.fenceline.engine.bars.live.Recording;
+import io.fenceline.engine.bars.live.Series;
+import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.worker.input.InputServices;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advances one {@link LiveAggregator} with its datasets' chains, on a thread of its own. After any
+ * failure it is closed for good. Thread-safe.
+ */
+final class RunningAggregator {
+  private static final int MAX_QUEUED_ADVANCE_COUNT = 4;
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
+
+  /** It resumes at an earlier aggregator's time unless that is further behind. */
+  private static final long MAX_RESUMED_NANOS = Times.MINUTE;
+
+  record Update(Series series, BarUpdate update) {}
+
+  /** Is called on the aggregator's thread. */
+  interface Listener {
+    void publishSteps(RunningAggregator source, List<Update> updates, long time, InputState inputs);
+
+    void failSeries(List<Series> group, FencelineException cause);
+
+    void onClosed();
+  }
+
+  private final RecordingLoader loader;
+  private final Listener listener;
+  private final ViewMemory.Allocator allocator;
+  private final LiveAggregator aggregator;
+  private final long startTime;
+  private final Map<String, Manifest> lastAdvances = new TreeMap<>();
+  private final Map<String, Recording> pendingRecordings = new ConcurrentHashMap<>();
+  private final List<Update> updates = new ArrayList<>();
+  private final Semaphore advancePermits = new Semaphore(MAX_QUEUED_ADVANCE_COUNT);
+  // Its one thread ends when idle, so the executor needs no shutdown and rejects no task.
+  private final Executor thread =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("live-aggregator").factory());
+  private volatile @Nullable FencelineException failure;
+
+  /** Loads it on the calling thread. {@code resumeTime} returns the time of the previous one. */
+  RunningAggregator(
+      RecordingLoader loader, AggregatorKeys keys, LongSupplier resumeTime, Listener listener) {
+    this.loader = loader;
+    this.listener = listener;
+    RecordingLoader.Loaded loaded = loader.loadRecordings(Long.MAX_VALUE);
+    loaded.manifests().forEach(manifest -> lastAdvances.put(manifest.dataset().name(), manifest));
+    long frontier = loaded.getFrontier();
+    long previousTime = Math.min(frontier, resumeTime.getAsLong());
+    boolean resumes = previousTime >= Schedule.subtractSaturating(frontier, MAX_RESUMED_NANOS);
+    startTime = resumes ? previousTime : frontier;
+    HostServices services = loader.services();
+    allocator = services.memory().openAllocator();
+    try {
+      aggregator =
+          new LiveAggregator(
+              services.createContext(keys, allocator, services.stepPool()),
+              loader.demands(),
+              loaded.recordings(),
+              startTime,
+              new UpdateCollector());
+    } catch (RuntimeException | Error e) {
+      allocator.close();
+      throw e;
+    }
+  }
+
+  void start() {
+    InputServices inputs = loader.services().inputs();
+    List<Manifest> manifests = List.copyOf(lastAdvances.values());
+    thread.execute(() -> runGuarded(this::advanceAggregator));
+    for (Manifest manifest : manifests) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("chain-tail")
+          .start(new ChainTail(inputs.catalog(), inputs.blobs(), manifest.dataset(), this));
+    }
+    Thread.ofPlatform().daemon().name("live-archive").start(this::refreshRecordings);
+  }
+
+  Map<Series, Demand> getDemands() {
+    return loader.demands();
+  }
+
+  /** Returns the time after which it computes every step. */
+  long getStartTime() {
+    return startTime;
+  }
+
+  @Nullable FencelineException getFailure() {
+    return failure;
+  }
+
+  boolean isClosed() {
+    return failure != null;
+  }
+
+  /** Returns the first as-of time of any series after {@code time}. */
+  long findNextAsOfTime(long time) {
+    return Series.findNextAsOfTime(loader.demands().keySet(), time);
+  }
+
+  /**
+   * Queues an advance whose first segments are downloaded. Blocks while the aggregator is behind.
+   */
+  void submitAdvance(Manifest advance, List<Segment> downloads) {
+    advancePermits.acquireUninterruptibly();
+    thread.execute(() -> {
+      runGuarded(() -> applyAdvance(advance, downloads));
+      advancePermits.release();
+    });
+  }
+
+  /** Closes the aggregator after the advances that are queued. */
+  void submitFailure(FencelineException cause) {
+    thread.execute(() -> closeAggregator(cause));
+  }
+
+  void close() {
+    submitFailure(new FencelineException(ErrorCode.CANCELLED, "The aggregator was stopped"));
+  }
+
+  private void runGuarded(Runnable action) {
+    try {
+      if (!isClosed()) {
+        action.run();
+      }
+    } catch (RuntimeException | Error e) {
+      closeAggregator(FencelineException.from(e));
+    }
+  }
+
+  private void applyAdvance(Manifest advance, List<Segment> downloads) {
+    String name = advance.dataset().name();
+    downloads.forEach(segment -> aggregator.append(name, segment));
+    advance.segments().stream()
+        .skip(downloads.size())
+        .forEach(segment -> aggregator.append(name, segment));
+    lastAdvances.put(name, advance);
+    advanceAggregator();
+  }
+
+  /** Publishes step by step, and does its maintenance when the next one is furthest away. */
+  private void advanceAggregator() {
+    long frontier = LiveInputs.findFrontier(lastAdvances.values());
+    InputState inputs = LiveInputs.describeInputs(lastAdvances.values());
+    do {
+      long asOfTime = findNextAsOfTime(aggregator.getTime());
+      aggregator.advanceTo(Math.min(frontier, asOfTime));
+      listener.publishSteps(this, List.copyOf(updates), aggregator.getTime(), inputs);
+      updates.clear();
+      long nextAsOfTime = findNextAsOfTime(aggregator.getTime());
+      if (nextAsOfTime > asOfTime || nextAsOfTime - Times.SECOND > aggregator.getTime()) {
+        for (String name : List.copyOf(pendingRecordings.keySet())) {
+          aggregator.updateRecording(name, requireNonNull(pendingRecordings.remove(name)));
+        }
+        aggregator.trimMemory();
+      }
+    } while (aggregator.getTime() < frontier);
+  }
+
+  private void refreshRecordings() {
+    Map<String, List<SegmentRef>> archivedSegments = new HashMap<>();
+    while (!isClosed()) {
+      try {
+        loader
+            .refreshRecordings()
+            .forEach((name, recording) -> {
+              List<SegmentRef> segments = recording.listArchivedSegments(Long.MIN_VALUE);
+              if (!segments.equals(archivedSegments.put(name, segments))) {
+                pendingRecordings.put(name, recording);
+              }
+            });
+      } catch (FencelineException e) {
+        // Compaction may have retired a segment. Meanwhile the records stay in memory.
+        loader.invalidateManifests();
+      } catch (RuntimeException e) {
+        submitFailure(FencelineException.from(e));
+      }
+      Futures.sleep(REFRESH_INTERVAL);
+    }
+  }
+
+  private void closeAggregator(FencelineException cause) {
+    if (!isClosed()) {
+      failure = cause;
+      listener.onClosed();
+      allocator.close();
+    }
+  }
+
+  private final class UpdateCollector implements LiveAggregator.Listener {
+    @Override
+    public void addUpdate(Series series, BarUpdate update) {
+      updates.add(new Update(series, update));
+    }
+
+    @Override
+    public void failSeries(List<Series> group, FencelineException cause) {
+      listener.failSeries(group, cause);
+    }
+  }
+}

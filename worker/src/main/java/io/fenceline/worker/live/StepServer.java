@@ -1,0 +1,240 @@
+package io.fenceline.worker.live;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.engine.bars.live.Demand;
+import io.fenceline.engine.bars.live.PastSteps;
+import io.fenceline.engine.bars.live.Series;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.rpc.transport.Payload;
+import io.fenceline.worker.live.PartitionProtocol.Failure;
+import io.fenceline.worker.live.PartitionProtocol.FetchMode;
+import io.fenceline.worker.live.PartitionProtocol.Interest;
+import io.fenceline.worker.live.PartitionProtocol.Reply;
+import io.fenceline.worker.live.PartitionProtocol.Step;
+import io.fenceline.worker.live.PartitionProtocol.StepRange;
+import io.fenceline.worker.live.SeriesRegistry.Registration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Answers one request to a {@link PartitionHost}. */
+record StepServer(PartitionHost host, Interest interest) {
+  private static final long POLL_NANOS = 250 * Times.MILLISECOND;
+  private static final long MAX_REPLY_BYTE_COUNT = 8 << 20;
+  private static final int MAX_REPLY_STEP_COUNT = 8192;
+
+  /** Past steps start this much earlier, for the streams that join a little behind. */
+  private static final int MARGIN_STEP_COUNT = 4;
+
+  /** Registers the interest, and then calls {@code handler} while it holds the host's monitor. */
+  Reply serveRequest(Function<List<Registration>, Reply> handler) {
+    Map<ContentHash, Plan> compiled = host.registry.compileFlows(interest);
+    synchronized (host) {
+      List<ContentHash> missingFlowIds = host.registry.registerSeries(interest, compiled);
+      if (!compiled.isEmpty()) {
+        host.notifyAll();
+      }
+      if (!missingFlowIds.isEmpty()) {
+        return new Reply(0, 0, List.of(), missingFlowIds, Long.MIN_VALUE, List.of(), List.of());
+      }
+      host.checkAvailable();
+      return handler.apply(
+          interest.series().stream()
+              .map(request -> requireNonNull(host.registry.findRegistration(request)))
+              .toList());
+    }
+  }
+
+  Reply pollSteps(List<Registration> registrations, long afterTime) {
+    long dueTime =
+        afterTime == Long.MIN_VALUE
+            ? afterTime + 1
+            : Series.findNextAsOfTime(
+                registrations.stream().map(each -> each.hosted().series).toList(), afterTime);
+    long deadlineNanos = System.nanoTime() + POLL_NANOS;
+    while (host.getTime() < dueTime && host.awaitChange(deadlineNanos)) {
+      host.checkAvailable();
+    }
+    List<Step> steps = new ArrayList<>();
+    long byteCount = 0;
+    for (int index = 0; index < registrations.size() && afterTime > Long.MIN_VALUE; index++) {
+      Registration registration = registrations.get(index);
+      HostedSeries hosted = registration.hosted();
+      for (var entry : hosted.log.listNewestEntries(hosted.series.findNextStep(afterTime))) {
+        if (Demand.includesKeys(entry.keys(), registration.flowKeys())
+            && byteCount < 8 * MAX_REPLY_BYTE_COUNT
+            && steps.size() < MAX_REPLY_STEP_COUNT) {
+          steps.add(createStep(index, entry));
+          byteCount += entry.byteCount();
+        }
+      }
+    }
+    return createReply(host.getTime(), steps, listFailures(registrations));
+  }
+
+  Reply fetchSteps(Registration registration, StepRange range, FetchMode mode) {
+    HostedSeries hosted = registration.hosted();
+    long deadlineNanos = System.nanoTime() + POLL_NANOS;
+    CompletableFuture<?> computation = null;
+    while (true) {
+      long coveredTime = host.findCoveredTime(hosted.series, registration.demand());
+      boolean isCovered = coveredTime > Long.MIN_VALUE;
+      boolean isPast = coveredTime >= hosted.series.getAsOfTime(range.firstStep());
+      List<Step> steps = mode == FetchMode.PROBE ? List.of() : listSteps(registration, range);
+      boolean isAnswered =
+          switch (mode) {
+            case RETAINED -> !isCovered || isPast;
+            case PROBE -> isCovered;
+            case COMPUTE -> false;
+          };
+      if (isAnswered || !steps.isEmpty() || hosted.failure != null) {
+        return createReply(coveredTime, steps, listFailures(List.of(registration)));
+      }
+      if (mode == FetchMode.COMPUTE && isPast) {
+        if (hosted.pastSteps.isCompletedExceptionally()) {
+          return reportComputationFailure(hosted);
+        }
+        if (computation == null && hosted.pastSteps.isDone()) {
+          computation = startComputation(hosted, range);
+        }
+      }
+      if (!host.awaitChange(deadlineNanos)) {
+        return createReply(coveredTime, List.of(), List.of());
+      }
+    }
+  }
+
+  /** Reports it once, so that the next request computes again. */
+  private Reply reportComputationFailure(HostedSeries hosted) {
+    FencelineException cause = FencelineException.from(hosted.pastSteps.exceptionNow());
+    hosted.pastSteps = CompletableFuture.completedFuture(true);
+    if (cause.getErrorCode().getCategory() != ErrorCode.Category.USER) {
+      throw cause;
+    }
+    return createReply(
+        Long.MIN_VALUE,
+        List.of(),
+        List.of(new Failure(0, cause.getErrorCode(), cause.getMessage())));
+  }
+
+  private static List<Step> listSteps(Registration registration, StepRange range) {
+    List<Step> steps = new ArrayList<>();
+    long byteCount = 0;
+    for (long step = range.firstStep(); step <= range.lastStep(); step++) {
+      var entry =
+          registration
+              .hosted()
+              .log
+              .findEntry(step, range.getMinBar(step), registration.demand().keys());
+      if (entry == null
+          || byteCount > MAX_REPLY_BYTE_COUNT
+          || steps.size() == MAX_REPLY_STEP_COUNT) {
+        break;
+      }
+      steps.add(createStep(0, entry));
+      byteCount += entry.byteCount();
+    }
+    return steps;
+  }
+
+  /** Computes the range, and the lookbacks of the other series that read the same rows. */
+  private CompletableFuture<?> startComputation(HostedSeries hosted, StepRange range) {
+    Map<Series, Demand> allDemands = host.registry.getDemands();
+    long windowBar = Math.max(range.firstStep(), range.windowBar());
+    long firstBar = windowBar - new Demand(null, range.lookback()).roundHorizon().horizon();
+    Map<Series, Demand> demands = new HashMap<>();
+    Map<Series, Long> firstBars = new HashMap<>();
+    List<HostedSeries> group = new ArrayList<>();
+    for (List<Series> scan : Series.groupByScan(allDemands)) {
+      for (Series series : scan.contains(hosted.series) ? scan : List.<Series>of()) {
+        HostedSeries member = requireNonNull(host.registry.findSeries(series));
+        Demand demand = requireNonNull(allDemands.get(series));
+        if (member.pastSteps.isDone()) {
+          long oldestBar = Math.max(firstBar, windowBar - demand.horizon());
+          firstBars.put(series, oldestBar - MARGIN_STEP_COUNT);
+          demands.put(series, new Demand(demand.keys(), 0));
+          group.add(member);
+        }
+      }
+    }
+    var loader = new RecordingLoader(host.services, host.id, host.registry.getInputs(), demands);
+    var computation = new CompletableFuture<Boolean>();
+    group.forEach(member -> member.pastSteps = computation.exceptionally(_ -> true));
+    hosted.pastSteps = computation;
+    Thread.ofPlatform()
+        .daemon()
+        .name("live-past-steps")
+        .start(() -> computePastSteps(loader, firstBars, group, computation));
+    return computation;
+  }
+
+  private void computePastSteps(
+      RecordingLoader loader,
+      Map<Series, Long> firstBars,
+      List<HostedSeries> group,
+      CompletableFuture<Boolean> computation) {
+    HostServices services = host.services;
+    try (var allocator = services.memory().openAllocator()) {
+      RecordingLoader.Loaded loaded =
+          loader.loadRecordings(
+              firstBars.entrySet().stream()
+                  .mapToLong(entry -> entry.getKey().getBarStart(entry.getValue()))
+                  .min()
+                  .orElseThrow());
+      InputState inputs = LiveInputs.describeInputs(loaded.manifests());
+      Map<Series, HostedSeries> targets = new HashMap<>();
+      group.forEach(member -> targets.put(member.series, member));
+      PastSteps.computeSteps(
+          services.createContext(host.keys, allocator, services.loadPool()),
+          loader.demands(),
+          series -> requireNonNull(firstBars.get(series)),
+          loaded.recordings(),
+          loaded.getFrontier(),
+          (series, update) -> {
+            HostedSeries target = requireNonNull(targets.get(series));
+            target.log.pinEntries();
+            target.addUpdate(update, requireNonNull(loader.demands().get(series)), inputs);
+          });
+      computation.complete(true);
+    } catch (RuntimeException | Error e) {
+      loader.invalidateManifests();
+      computation.completeExceptionally(e);
+    }
+    synchronized (host) {
+      host.notifyAll();
+    }
+  }
+
+  private static Step createStep(int seriesIndex, StepLog.Entry<Payload> entry) {
+    return new Step(seriesIndex, entry.keys() == null, entry.inputs(), entry.content());
+  }
+
+  private static List<Failure> listFailures(List<Registration> registrations) {
+    List<Failure> failures = new ArrayList<>();
+    for (int index = 0; index < registrations.size(); index++) {
+      FencelineException cause = registrations.get(index).hosted().failure;
+      if (cause != null) {
+        failures.add(new Failure(index, cause.getErrorCode(), cause.getMessage()));
+      }
+    }
+    return failures;
+  }
+
+  /** The keys are listed after the steps were chosen, so they include every slot of those. */
+  private Reply createReply(long time, List<Step> steps, List<Failure> failures) {
+    List<String> keys = Arrays.asList(host.keys.listKeys());
+    int firstNewSlot = interest.hostId() == host.hostId ? interest.keyCount() : 0;
+    List<String> newKeys = keys.subList(firstNewSlot, keys.size());
+    return new Reply(host.hostId, firstNewSlot, newKeys, List.of(), time, steps, failures);
+  }
+}

@@ -1,0 +1,183 @@
+package io.fenceline.worker.live;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.bars.live.BarUpdate;
+import io.fenceline.engine.bars.live.LiveBarSource;
+import io.fenceline.engine.bars.live.Series;
+import io.fenceline.rpc.gate.InputState;
+import io.fenceline.worker.live.MirroredSeries.Reader;
+import io.fenceline.worker.live.PartitionProtocol.StepRange;
+import io.fenceline.worker.task.TaskContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One stream's steps from a {@link FeedMirror}. Confined to the stream's thread. */
+public final class StepSubscription implements AutoCloseable {
+  /** A shared series has failed, possibly because of what only other streams read. */
+  public static final class SeriesFailure extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    SeriesFailure(FencelineException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  private final TaskContext task;
+  private final FeedMirror mirror;
+  private final List<Reader> readers;
+  private final Runnable release;
+  private volatile boolean isClosed;
+
+  StepSubscription(TaskContext task, FeedMirror mirror, List<Reader> readers, Runnable release) {
+    this.task = task;
+    this.mirror = mirror;
+    this.readers = readers;
+    this.release = release;
+  }
+
+  /**
+   * Waits until the hosts compute all its series, and returns the time after which no step is
+   * missing. Those steps are kept for it, within limits.
+   */
+  public long awaitCoverage() {
+    List<CompletableFuture<Long>> times = new ArrayList<>();
+    for (Reader reader : readers) {
+      reader.unreadStep = reader.mirrored.series.findNextStep(mirror.getTime());
+      for (PartitionClient partition : mirror.getPartitions()) {
+        times.add(startRequest(() -> partition.awaitCoverage(reader.mirrored, () -> isClosed)));
+      }
+    }
+    return times.stream().mapToLong(this::awaitRequest).max().orElse(Long.MIN_VALUE);
+  }
+
+  /** Waits until all partitions have passed {@code time}. A stream commits before it waits. */
+  public void awaitTime(long time) {
+    while (mirror.getTime() < time) {
+      for (Reader reader : readers) {
+        FencelineException failure = reader.mirrored.getFailure();
+        if (failure != null) {
+          throw toStreamFailure(failure);
+        }
+      }
+      CompletableFuture<?> change = mirror.awaitTime(time, readers);
+      if (mirror.getTime() == Long.MIN_VALUE) {
+        // Until a host has answered, the stream may be behind.
+        task.await(mirror.awaitTime(Long.MIN_VALUE + 1, readers));
+      } else {
+        task.idleUntil(change);
+      }
+    }
+  }
+
+  /**
+   * Adds {@code step} to {@code source}, as the window that ends with {@code windowBar} reads it.
+   *
+   * @param mayCompute whether a step that no host has may be computed from the recording. Otherwise
+   *     that fails with {@code OVERLOADED}
+   */
+  public void addStep(LiveBarSource source, long step, long windowBar, boolean mayCompute) {
+    Schedule schedule = task.getPlan().getSchedule();
+    awaitTime(schedule.getBarEnd(step) + schedule.getDelay());
+    InputState inputs = null;
+    for (Reader reader : readers) {
+      boolean isRead = step >= windowBar - reader.demand.horizon();
+      for (int index = 0; isRead && index < mirror.getPartitions().size(); index++) {
+        StepLog.Entry<BarUpdate> entry = findEntry(reader, index, step, windowBar);
+        while (entry == null) {
+          fetchMissingSteps(step, windowBar, mayCompute);
+          entry = findEntry(reader, index, step, windowBar);
+        }
+        source.addUpdate(reader.aggregateIndex, entry.content(), mirror.getKeys().listKeys());
+        inputs = inputs == null ? entry.inputs() : inputs;
+      }
+      reader.unreadStep = step + 1;
+    }
+    if (inputs != null && step == windowBar) {
+      task.getOutput().setLiveInputs(inputs);
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    readers.forEach(reader -> reader.unreadStep = Long.MAX_VALUE);
+    release.run();
+  }
+
+  /** Fetches for all series and partitions at once, each from the first step that it reads. */
+  private void fetchMissingSteps(long step, long windowBar, boolean mayCompute) {
+    List<CompletableFuture<?>> fetches = new ArrayList<>();
+    for (Reader reader : readers) {
+      Series series = reader.mirrored.series;
+      int lookback = reader.demand.horizon();
+      long firstStep = Math.max(step, windowBar - lookback);
+      var range =
+          new StepRange(firstStep, series.findNextStep(mirror.getTime()) - 1, windowBar, lookback);
+      for (int index = 0; index < mirror.getPartitions().size(); index++) {
+        int partitionIndex = index;
+        if (firstStep <= range.lastStep()
+            && findEntry(reader, index, firstStep, windowBar) == null) {
+          fetches.add(startRequest(() -> fetchSteps(reader, partitionIndex, range, mayCompute)));
+        }
+      }
+    }
+    fetches.forEach(this::awaitRequest);
+  }
+
+  private boolean fetchSteps(
+      Reader reader, int partitionIndex, StepRange range, boolean mayCompute) {
+    Lock lock = reader.mirrored.getFetchLock(partitionIndex);
+    lock.lock();
+    try {
+      long lastStep = range.firstStep() - 1;
+      while (lastStep < range.lastStep()
+          && findEntry(reader, partitionIndex, lastStep + 1, range.windowBar()) == null) {
+        lastStep++;
+      }
+      if (lastStep >= range.firstStep()) {
+        var missing =
+            new StepRange(range.firstStep(), lastStep, range.windowBar(), range.lookback());
+        mirror
+            .getPartitions()
+            .get(partitionIndex)
+            .fetchSteps(reader.mirrored, missing, mayCompute, () -> isClosed);
+      }
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static StepLog.@Nullable Entry<BarUpdate> findEntry(
+      Reader reader, int partitionIndex, long step, long windowBar) {
+    long minBar = Math.max(step, windowBar) - reader.demand.horizon();
+    return reader.mirrored.getLog(partitionIndex).findEntry(step, minBar, reader.demand.keys());
+  }
+
+  private <T> T awaitRequest(CompletableFuture<T> request) {
+    try {
+      return task.await(request);
+    } catch (FencelineException e) {
+      throw toStreamFailure(e);
+    }
+  }
+
+  private RuntimeException toStreamFailure(FencelineException cause) {
+    boolean isShared = readers.getFirst().mirrored.series.owner() == null;
+    return isShared
+            && cause.getErrorCode().getCategory() == ErrorCode.Category.USER
+            && cause.getErrorCode() != ErrorCode.DATASET_NOT_LIVE
+        ? new SeriesFailure(cause)
+        : cause;
+  }
+
+  private static <T> CompletableFuture<T> startRequest(Supplier<T> request) {
+    return CompletableFuture.supplyAsync(request, Thread::startVirtualThread);
+  }
+}
