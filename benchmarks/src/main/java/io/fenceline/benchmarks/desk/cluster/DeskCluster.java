@@ -33,7 +33,7 @@ public final class DeskCluster {
   private Path launcher = Path.of(System.getProperty("fenceline.root", "."), "bin", "fenceline");
 
   @Option(names = "--cluster-options", description = "The options of its 'cluster up'.")
-  private String clusterOptions = "--workers=8 --worker-heap=5120 --stores=4 --gateways=2";
+  private String clusterOptions = "--stores=4 --gateways=2";
 
   /** Unless a cluster was named, starts one that is deleted when this process exits. */
   public ClientConfig connect() throws IOException {

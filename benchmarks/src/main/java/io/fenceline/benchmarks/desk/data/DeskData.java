@@ -132,7 +132,8 @@ public final class DeskData {
       parts.add(consumer ->
           IntStream.range(first, Math.min(first + step, 0))
               .mapToLong(index -> endTime + index * TICK_BATCH_DURATION)
-              .mapToObj(time -> generator.generateInterval(time, time + TICK_BATCH_DURATION, 1))
+              .mapToObj(
+                  time -> generator.generateHistory(time, time + TICK_BATCH_DURATION, endTime))
               .forEach(consumer));
     }
     return parts;

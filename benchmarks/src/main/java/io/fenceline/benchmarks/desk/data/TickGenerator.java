@@ -7,6 +7,7 @@ import io.fenceline.ingest.market.MarketOptions;
 import io.fenceline.ingest.market.ZipfSampler;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongBinaryOperator;
 
 /**
  * Generates the quotes or the trades of a market that is always open, with Zipf activity.
@@ -44,6 +45,20 @@ public final class TickGenerator {
 
   /** Returns the versions that arrive in (fromTime, toTime], at a multiple of the usual rate. */
   public RecordBatch generateInterval(long fromTime, long toTime, int rateFactor) {
+    return generateVersions(
+        fromTime, toTime, rateFactor, (time, delay) -> time - delay, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the versions of the records of (fromTime, toTime] that are known at {@code endTime}.
+   */
+  RecordBatch generateHistory(long fromTime, long toTime, long endTime) {
+    return generateVersions(fromTime, toTime, 1, (time, _) -> time, endTime);
+  }
+
+  /** {@code recordTimes} maps a slot's time and a delay to the time of the irregular record. */
+  private RecordBatch generateVersions(
+      long fromTime, long toTime, int rateFactor, LongBinaryOperator recordTimes, long endTime) {
     int rowCount = (int) ((toTime - fromTime) / slotNanos + 1) * rateFactor;
     var builder = new RecordBatchBuilder(table.getSchema(), rowCount + rowCount / 32);
     var random = new SplittableRandom(seed ^ fromTime);
@@ -52,12 +67,17 @@ public final class TickGenerator {
       for (int index = 0; index < rateFactor; index++) {
         addVersion(builder, slot * IDS_PER_SLOT + index, knownTime, 0, false);
         Irregularity irregularity = Irregularity.draw(random);
-        if (irregularity != Irregularity.NONE) {
-          long id = (knownTime - table.drawDelay(random)) / slotNanos * IDS_PER_SLOT;
+        if (irregularity == Irregularity.NONE) {
+          continue;
+        }
+        long delay = table.drawDelay(random);
+        long recordTime = recordTimes.applyAsLong(knownTime, delay);
+        if (recordTime + delay <= endTime) {
+          long id = recordTime / slotNanos * IDS_PER_SLOT;
           addVersion(
               builder,
               irregularity == Irregularity.LATE ? id + IDS_PER_SLOT - 1 : id,
-              knownTime + index,
+              recordTime + delay,
               random.nextInt(-3, 4),
               irregularity == Irregularity.CANCELLED);
         }
