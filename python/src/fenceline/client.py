@@ -3,6 +3,7 @@
 import os
 import re
 import uuid
+import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, TypedDict, Unpack
@@ -42,6 +43,7 @@ class RunOptions(TypedDict, total=False):
     mode: Literal["batch", "replay"]
     recompute: bool
     speed: float | None
+    on_seal: bool
 
 
 def connect(
@@ -194,7 +196,10 @@ class Client:
         show_progress: bool = True,
         **options: Unpack[RunOptions],
     ) -> Run:
-        """Publish the windows of `flow`, given as text or a path. Ctrl-C cancels the run."""
+        """Publish the windows of `flow`, given as text or a path. Ctrl-C cancels the run.
+
+        With `on_seal`, return at once: the run continues at each seal, until `Run.cancel`.
+        """
         body = _encode_run(flow, options) | {"wait_millis": PROGRESS_INTERVAL_MILLIS if wait else 0}
         return self._execute_runs("runs", body, wait=wait, show_progress=show_progress)[0]
 
@@ -218,6 +223,21 @@ class Client:
         """Start a stream, which first catches up from `start`. It runs until `Run.stop`."""
         body = _encode_run(flow, {"params": params or {}, "start": start}) | {"mode": "live"}
         return self._execute_runs("runs", body, wait=False, show_progress=False)[0]
+
+    def set_alias(self, flow: str, alias: str, *, start: Time | None = None) -> Json:
+        """Point `alias` at `[OWNER:]NAME@VERSION` for the windows that end after `start`.
+
+        By default it applies from the next unpublished window.
+        """
+        body = {"alias": alias, "from": start}
+        result = self._transport.post_json(build_path("aliases", flow), body)
+        for note in result["notes"]:
+            warnings.warn(note, stacklevel=2)
+        return dict(result["move"])
+
+    def list_aliases(self, flow: str) -> list[Json]:
+        """Return the moves of the aliases of `[OWNER:]NAME`, oldest first."""
+        return list(self._transport.fetch_json(Request(build_path("aliases", flow)))["moves"])
 
     def get_run(self, run_id: str) -> Run:
         return Run(self._transport, self._transport.fetch_json(Request(build_path("runs", run_id))))
@@ -260,7 +280,7 @@ class Client:
             cancel_runs(self._submit_runs(endpoint, body))
             raise
         warn_of_notes(runs)
-        if wait:
+        if wait and not body.get("run", body).get("on_seal"):
             with cancel_on_interrupt(runs):
                 wait_for_runs(runs, show_progress=show_progress)
         return runs

@@ -44,6 +44,7 @@ class RunStatus:
     waiting_for: str | None
     shared_columns: list[str]
     task_times: dict[str, int] | None
+    on_seal: bool
 
 
 class Run(Results):

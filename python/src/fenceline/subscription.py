@@ -6,6 +6,7 @@ import json
 import math
 import struct
 import time
+import warnings
 from collections.abc import Generator, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -29,11 +30,15 @@ _MAX_READ_BYTE_COUNT = 1 << 20
 
 @dataclass(frozen=True)
 class Window(Rows):
-    """One published window, possibly without rows."""
+    """One published window, possibly without rows.
+
+    In a subscription to an alias, `source` is the flow version that published it.
+    """
 
     window_end: datetime
     as_of: datetime
     content_hash: str
+    source: str | None
     _table: pa.Table = field(repr=False)
 
     @cached_property
@@ -54,7 +59,17 @@ def open_subscription(transport: Transport, source: str, query: Json) -> Iterato
     """Connect now, so that errors and the starting point do not wait for the first iteration."""
     events = _receive_with_resume(transport, source, query | {"row_format": "arrow"})
     schema = pa.ipc.open_stream(base64.b64decode(next(events)["data"])).schema
-    return (_parse_window(event, schema) for event in events)
+    return _warn_of_moves(source, (_parse_window(event, schema) for event in events))
+
+
+def _warn_of_moves(alias: str, windows: Iterator[Window]) -> Iterator[Window]:
+    version = None
+    for window in windows:
+        if version not in (None, window.source):
+            message = f"{alias} is {window.source} from the window that ends at {window.window_end}"
+            warnings.warn(message, stacklevel=2)
+        version = window.source
+        yield window
 
 
 def _receive_with_resume(
@@ -113,6 +128,7 @@ def _parse_window(event: Json, schema: pa.Schema) -> Window:
         datetime.fromisoformat(fields["window_end"]),
         datetime.fromisoformat(fields["as_of"]),
         fields["content_hash"],
+        fields.get("source"),
         pa.Table.from_batches(batches, schema),
     )
 

@@ -10,6 +10,7 @@ import io.fenceline.cli.datasets.SnapshotCommands;
 import io.fenceline.cli.demo.DemoCommand;
 import io.fenceline.cli.extensions.AddModelCommand;
 import io.fenceline.cli.extensions.PluginCommands;
+import io.fenceline.cli.flows.AliasCommands;
 import io.fenceline.cli.flows.CalendarCommands;
 import io.fenceline.cli.flows.FlowCommands;
 import io.fenceline.cli.ingest.CompactCommand;
@@ -56,7 +57,7 @@ final class CommandTable {
           entry("cluster", "Start, stop, inspect and administer a cluster."),
           entry("dataset", "Inspect, read, share and revert datasets."),
           entry("feed", "Append records to a live dataset."),
-          entry("flow", "Check flows and list their versions."),
+          entry("flow", "Check flows, and list and name their versions."),
           entry("kafka", "Feed datasets from Kafka topics."),
           entry("live", "Start and stop live streams."),
           entry("model", "Manage the models that predict() scores."),
@@ -119,6 +120,8 @@ final class CommandTable {
     // Flows, runs and results
     COMMANDS.put("calendar add", CalendarCommands.Add.class);
     COMMANDS.put("calendar list", CalendarCommands.ListCalendars.class);
+    COMMANDS.put("flow alias", AliasCommands.SetAlias.class);
+    COMMANDS.put("flow aliases", AliasCommands.ListAliases.class);
     COMMANDS.put("flow check", FlowCommands.Check.class);
     COMMANDS.put("flow list", FlowCommands.ListFlows.class);
     COMMANDS.put("flow versions", FlowCommands.ListVersions.class);

@@ -46,7 +46,8 @@ final class StartupTraining {
           List.of(),
           null,
           List.of(),
-          new Run.TaskTimes(0, 0, 0));
+          new Run.TaskTimes(0, 0, 0),
+          false);
 
   private StartupTraining() {}
 

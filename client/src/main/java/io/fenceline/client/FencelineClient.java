@@ -8,6 +8,7 @@ import io.fenceline.client.datasets.Dataset;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotApi;
 import io.fenceline.client.datasets.SnapshotSummary;
+import io.fenceline.client.flows.AliasApi;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.client.http.Empty;
@@ -136,15 +137,32 @@ public final class FencelineClient {
     return connection.call(FlowApi.CHECK_FLOW, new FlowApi.CheckRequest(flow, params));
   }
 
+  /**
+   * Points {@code alias} at {@code flow}, a {@code [OWNER:]NAME@VERSION}, for the windows that end
+   * after {@code from}: by default, from the next unpublished one.
+   */
+  public AliasApi.SetAliasResult setAlias(String flow, String alias, @Nullable Instant from) {
+    return connection.call(AliasApi.SET_ALIAS, new AliasApi.SetAliasRequest(flow, alias, from));
+  }
+
+  /** Lists the moves of the aliases of {@code [OWNER:]NAME}, oldest first. */
+  public List<AliasApi.AliasMove> listAliases(String flow) {
+    return connection.call(AliasApi.LIST_ALIASES, new AliasApi.ListAliasesRequest(flow)).moves();
+  }
+
   /** Starts a run of any mode and returns without waiting. */
   public Run submitRun(RunRequest request) {
     return connection.call(RunApi.SUBMIT_RUN, request.prepareSubmission(Duration.ZERO));
   }
 
-  /** Starts a batch or replay run, and returns when it has succeeded; otherwise throws. */
+  /**
+   * Starts a batch or replay run, and returns when it has succeeded; otherwise throws. An on-seal
+   * run has no end, so it is returned while running.
+   */
   public Run runFlow(RunRequest request) {
     Run run = connection.call(RunApi.SUBMIT_RUN, request.prepareSubmission(PROGRESS_INTERVAL));
-    return (run.state() == Run.State.RUNNING ? awaitRun(run.runId()) : run).checkNotFailed();
+    return (run.state() == Run.State.RUNNING && !run.onSeal() ? awaitRun(run.runId()) : run)
+        .checkNotFailed();
   }
 
   /** Starts one run for each combination of the values in {@code grid}, without waiting. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The flow version to which the name of an input resolved.
  *
  * @param reference {@code OWNER:NAME@VERSION}
+ * @param aliasSetTime if the input names an alias, when that was set to this version
  * @param runId a run that holds its definition
  * @param calendar null without a calendar, or for a built-in one
  * @param windowByteCount an estimate of the uncompressed values of one window
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record UpstreamBinding(
     String reference,
+    @Nullable Long aliasSetTime,
     String runId,
     @Nullable String calendarName,
     @Nullable Calendar calendar,

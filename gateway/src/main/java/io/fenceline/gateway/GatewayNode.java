@@ -15,6 +15,7 @@ import io.fenceline.gateway.datasets.RecordRoutes;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.extensions.ModelFeatures;
 import io.fenceline.gateway.extensions.PluginRegistry;
+import io.fenceline.gateway.flows.AliasRoutes;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.FlowRegistry;
@@ -98,6 +99,7 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(plugins);
 
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
+    routeGroups.add(new AliasRoutes(cluster, flowRegistry, binder.getStoredFlows()));
     routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry, guard));
     routeGroups.add(
         new RunRoutes(cluster, binder, calendars, flowRegistry, guard, inputTimes, usage));

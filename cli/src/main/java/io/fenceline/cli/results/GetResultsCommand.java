@@ -5,6 +5,7 @@ import io.fenceline.cli.WindowOptions;
 import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.EventReader;
 import io.fenceline.client.results.ResultApi;
+import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.SubscriptionEvent;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -54,7 +55,15 @@ public final class GetResultsCommand extends ResultCommand {
       output.writeIncrementally(
           getTerminal(),
           destination -> {
+            String version = null;
             for (SubscriptionEvent event = start; event != null; event = reader.readEvent()) {
+              ResultWindow window = event.window();
+              if (window != null && !Objects.equals(window.source(), version)) {
+                version = window.source();
+                printStatus(
+                    "Note: %s is %s from the window that ends at %s"
+                        .formatted(source, version, window.windowEnd()));
+              }
               destination.write(Objects.requireNonNull(event.data()));
               destination.flush();
             }

@@ -54,6 +54,12 @@ public final class RunCommand extends RunReportingCommand {
       description = "Compute published windows again, and compare their hashes.")
   private boolean recompute;
 
+  @Option(
+      names = "--on-seal",
+      description =
+          "Publish the new windows whenever the inputs are sealed further, until 'runs cancel'. Does not wait.")
+  private boolean onSeal;
+
   @Option(names = "--detach", description = "Do not wait.")
   private boolean detach;
 
@@ -72,6 +78,7 @@ public final class RunCommand extends RunReportingCommand {
             .setMode(mode)
             .setSpeed(speed)
             .setRecompute(recompute)
+            .setOnSeal(onSeal)
             .build();
     var grid = new LinkedHashMap<String, List<Double>>();
     sweeps.forEach((name, values) -> grid.put(name, SweepGrid.parseValues(name, values)));
@@ -82,11 +89,11 @@ public final class RunCommand extends RunReportingCommand {
     printNotes(runs);
     for (Run run : runs) {
       printStatus("Run %s: %s".formatted(run.runId(), RunCommands.describeFlow(run)));
-      if (detach) {
+      if (detach || onSeal) {
         printRun(run);
       }
     }
-    if (!detach) {
+    if (!detach && !onSeal) {
       awaitAndPrintRuns(runs);
     }
   }

@@ -190,6 +190,7 @@ public final class RunCommands {
   /** Keeps the word {@code succeeded} first, because scripts wait for it. */
   private static String describeState(Run run) {
     return run.state().name().toLowerCase(Locale.ROOT)
-        + (run.stopTime() == null ? "" : " (stopped)");
+        + (run.stopTime() == null ? "" : " (stopped)")
+        + (run.onSeal() ? " (on seal)" : "");
   }
 }

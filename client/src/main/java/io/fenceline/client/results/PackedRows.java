@@ -73,7 +73,8 @@ public record PackedRows(
         window.contentHash(),
         window.rowCount(),
         keys.toList(),
-        columns);
+        columns,
+        window.source());
   }
 
   private static ByteBuffer wrapBytes(byte[] bytes) {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A run's state at one moment.
  *
  * @param snapshotId null for a live run
- * @param windowCount for a live run that has not been stopped, the windows so far
+ * @param windowCount for an on-seal run, or a live run that has not been stopped, the windows so
+ *     far
  * @param publishedWindowCount the finished windows, including those that earlier runs published
  * @param computedWindowCount the windows that this run computed itself
  * @param publishedThrough the end of the last window before the first unfinished one
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param stoppedBy that user; null too if release 0.3.0 or an earlier one stopped the run
  * @param error why the run failed
  * @param notes what the submission found about the inputs, such as unsealed rows
- * @param waitingFor an input flow that has not yet published a window which the run needs
+ * @param waitingFor an input flow that lacks a window which the run needs, or for an on-seal run,
+ *     the input that must be sealed further
+ * @param onSeal whether it publishes new windows at each seal, until it is cancelled
  */
 public record Run(
     String runId,
@@ -49,7 +52,8 @@ public record Run(
     List<String> notes,
     @Nullable String waitingFor,
     List<String> sharedColumns,
-    @Nullable TaskTimes taskTimes) {
+    @Nullable TaskTimes taskTimes,
+    boolean onSeal) {
 
   /**
    * Where a run's tasks spent their time, summed over all of them.

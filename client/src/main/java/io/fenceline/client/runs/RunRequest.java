@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param speed the multiple of real time at which a replay runs; by default flat out
  * @param idempotencyKey a repeat with the same key returns the same run; the client generates one
  * @param waitMillis how long the response waits for the run to end, at most 30,000
+ * @param onSeal whether the run publishes new windows at each seal, until it is cancelled
  */
 public record RunRequest(
     FlowFiles flow,
@@ -31,7 +32,8 @@ public record RunRequest(
     boolean recompute,
     @Nullable Double speed,
     @Nullable String idempotencyKey,
-    long waitMillis) {
+    long waitMillis,
+    boolean onSeal) {
 
   public static Builder builder(String flowText) {
     return builder(FlowFiles.of(flowText));
@@ -53,7 +55,8 @@ public record RunRequest(
         recompute,
         speed,
         IdempotencyKeys.getOrGenerate(idempotencyKey),
-        wait.toMillis());
+        wait.toMillis(),
+        onSeal);
   }
 
   /** Sets the optional parts of a request. Null selects the default. */
@@ -65,6 +68,7 @@ public record RunRequest(
     private @Nullable Instant to;
     private Run.Mode mode = Run.Mode.BATCH;
     private boolean recompute;
+    private boolean onSeal;
     private @Nullable Double speed;
     private @Nullable String idempotencyKey;
 
@@ -102,6 +106,11 @@ public record RunRequest(
       return this;
     }
 
+    public Builder setOnSeal(boolean onSeal) {
+      this.onSeal = onSeal;
+      return this;
+    }
+
     public Builder setSpeed(@Nullable Double speed) {
       this.speed = speed;
       return this;
@@ -123,7 +132,8 @@ public record RunRequest(
           recompute,
           speed,
           idempotencyKey,
-          0);
+          0,
+          onSeal);
     }
   }
 }

@@ -33,7 +33,7 @@ class SubscriptionTest {
             SubscriptionEvent.ofStart(
                 new SubscriptionEvent.Start("pinned", null, ContentHash.ZERO, List.of()), null),
             SubscriptionEvent.ofWindow(
-                new ResultWindow(time, time, ContentHash.ZERO, 0, List.of(), Map.of()), null),
+                new ResultWindow(time, time, ContentHash.ZERO, 0, List.of(), Map.of(), null), null),
             requests.size() == 1
                 ? SubscriptionEvent.ofError(
                     ErrorResponse.of(ErrorCode.BLOB_UNAVAILABLE, "No store"))

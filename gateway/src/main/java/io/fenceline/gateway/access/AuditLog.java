@@ -2,6 +2,7 @@ package io.fenceline.gateway.access;
 
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.extensions.ExtensionApi;
+import io.fenceline.client.flows.AliasApi;
 import io.fenceline.client.flows.CalendarApi;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.ingest.FeedApi;
@@ -51,6 +52,7 @@ public final class AuditLog implements RouteFilter {
           Map.entry(ExtensionApi.ADD_MODEL, "model"),
           Map.entry(ExtensionApi.ADD_PLUGIN, "plugin"),
           Map.entry(CalendarApi.ADD_CALENDAR, "calendar"),
+          Map.entry(AliasApi.SET_ALIAS, "alias"),
           Map.entry(RunApi.STOP_STREAM, "stop"),
           Map.entry(RunApi.CANCEL_RUN, "cancel"),
           Map.entry(RunApi.RETRY_RUN, "retry"),

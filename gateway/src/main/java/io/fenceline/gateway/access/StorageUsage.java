@@ -27,6 +27,10 @@ public final class StorageUsage implements RouteGroup {
     this.quotaFinder = quotaFinder;
   }
 
+  public Quota getQuota(String user) {
+    return quotaFinder.apply(user);
+  }
+
   @Override
   public void registerRoutes(Router router) {
     router.add(UserApi.LIST_USAGE, (call, _) -> listUsage(call.getPrincipal()));

@@ -10,8 +10,10 @@ import java.util.regex.Pattern;
 
 /** A parsed {@code [OWNER:]NAME@VERSION}, whose {@code selector} is a number or a word. */
 public record FlowReference(FlowApi.NamedFlow flow, String selector) {
+  private static final Pattern WORD = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,63}");
   private static final Pattern PATTERN =
-      Pattern.compile("(?:(?<owner>[^:@/]+):)?(?<name>[^:@/]+)@(?<selector>[0-9]{1,9}|latest)");
+      Pattern.compile(
+          "(?:(?<owner>[^:@/]+):)?(?<name>[^:@/]+)@(?<selector>[0-9]{1,9}|" + WORD + ")");
 
   /** Returns nothing for text of another form. The owner defaults to {@code user}. */
   public static Optional<FlowReference> parse(String text, String user) {
@@ -30,8 +32,12 @@ public record FlowReference(FlowApi.NamedFlow flow, String selector) {
         .orElseThrow(() ->
             new FencelineException(
                 ErrorCode.INVALID_ARGUMENT,
-                "Invalid flow '%s': expected [OWNER:]NAME@VERSION, with a number or 'latest'"
+                "Invalid flow '%s': expected [OWNER:]NAME@VERSION, with a number, an alias or 'latest'"
                     .formatted(text)));
+  }
+
+  public static boolean isAlias(String selector) {
+    return WORD.matcher(selector).matches() && !selector.equals("latest");
   }
 
   public FlowReference withVersion(long version) {

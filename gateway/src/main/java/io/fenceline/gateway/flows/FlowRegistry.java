@@ -13,9 +13,9 @@ import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.RegistryEntry;
 import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -37,6 +37,7 @@ public final class FlowRegistry {
   private static final String STREAMS = "flow-streams";
 
   private final ClusterClients cluster;
+  private final FlowAliases aliases;
   private final LoadingCache<NamedFlow, History> histories =
       Caffeine.newBuilder().maximumSize(10_000).softValues().build(History::new);
 
@@ -47,6 +48,11 @@ public final class FlowRegistry {
 
   public FlowRegistry(ClusterClients cluster) {
     this.cluster = cluster;
+    aliases = new FlowAliases(cluster.catalog());
+  }
+
+  public FlowAliases getAliases() {
+    return aliases;
   }
 
   /** Gives the run's definition a version of {@code flowName}, unless it has one. */
@@ -54,7 +60,7 @@ public final class FlowRegistry {
     History history = histories.get(new NamedFlow(run.owner(), flowName));
     long version =
         history.addVersion(new StoredVersion(run.flowId(), params, run.submitTime(), run.runId()));
-    if (run.mode() == RunMode.LIVE && run.state() == RunState.RUNNING) {
+    if (run.windows().end() == WindowRange.UNBOUNDED_END && run.state() == RunState.RUNNING) {
       cluster
           .catalog()
           .putEntry(
@@ -71,13 +77,16 @@ public final class FlowRegistry {
         .toList();
   }
 
-  /** Resolves a version's number, or {@code latest}. */
+  /** Resolves a version's number, {@code latest}, or the last move of an alias. */
   public FlowVersion getVersion(FlowReference reference) {
     NamedFlow flow = reference.flow();
     if (reference.selector().equals("latest")) {
       return listVersions(flow, Long.MAX_VALUE, 1).getFirst();
     }
-    long version = Long.parseLong(reference.selector());
+    long version =
+        FlowReference.isAlias(reference.selector())
+            ? aliases.getMoves(reference).getLast().version()
+            : Long.parseLong(reference.selector());
     return listVersions(flow, version + 1, 1).stream()
         .filter(found -> found.version() == version)
         .findFirst()

@@ -14,6 +14,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.runs.WindowResolver;
+import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.DatasetStatistics;
 import io.fenceline.rpc.catalog.ReadManifest;
@@ -65,7 +66,12 @@ public final class StoredFlows {
 
   /** Resolves a reference to what the compiler needs, or fails with {@code NOT_FOUND}. */
   DatasetBinding bindReference(FlowReference reference) {
-    FlowApi.FlowVersion version = registry.getVersion(reference);
+    FlowAliases.Move move =
+        FlowReference.isAlias(reference.selector())
+            ? registry.getAliases().getMoves(reference).getLast()
+            : null;
+    FlowApi.FlowVersion version =
+        registry.getVersion(move == null ? reference : reference.withVersion(move.version()));
     StoredFlow flow = getFlow(version.runId());
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
@@ -81,6 +87,7 @@ public final class StoredFlows {
         Upstream.createSchema(plan.getOutputNames()),
         new UpstreamBinding(
             reference.withVersion(version.version()).toString(),
+            move == null ? null : move.setTime(),
             version.runId(),
             calendarName,
             calendarName == null ? null : flow.definition().calendars().get(calendarName),
@@ -99,6 +106,13 @@ public final class StoredFlows {
     Map<ContentHash, DatasetInfo> infosById = new HashMap<>();
     datasets.forEach(dataset -> infosById.put(dataset.datasetId(), dataset));
     return bindInputs(definition, plan, infosById, new LinkedHashMap<>());
+  }
+
+  /** Returns the flow of a run, with the present state of the generations that it reads. */
+  public BoundFlow bindCurrentInputs(String runId) {
+    StoredFlow flow = getFlow(runId);
+    return bindInputs(
+        flow.definition(), flow.plan(), cluster.catalog().call(new CatalogQuery.ListDatasets()));
   }
 
   private BoundFlow bindInputs(

@@ -91,8 +91,9 @@ final class EventWriter implements AutoCloseable {
     writeEvent(SubscriptionEvent.ofStart(start, takeTableBytes()));
   }
 
-  void writeWindow(WindowResult window, ContentHash contentHash) throws IOException {
-    writeEvent(createEvent(window, contentHash));
+  void writeWindow(WindowResult window, ContentHash contentHash, @Nullable String source)
+      throws IOException {
+    writeEvent(createEvent(window, contentHash, source));
     // A few keys of large windows fill the buffer more slowly than a client's timeout allows.
     if (timeSource.getMonotonicNanos() - lastFlushNanos >= HEARTBEAT_INTERVAL.toNanos()) {
       flushEvents();
@@ -125,8 +126,8 @@ final class EventWriter implements AutoCloseable {
     }
   }
 
-  private SubscriptionEvent createEvent(WindowResult window, ContentHash contentHash)
-      throws IOException {
+  private SubscriptionEvent createEvent(
+      WindowResult window, ContentHash contentHash, @Nullable String source) throws IOException {
     BiFunction<List<String>, Map<String, double[]>, ResultWindow> createWindow =
         (keys, values) ->
             new ResultWindow(
@@ -135,7 +136,8 @@ final class EventWriter implements AutoCloseable {
                 contentHash,
                 window.getRowCount(),
                 keys,
-                values);
+                values,
+                source);
     if (tableWriter != null) {
       var table = new ResultTable(tableWriter);
       table.addWindow(window);

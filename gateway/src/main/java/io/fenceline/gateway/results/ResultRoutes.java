@@ -3,12 +3,15 @@ package io.fenceline.gateway.results;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.TableFormat;
+import io.fenceline.client.results.Explanation;
 import io.fenceline.client.results.ResultApi;
+import io.fenceline.core.Times;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.flows.CalendarRegistry;
+import io.fenceline.gateway.flows.FlowReference;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.MemoryBudget;
@@ -18,11 +21,14 @@ import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.table.ArrowWindowWriter;
 import io.fenceline.gateway.table.TableColumn;
 import io.fenceline.gateway.table.TableWriter;
+import io.fenceline.rpc.gate.FlowClient;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.WindowRange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Serves published windows. Blobs are reached only through the gate's publications. */
@@ -30,7 +36,9 @@ public final class ResultRoutes implements RouteGroup {
   /** A value of a download is decoded, copied into a batch, and encoded. */
   private static final int BYTES_PER_CELL = 3 * Double.BYTES;
 
+  private final ClusterClients cluster;
   private final GateClient gate;
+  private final FlowClient flows;
   private final SourceResolver sources;
   private final WindowReader reader;
   private final StreamPoller poller;
@@ -43,7 +51,9 @@ public final class ResultRoutes implements RouteGroup {
       FlowRegistry flowRegistry,
       RecordScanner scanner,
       DatasetGuard guard) {
+    this.cluster = cluster;
     gate = cluster.gate();
+    flows = new FlowClient(cluster.node());
     sources = new SourceResolver(gate, calendars, flowRegistry, guard);
     reader = new WindowReader(cluster);
     poller = new StreamPoller(gate, reader.getFetcher());
@@ -58,49 +68,81 @@ public final class ResultRoutes implements RouteGroup {
     router.add(
         ResultApi.MEASURE_DRIFT,
         (call, request) ->
-            driftMeter.measureDrift(sources.resolveSource(call, request.source()), request));
-    router.addStream(
-        ResultApi.SUBSCRIBE,
-        (call, request) ->
-            new SubscriptionSession(
-                    gate, reader, poller, sources.resolveSource(call, request.source()), request)
-                .serveSubscriber(call));
-    router.add(
-        ResultApi.EXPLAIN_VALUE,
-        (call, request) ->
-            explainer.explainValue(
-                call.getMemory(), sources.resolveSource(call, request.source()), request));
+            driftMeter.measureDrift(
+                sources.resolveVersions(call, request.source()).getLast(), request));
+    router.addStream(ResultApi.SUBSCRIBE, this::serveSubscriber);
+    router.add(ResultApi.EXPLAIN_VALUE, this::explainValue);
+  }
+
+  private void serveSubscriber(HttpCall call, ResultApi.SubscribeRequest request)
+      throws IOException {
+    FlowReference alias = SourceResolver.findAlias(call, request.source()).orElse(null);
+    if (alias == null) {
+      ResultSource source = sources.resolveVersions(call, request.source()).getFirst();
+      new SubscriptionSession(gate, reader, poller, source.reference(), source, null, request)
+          .serveSubscriber(call);
+      return;
+    }
+    var follower = new AliasFollower(flows, sources.createAliasReader(call, alias));
+    ResultSource current =
+        ResultSource.findVersion(follower.getVersions(), Times.toInstant(cluster.getWallNanos()));
+    new SubscriptionSession(gate, reader, poller, alias.toString(), current, follower, request)
+        .serveSubscriber(call);
+  }
+
+  private Explanation explainValue(HttpCall call, ResultApi.ExplainRequest request)
+      throws IOException {
+    ResultSource source =
+        ResultSource.findVersion(
+            sources.resolveVersions(call, request.source()), request.windowEnd());
+    return explainer.explainValue(call.getMemory(), source, request);
+  }
+
+  /** Passes the windows of a request, in order, to a consumer. */
+  private interface WindowScan {
+    void readWindows(RowSelection selection, WindowReader.WindowConsumer consumer)
+        throws IOException;
+  }
+
+  /** Lists the first publications at once, so that an invalid request fails before its response. */
+  private WindowScan openScan(
+      List<ResultSource> versions, Function<ResultSource, WindowRange> windowSelector) {
+    List<Stream<Publication>> publications =
+        versions.stream()
+            .map(version ->
+                gate.streamPublications(version.getFlowId(), windowSelector.apply(version)))
+            .toList();
+    return (selection, consumer) -> {
+      for (int index = 0; index < versions.size(); index++) {
+        reader.readWindows(
+            versions.get(index).getFlowId(), publications.get(index), selection, consumer);
+      }
+    };
   }
 
   private void sendRows(HttpCall call, ResultApi.DownloadRequest request) throws IOException {
-    ResultSource source = sources.resolveSource(call, request.source());
-    Stream<Publication> publications =
-        gate.streamPublications(
-            source.getFlowId(),
-            source.selectLatestWindows(request.from(), request.to(), request.latestWindowCount()));
+    List<ResultSource> versions = sources.resolveVersions(call, request.source());
+    WindowScan scan =
+        openScan(
+            versions,
+            version ->
+                version.selectLatestWindows(
+                    request.from(), request.to(), request.latestWindowCount()));
     RequestMemory memory = call.getMemory();
     memory.reserveBytes(
         TableWriter.getBufferByteCount(request.format()), MemoryBudget.Priority.DOWNLOAD);
     RowSelection selection = RowSelection.ofKeys(request.key());
-    List<TableColumn> columns = ResultTable.listColumns(source.columns());
+    List<TableColumn> columns = ResultTable.listColumns(versions.getFirst().columns());
     if (request.format() == TableFormat.ARROW) {
       try (var writer =
           new ArrowWindowWriter(columns, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
-        reader.readWindows(
-            source.getFlowId(),
-            publications,
-            selection,
-            selectKeys(request.key(), memory, writer::addWindow));
+        scan.readWindows(selection, selectKeys(request.key(), memory, writer::addWindow));
         writer.finishTable();
       }
     } else {
       try (TableWriter writer = TableWriter.openResponse(call, request.format(), columns)) {
         var table = new ResultTable(writer);
-        reader.readWindows(
-            source.getFlowId(),
-            publications,
-            selection,
-            selectKeys(request.key(), memory, table::addWindow));
+        scan.readWindows(selection, selectKeys(request.key(), memory, table::addWindow));
         table.flushWindows();
         writer.finishTable();
       }
@@ -122,13 +164,12 @@ public final class ResultRoutes implements RouteGroup {
   }
 
   private void sendHashes(HttpCall call, ResultApi.HashesRequest request) throws IOException {
-    ResultSource source = sources.resolveSource(call, request.source());
-    Stream<Publication> publications =
-        reader.streamPublications(source, request.from(), request.to());
+    List<ResultSource> versions = sources.resolveVersions(call, request.source());
+    ResultSource source = versions.getFirst();
+    WindowScan scan =
+        openScan(versions, version -> version.selectReadableWindows(request.from(), request.to()));
     OutputStream output = call.openResponseBody("text/plain");
-    reader.readWindows(
-        source.getFlowId(),
-        publications,
+    scan.readWindows(
         RowSelection.HASHES_ONLY,
         (blob, window) ->
             output.write(

@@ -1,6 +1,8 @@
 package io.fenceline.gateway.results;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.gateway.http.Arguments;
@@ -18,18 +20,32 @@ import org.jspecify.annotations.Nullable;
  * @param run for a flow version: its newest live run, or else its first run
  * @param isFlowVersion whether the source has all the flow's published windows, whichever runs
  *     published them, instead of one run's windows before its cursor
+ * @param scope for a version of an alias, the windows for which the alias names it; otherwise all
  */
 record ResultSource(
     String reference,
     RunStatus run,
     boolean isFlowVersion,
     Schedule schedule,
-    List<String> columns) {
+    List<String> columns,
+    WindowRange scope) {
+
+  /** Returns the one of a reference's {@code versions} that has {@code window} in its scope. */
+  static ResultSource findVersion(List<ResultSource> versions, long window) {
+    return versions.stream().filter(each -> each.scope.contains(window)).findFirst().orElseThrow();
+  }
+
+  /** Returns the version that has the last window which ends by {@code time}. */
+  static ResultSource findVersion(List<ResultSource> versions, Instant time) {
+    return findVersion(
+        versions, versions.getFirst().schedule.findWindowAtOrBefore(Times.toNanos(time)));
+  }
+
   /** Returns the windows that end in (from, to], without those that a run has not finished. */
   WindowRange selectReadableWindows(@Nullable Instant from, @Nullable Instant to) {
     WindowRange requested = WindowResolver.selectWindows(schedule, from, to);
     return isFlowVersion
-        ? requested
+        ? requested.intersect(scope)
         : requested.intersect(new WindowRange(run.windows().start(), run.cursor()));
   }
 
@@ -44,6 +60,13 @@ record ResultSource(
     Arguments.checkArgument(
         !isFlowVersion, "latest_window_count needs a run id, because a flow version can have gaps");
     return windows.intersect(WindowRange.startingAt(windows.end() - latestWindowCount));
+  }
+
+  FencelineException createGapError(long firstWindow, long lastWindow) {
+    return new FencelineException(
+        ErrorCode.INVALID_STATE,
+        "No run has published the windows of %s that end from %s to %s. Run the flow over them, or subscribe after them"
+            .formatted(reference, getWindowEnd(firstWindow), getWindowEnd(lastWindow)));
   }
 
   Instant getWindowEnd(long window) {

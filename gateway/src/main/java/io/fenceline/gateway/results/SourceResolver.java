@@ -5,6 +5,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.flows.CalendarRegistry;
+import io.fenceline.gateway.flows.FlowAliases;
 import io.fenceline.gateway.flows.FlowReference;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.http.HttpCall;
@@ -12,8 +13,15 @@ import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 
-/** Resolves a run id, or {@code [OWNER:]NAME@VERSION}, to a {@link ResultSource}. Thread-safe. */
+/** Resolves a run id, or {@code [OWNER:]NAME@VERSION}, to {@link ResultSource}s. Thread-safe. */
 final class SourceResolver {
   private final GateClient gate;
   private final CalendarRegistry calendars;
@@ -28,24 +36,65 @@ final class SourceResolver {
     this.flowRegistry = flowRegistry;
   }
 
-  ResultSource resolveSource(HttpCall call, String reference) {
-    ResultSource source = findSource(call, reference);
+  /** Returns one source, or for an alias each of its versions, in order of their scopes. */
+  List<ResultSource> resolveVersions(HttpCall call, String reference) {
+    if (!reference.contains("@")) {
+      return List.of(checkReader(call, loadRun(reference)));
+    }
+    FlowReference flow = FlowReference.parseOrRefuse(reference, call.getPrincipal().name());
+    return FlowReference.isAlias(flow.selector())
+        ? createAliasReader(call, flow).get()
+        : List.of(loadVersion(call, flow, WindowRange.ALL));
+  }
+
+  /** Returns the alias that {@code reference} names, if it names one. */
+  static Optional<FlowReference> findAlias(HttpCall call, String reference) {
+    return FlowReference.parse(reference, call.getPrincipal().name())
+        .filter(flow -> FlowReference.isAlias(flow.selector()));
+  }
+
+  /** Returns a reader of an alias's current versions, which gives the same list until it moves. */
+  Supplier<List<ResultSource>> createAliasReader(HttpCall call, FlowReference alias) {
+    var versionsByMoves = new HashMap<List<FlowAliases.Move>, List<ResultSource>>();
+    return () -> {
+      List<FlowAliases.Move> moves = flowRegistry.getAliases().getMoves(alias);
+      versionsByMoves.keySet().retainAll(Set.of(moves));
+      return versionsByMoves.computeIfAbsent(moves, _ -> loadVersions(call, alias, moves));
+    };
+  }
+
+  private List<ResultSource> loadVersions(
+      HttpCall call, FlowReference alias, List<FlowAliases.Move> moves) {
+    var versions = new ArrayList<ResultSource>();
+    for (int index = 0; index < moves.size(); index++) {
+      var scope =
+          new WindowRange(
+              index == 0 ? WindowRange.ALL.start() : moves.get(index).firstWindow(),
+              index + 1 < moves.size()
+                  ? moves.get(index + 1).firstWindow()
+                  : WindowRange.ALL.end());
+      if (!scope.isEmpty()) {
+        versions.add(loadVersion(call, alias.withVersion(moves.get(index).version()), scope));
+      }
+    }
+    return versions;
+  }
+
+  private ResultSource loadVersion(HttpCall call, FlowReference flow, WindowRange scope) {
+    FlowApi.FlowVersion version = flowRegistry.getVersion(flow);
+    return checkReader(
+        call,
+        loadSource(flow.withVersion(version.version()).toString(), version.runId(), true, scope));
+  }
+
+  private ResultSource checkReader(HttpCall call, ResultSource source) {
     guard.checkResultReader(call, () -> gate.getRunSpec(source.run().runId()));
     return source;
   }
 
-  private ResultSource findSource(HttpCall call, String reference) {
-    if (!reference.contains("@")) {
-      return loadRun(reference);
-    }
-    FlowReference flow = FlowReference.parseOrRefuse(reference, call.getPrincipal().name());
-    FlowApi.FlowVersion version = flowRegistry.getVersion(flow);
-    return loadSource(flow.withVersion(version.version()).toString(), version.runId(), true);
-  }
-
   private ResultSource loadRun(String runId) {
     try {
-      return loadSource(runId, runId, false);
+      return loadSource(runId, runId, false, WindowRange.ALL);
     } catch (FencelineException e) {
       if (e.getErrorCode() != ErrorCode.NOT_FOUND) {
         throw e;
@@ -58,10 +107,16 @@ final class SourceResolver {
     }
   }
 
-  private ResultSource loadSource(String reference, String runId, boolean isFlowVersion) {
+  private ResultSource loadSource(
+      String reference, String runId, boolean isFlowVersion, WindowRange scope) {
     RunStatus run = gate.getRun(RunId.parse(runId));
     RunMetadata metadata = RunMetadata.decode(run.metadata());
     return new ResultSource(
-        reference, run, isFlowVersion, metadata.createSchedule(calendars), metadata.columns());
+        reference,
+        run,
+        isFlowVersion,
+        metadata.createSchedule(calendars),
+        metadata.columns(),
+        scope);
   }
 }

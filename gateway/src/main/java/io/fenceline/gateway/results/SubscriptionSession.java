@@ -4,7 +4,6 @@ import io.fenceline.client.http.ErrorResponse;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.client.runs.Run;
-import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.result.ResultBlob;
@@ -24,6 +23,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,19 +41,26 @@ final class SubscriptionSession {
   private final GateClient gate;
   private final WindowReader reader;
   private final StreamPoller poller;
+  private final String reference;
   private final ResultSource source;
+  private final @Nullable AliasFollower alias;
   private final ResultApi.SubscribeRequest request;
   private final RowSelection selection;
   private final KeySelector keySelector;
   private final long endWindow;
   private long nextWindow;
 
+  /** With an {@code alias}, {@code source} is the version from which a subscription starts. */
   SubscriptionSession(
       GateClient gate,
       WindowReader reader,
       StreamPoller poller,
+      String reference,
       ResultSource source,
+      @Nullable AliasFollower alias,
       ResultApi.SubscribeRequest request) {
+    this.reference = reference;
+    this.alias = alias;
     this.gate = gate;
     this.reader = reader;
     this.poller = poller;
@@ -62,6 +69,9 @@ final class SubscriptionSession {
     WindowRange requested =
         WindowResolver.selectWindows(source.schedule(), request.after(), request.to());
     nextWindow = Math.max(requested.start(), findFirstWindow());
+    if (request.after() == null) {
+      nextWindow = Math.max(nextWindow, source.scope().start());
+    }
     endWindow = requested.end();
     selection = RowSelection.ofKeys(request.key());
     keySelector = new KeySelector(request.key());
@@ -96,15 +106,19 @@ final class SubscriptionSession {
     try (var events = new EventWriter(body, request, source.columns(), TimeSource.SYSTEM)) {
       events.writeStart(
           new SubscriptionEvent.Start(
-              source.reference(), findResumeTime(), source.getFlowId(), source.columns()));
+              reference, findResumeTime(), source.getFlowId(), source.columns()));
       events.flushEvents();
       try {
         if (request.stopAtCursor()) {
-          reader.readWindows(
-              source.getFlowId(),
-              reader.streamPublications(source, request.after(), request.to()),
-              selection,
-              (blob, window) -> sendWindow(events, blob, window));
+          for (ResultSource version : alias == null ? List.of(source) : alias.getVersions()) {
+            reader.readWindows(
+                version.getFlowId(),
+                reader.streamPublications(version, request.after(), request.to()),
+                selection,
+                (blob, window) -> sendWindow(events, version, blob, window));
+          }
+        } else if (alias != null) {
+          followAlias(call, events, alias);
         } else {
           sendEarlierRuns(events);
           followRun(call, events);
@@ -141,13 +155,28 @@ final class SubscriptionSession {
   private void followRun(HttpCall call, EventWriter events) throws IOException {
     while (nextWindow < endWindow) {
       RunPage page = readNextPage();
-      sendContiguousWindows(events, page.publications().stream());
+      sendContiguousWindows(events, source, page.publications().stream());
       if (page.state() != RunState.RUNNING
           && nextWindow >= page.cursor()
           && nextWindow < endWindow) {
         finishRun(events, page);
         return;
       }
+      if (page.publications().isEmpty()) {
+        events.writeEvent(SubscriptionEvent.HEARTBEAT);
+      }
+      events.flushEvents();
+      call.recheckAccess();
+    }
+  }
+
+  /** An alias outlasts its runs, so only the requested end ends its subscription. */
+  private void followAlias(HttpCall call, EventWriter events, AliasFollower follower)
+      throws IOException {
+    while (nextWindow < endWindow) {
+      AliasFollower.Page page =
+          follower.readPage(new WindowRange(nextWindow, endWindow), EventWriter.HEARTBEAT_INTERVAL);
+      sendContiguousWindows(events, page.version(), page.publications().stream());
       if (page.publications().isEmpty()) {
         events.writeEvent(SubscriptionEvent.HEARTBEAT);
       }
@@ -193,36 +222,36 @@ final class SubscriptionSession {
 
   private void sendPublishedWindows(EventWriter events, long end) throws IOException {
     sendContiguousWindows(
-        events, gate.streamPublications(source.getFlowId(), new WindowRange(nextWindow, end)));
+        events,
+        source,
+        gate.streamPublications(source.getFlowId(), new WindowRange(nextWindow, end)));
   }
 
-  private void sendContiguousWindows(EventWriter events, Stream<Publication> publications)
+  private void sendContiguousWindows(
+      EventWriter events, ResultSource version, Stream<Publication> publications)
       throws IOException {
     reader.readWindows(
-        source.getFlowId(),
+        version.getFlowId(),
         publications,
         selection,
         (blob, window) -> {
           checkNoGapBefore(window);
-          sendWindow(events, blob, window);
+          sendWindow(events, version, blob, window);
           nextWindow++;
         });
   }
 
-  private void sendWindow(EventWriter events, ResultBlob blob, long window) throws IOException {
+  private void sendWindow(EventWriter events, ResultSource version, ResultBlob blob, long window)
+      throws IOException {
     events.writeWindow(
-        keySelector.selectRows(blob.readWindow(window)), blob.getEntry(window).contentHash());
+        keySelector.selectRows(blob.readWindow(window)),
+        blob.getEntry(window).contentHash(),
+        alias == null ? null : version.reference());
   }
 
   private void checkNoGapBefore(long window) {
     if (window != nextWindow) {
-      throw new FencelineException(
-          ErrorCode.INVALID_STATE,
-          "No run has published the windows of %s that end from %s to %s. Run the flow over them, or subscribe after them"
-              .formatted(
-                  source.reference(),
-                  source.getWindowEnd(nextWindow),
-                  source.getWindowEnd(window - 1)));
+      throw source.createGapError(nextWindow, window - 1);
     }
   }
 }

@@ -30,6 +30,7 @@ import io.fenceline.rpc.gate.PublicationReader;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -184,7 +185,9 @@ final class ValueExplainer {
     UpstreamBinding binding = upstream.getBinding();
     RunStatus run = cluster.gate().getRun(RunId.parse(binding.runId()));
     List<String> columns = RunMetadata.decode(run.metadata()).columns();
-    var source = new ResultSource(binding.reference(), run, true, upstream.getSchedule(), columns);
+    var source =
+        new ResultSource(
+            binding.reference(), run, true, upstream.getSchedule(), columns, WindowRange.ALL);
     String key = binding.isSummary() ? Upstream.WINDOW_KEY : rowKey;
     long from = plan.getEarliestEventTime(input, window);
     long to = plan.getSchedule().getWindowEnd(window);

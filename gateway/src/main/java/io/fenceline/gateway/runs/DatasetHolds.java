@@ -48,7 +48,8 @@ final class DatasetHolds {
       String name = sources.getFirst().name();
       throw new FencelineException(
           ErrorCode.DATASET_NOT_LIVE,
-          "No input is live; make one live with 'fenceline dataset open %s'".formatted(name));
+          "No input is live; make one live with 'fenceline dataset open %s', or keep the flow current with 'fenceline run --on-seal'"
+              .formatted(name));
     }
     return imported.stream().map(DatasetInfo::name).toList();
   }

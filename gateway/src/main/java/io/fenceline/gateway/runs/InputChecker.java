@@ -4,8 +4,10 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.InputReads;
+import io.fenceline.gateway.http.Arguments;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.gate.WindowRange;
 import java.time.Instant;
@@ -51,6 +53,30 @@ final class InputChecker {
 
   WindowRange resolveSealedWindows(
       SealedInputs sealed, @Nullable Instant from, @Nullable Instant to) {
+    WindowRange windows = checkSealedWindows(sealed, from, to);
+    WindowResolver.checkSealedWindows(windows, inputs, from, to);
+    return windows;
+  }
+
+  /** An on-seal run can start before any of its windows is sealed. */
+  WindowRange resolveOnSealWindows(SealedInputs sealed, @Nullable Instant from) {
+    if (from == null || Times.toNanos(from) <= flow.getFrontier()) {
+      checkSealedWindows(sealed, from, null);
+    } else {
+      schedule.requireCovered("from", Times.toNanos(from));
+      runCheck(delays::checkDefaultDelay);
+    }
+    Arguments.checkArgument(
+        from != null || !reads.listRangeDatasets().isEmpty(),
+        "The inputs have no sealed records from which the run could start; pass --from");
+    return WindowRange.startingAt(
+        from == null
+            ? WindowResolver.findFirstWindow(schedule, reads.listRangeDatasets())
+            : WindowResolver.selectWindows(schedule, from, null).start());
+  }
+
+  private WindowRange checkSealedWindows(
+      SealedInputs sealed, @Nullable Instant from, @Nullable Instant to) {
     checkGenerations(sealed, to).ifPresent(notes::add);
     WindowRange windows =
         WindowResolver.resolveSealedWindows(schedule, inputs, reads.listRangeDatasets(), from, to);
@@ -66,10 +92,28 @@ final class InputChecker {
       runCheck(() -> ranges.checkDefaultStart(windows).ifPresent(notes::add));
       notes.addAll(ranges.describeRecordsBeforeCalendar());
     }
-    WindowResolver.checkSealedWindows(windows, inputs, from, to);
-    runCheck(() -> notes.addAll(delays.describeLateBars(windows)));
+    WindowResolver.checkWindowCount(windows.getWindowCount());
+    if (!windows.isEmpty()) {
+      runCheck(() -> notes.addAll(delays.describeLateBars(windows)));
+      noteHindsight(windows);
+    }
     notes.addAll(sealed.describeUnsealedRows(flow.sources(), to == null));
     return windows;
+  }
+
+  private void noteHindsight(WindowRange windows) {
+    flow.definition()
+        .datasets()
+        .forEach((name, binding) -> {
+          UpstreamBinding upstream = binding.upstream();
+          if (upstream != null
+              && upstream.aliasSetTime() != null
+              && schedule.getAsOfTime(windows.start()) < upstream.aliasSetTime()) {
+            notes.add(
+                "'%s' has named %s only since %s; for the run's windows before then, this is hindsight"
+                    .formatted(name, upstream.reference(), Times.format(upstream.aliasSetTime())));
+          }
+        });
   }
 
   /** Refuses a run beyond the end of a generation that an upstream flow reads, if it has ended. */

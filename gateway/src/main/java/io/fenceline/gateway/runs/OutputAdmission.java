@@ -1,5 +1,6 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.client.users.Quota;
 import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -7,7 +8,6 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.flows.BoundFlow;
-import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.status.StoreSpace;
 import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.cluster.NodeRole;
@@ -38,9 +38,15 @@ final class OutputAdmission {
     return WINDOW_OVERHEAD_BYTE_COUNT + Double.BYTES * rowCount * flow.plan().getOutputs().size();
   }
 
-  void checkOutput(Principal user, List<RunSpec> specs) {
+  /** Checks a run that the cluster starts for a user. */
+  void checkOutput(RunSpec spec) {
+    checkOutput(spec.owner(), usage.getQuota(spec.owner()), List.of(spec));
+  }
+
+  void checkOutput(String user, Quota quota, List<RunSpec> specs) {
     // A live run has no end, so it needs room for one window, in the space reserved for streams.
     boolean isLive = specs.getFirst().mode() == RunMode.LIVE;
+    boolean isUnbounded = isLive || specs.getFirst().windows().end() == WindowRange.UNBOUNDED_END;
     StoreSpace space =
         StoreSpace.of(
             cluster.node().getNodeDirectory().getNodes(NodeRole.STORE), cluster.node().getConfig());
@@ -48,18 +54,18 @@ final class OutputAdmission {
         space.isKnown()
             ? space.getUsableByteCount(isLive ? SpacePriority.CONTINUOUS : SpacePriority.BULK)
             : Long.MAX_VALUE;
-    long remainingByteCount = usage.getRemainingByteCount(user.name(), user.quota());
+    long remainingByteCount = usage.getRemainingByteCount(user, quota);
     double byteCount =
         specs.stream()
-            .mapToDouble(
-                spec -> (isLive ? 1.0 : spec.windows().getWindowCount()) * getWindowBytes(spec))
+            .mapToDouble(spec ->
+                (isUnbounded ? 1.0 : spec.windows().getWindowCount()) * getWindowBytes(spec))
             .sum();
-    if (!isLive && byteCount > Math.min(freeByteCount, remainingByteCount)) {
+    if (!isUnbounded && byteCount > Math.min(freeByteCount, remainingByteCount)) {
       byteCount = specs.stream().mapToDouble(this::estimateUnpublishedBytes).sum();
     }
     String cause = "The output is an estimated " + ByteSizes.format((long) byteCount);
     if (byteCount > remainingByteCount) {
-      throw StorageUsage.createQuotaError(cause, user.name(), user.quota(), remainingByteCount);
+      throw StorageUsage.createQuotaError(cause, user, quota, remainingByteCount);
     }
     if (byteCount > freeByteCount) {
       throw new FencelineException(

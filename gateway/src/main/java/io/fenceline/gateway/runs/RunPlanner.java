@@ -32,6 +32,7 @@ import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.Supervision;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -127,31 +128,36 @@ final class RunPlanner {
     WindowRange windows =
         sealed == null
             ? checker.resolveLiveWindows(request.from(), cluster.getWallNanos())
-            : checker.resolveSealedWindows(sealed, request.from(), request.to());
+            : request.onSeal()
+                ? checker.resolveOnSealWindows(sealed, request.from())
+                : checker.resolveSealedWindows(sealed, request.from(), request.to());
     RunMode mode = request.mode() == null ? RunMode.BATCH : RunMode.valueOf(request.mode().name());
 
     ContentHash requestHash =
         ContentHash.of(
             Codec.toJson(
-                Arrays.asList(
-                    request.snapshotId(),
-                    request.from(),
-                    request.to(),
-                    mode,
-                    request.recompute(),
-                    request.speed())));
+                    Arrays.asList(
+                        request.snapshotId(),
+                        request.from(),
+                        request.to(),
+                        mode,
+                        request.recompute(),
+                        request.speed()))
+                + (request.onSeal() ? " on seal" : ""));
     List<Integer> sharedNodeIds =
-        sharesColumns(request)
+        sharesColumns(request) && !request.onSeal()
             ? binder
                 .getNodeUses()
                 .chooseSharedNodes(flow.plan(), flow.keyCount(), windows.getWindowCount())
             : List.of();
     var links =
-        new RunLinks(
-            heldDatasets,
-            RunLinks.listUpstreams(flow.plan(), windows, mode),
-            request.recompute(),
-            null);
+        request.onSeal()
+            ? RunLinks.NONE
+            : new RunLinks(
+                heldDatasets,
+                RunLinks.listUpstreams(flow.plan(), windows, mode),
+                request.recompute(),
+                null);
     return new RunSpec(
         runId,
         owner,
@@ -164,7 +170,7 @@ final class RunPlanner {
         VersionedRecords.encode(
             RunMetadata.of(flow, requestHash, checker.getNotes(), links, sharedNodeIds)),
         null,
-        links.getSupervision(mode));
+        request.onSeal() ? Supervision.HELD : links.getSupervision(mode));
   }
 
   /** Plans a batch run that recomputes those of {@code windows} that {@code run} has finished. */
@@ -256,6 +262,10 @@ final class RunPlanner {
         request.mode() != Run.Mode.LIVE
             || (request.snapshotId() == null && request.to() == null && !request.recompute()),
         "A live run takes no snapshot_id, to or recompute");
+    checkArgument(
+        !request.onSeal()
+            || (sharesColumns(request) && request.snapshotId() == null && request.to() == null),
+        "on_seal requires mode=batch, and takes no snapshot_id, to or recompute");
   }
 
   /** Returns the combinations in row-major order: the last parameter varies fastest. */

@@ -67,9 +67,10 @@ public final class RunRoutes implements RouteGroup {
     this.calendars = calendars;
     this.flowRegistry = flowRegistry;
     gate = cluster.gate();
-    supervisor = new RunSupervisor(cluster, binder.getStoredFlows());
+    var admission = new OutputAdmission(cluster, usage);
+    supervisor = new RunSupervisor(cluster, binder.getStoredFlows(), admission);
     planner = new RunPlanner(cluster, binder, inputTimes, supervisor.getHolds());
-    submitter = new RunSubmitter(gate, new OutputAdmission(cluster, usage));
+    submitter = new RunSubmitter(gate, admission);
   }
 
   @Override
@@ -254,11 +255,10 @@ public final class RunRoutes implements RouteGroup {
         run.stoppedBy(),
         failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()),
         Objects.requireNonNullElse(metadata.notes(), List.of()),
-        run.state() == RunState.RUNNING
-            ? supervisor.getUpstreamRuns().findAwaitedInput(run, schedule)
-            : null,
+        supervisor.findAwaitedInput(run, schedule),
         Objects.requireNonNullElse(metadata.sharedColumns(), List.of()),
-        describeTimes(run.taskTimes()));
+        describeTimes(run.taskTimes()),
+        SealFollower.isOnSeal(run));
   }
 
   private static Run.@Nullable TaskTimes describeTimes(@Nullable TaskTimes times) {

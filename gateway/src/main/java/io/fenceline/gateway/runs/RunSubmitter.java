@@ -38,7 +38,7 @@ final class RunSubmitter {
           "The flow needs an estimated %d MiB of memory, but the largest worker offers %d MiB. Shorten its lookback, use longer bars or narrow its keys"
               .formatted(memoryBytes >> 20, load.maxWorkerMemoryBytes() >> 20));
     }
-    output.checkOutput(user, specs);
+    output.checkOutput(user.name(), user.quota(), specs);
     long activeRunCount = load.activeRunCountByOwner().getOrDefault(user.name(), 0);
     Integer maxActiveRuns = user.quota().maxActiveRuns();
     // The scheduler's count is cheap but can lag, so a refusal rests on the shards' exact one.

@@ -3,6 +3,7 @@ package io.fenceline.gateway.runs;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +48,7 @@ final class RunSupervisor implements AutoCloseable {
   private final ClusterClients cluster;
   private final FlowClient flows;
   private final UpstreamRuns upstreams;
+  private final SealFollower sealFollower;
   private final DatasetHolds holds;
   private final Set<RunId> activeRunIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask scans;
@@ -53,16 +56,23 @@ final class RunSupervisor implements AutoCloseable {
   /** Confined to the thread of {@link #scans}. */
   private Map<RunId, Long> lastCursors = Map.of();
 
-  RunSupervisor(ClusterClients cluster, StoredFlows storedFlows) {
+  RunSupervisor(ClusterClients cluster, StoredFlows storedFlows, OutputAdmission admission) {
     this.cluster = cluster;
     flows = new FlowClient(cluster.node());
-    upstreams = new UpstreamRuns(cluster, flows, storedFlows, this::superviseRun);
+    upstreams = new UpstreamRuns(cluster, flows, storedFlows, admission, this::superviseRun);
+    sealFollower = new SealFollower(cluster, storedFlows, upstreams);
     holds = new DatasetHolds(cluster);
     scans = PeriodicTask.start("run-supervisor", INTERVAL, this::scanRuns);
   }
 
-  UpstreamRuns getUpstreamRuns() {
-    return upstreams;
+  /** Returns the input for which a run is waiting, if it is. */
+  @Nullable String findAwaitedInput(RunStatus run, Schedule schedule) {
+    if (run.state() != RunState.RUNNING) {
+      return null;
+    }
+    return SealFollower.isOnSeal(run)
+        ? sealFollower.findAwaitedInput(run)
+        : upstreams.findAwaitedInput(run, schedule);
   }
 
   DatasetHolds getHolds() {
@@ -81,7 +91,8 @@ final class RunSupervisor implements AutoCloseable {
   }
 
   private void superviseRun(RunStatus run) {
-    if (run.state() == RunState.RUNNING && !RunLinks.of(run).upstreams().isEmpty()) {
+    if (run.state() == RunState.RUNNING
+        && (SealFollower.isOnSeal(run) || !RunLinks.of(run).upstreams().isEmpty())) {
       startThread(run.runId(), () -> findRunningRun(run).ifPresent(this::advanceRun));
     }
   }
@@ -180,6 +191,10 @@ final class RunSupervisor implements AutoCloseable {
     List<UpstreamLink> links = RunLinks.of(status).upstreams();
     if (status.mode() == RunMode.LIVE) {
       links.forEach(link -> upstreams.shareOrStartStream(run, link));
+      return List.of();
+    }
+    if (SealFollower.isOnSeal(status)) {
+      sealFollower.publishSealedWindows(run);
       return List.of();
     }
     if (!run.isHeld()) {

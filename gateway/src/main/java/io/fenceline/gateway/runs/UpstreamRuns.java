@@ -8,9 +8,7 @@ import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.StoredFlows;
-import io.fenceline.gateway.flows.StoredFlows.StoredFlow;
 import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
-import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.gate.FlowClient;
 import io.fenceline.rpc.gate.GateQuery.FlowState;
@@ -36,9 +34,10 @@ final class UpstreamRuns {
   private final ClusterClients cluster;
   private final FlowClient flows;
   private final StoredFlows storedFlows;
+  private final OutputAdmission admission;
   private final Consumer<RunStatus> onStart;
 
-  /** The failure of a run that another needs, which is that other run's failure too. */
+  /** Tells that a run can never get its inputs, and so must fail. */
   static final class UpstreamException extends FencelineException {
     private static final long serialVersionUID = 1;
 
@@ -51,7 +50,9 @@ final class UpstreamRuns {
       ClusterClients cluster,
       FlowClient flows,
       StoredFlows storedFlows,
+      OutputAdmission admission,
       Consumer<RunStatus> onStart) {
+    this.admission = admission;
     this.cluster = cluster;
     this.flows = flows;
     this.storedFlows = storedFlows;
@@ -159,7 +160,9 @@ final class UpstreamRuns {
             .createRunId(link.flowId(), status.owner(), origin.key() + windows + predecessor);
     RunStatus run = flows.findRun(runId).orElse(null);
     if (run == null) {
-      run = cluster.gate().submitRun(createSpec(runId, status, origin, link, windows, snapshotId));
+      RunSpec spec = createSpec(runId, status, origin, link, windows, snapshotId);
+      checkOutput(spec, link);
+      run = cluster.gate().submitRun(spec);
       onStart.accept(run);
     }
     RunFailure failure = run.failure();
@@ -175,6 +178,18 @@ final class UpstreamRuns {
     return run;
   }
 
+  private void checkOutput(RunSpec spec, UpstreamLink link) {
+    try {
+      admission.checkOutput(spec);
+    } catch (FencelineException e) {
+      if (e.getErrorCode().isRetryable()) {
+        throw e;
+      }
+      throw new UpstreamException(
+          e.getErrorCode(), "Cannot publish '%s': %s".formatted(link.reference(), e.getMessage()));
+    }
+  }
+
   private RunSpec createSpec(
       RunId runId,
       RunStatus reader,
@@ -185,12 +200,7 @@ final class UpstreamRuns {
     RunMode mode = snapshotId == null ? RunMode.LIVE : RunMode.BATCH;
     RunLinks readerLinks = RunLinks.of(reader);
     boolean recomputes = readerLinks.recomputesUpstreams();
-    StoredFlow stored = storedFlows.getFlow(link.sourceRunId());
-    BoundFlow flow =
-        storedFlows.bindInputs(
-            stored.definition(),
-            stored.plan(),
-            cluster.catalog().call(new CatalogQuery.ListDatasets()));
+    BoundFlow flow = storedFlows.bindCurrentInputs(link.sourceRunId());
     var links =
         new RunLinks(
             flow.sources().stream()

@@ -127,7 +127,7 @@ public final class WindowResolver {
     }
   }
 
-  private static void checkWindowCount(long windowCount) {
+  static void checkWindowCount(long windowCount) {
     if (windowCount > MAX_WINDOW_COUNT) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,

@@ -34,7 +34,8 @@ class EventWriterTest {
         events.writeWindow(
             new WindowResult(
                 window, window, window, COLUMNS, ResultKeys.of(KEYS), new double[][] {{1}}),
-            ContentHash.ZERO);
+            ContentHash.ZERO,
+            null);
         sentEventCounts.add(sentBytes.toString(UTF_8).lines().count());
       }
     }

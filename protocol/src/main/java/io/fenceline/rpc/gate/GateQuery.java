@@ -76,7 +76,13 @@ public sealed interface GateQuery {
       implements GateQuery, GroupRequest<FlowState> {}
 
   /** {@code gaps} ascend, and {@code runs} are the flow's running runs. */
-  record FlowState(List<WindowRange> gaps, List<RunningRun> runs) {}
+  record FlowState(List<WindowRange> gaps, List<RunningRun> runs) {
+    /** Returns whether {@code window} is in a gap, and no run is going to publish it. */
+    public boolean isStalled(long window) {
+      return gaps.stream().anyMatch(gap -> gap.contains(window))
+          && runs.stream().noneMatch(run -> run.status().windows().contains(window));
+    }
+  }
 
   /** Lists the running runs that have a {@link Supervision}. */
   record ListSupervisedRuns(GroupId groupId) implements GateQuery, GroupRequest<List<RunningRun>> {}

@@ -1,0 +1,59 @@
+package io.fenceline.gateway.results;
+
+import io.fenceline.core.Futures;
+import io.fenceline.rpc.gate.FlowClient;
+import io.fenceline.rpc.gate.GateQuery.FlowState;
+import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.WindowRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Finds the next windows of an alias for one subscriber, across its moves. Not thread-safe. */
+final class AliasFollower {
+  private final FlowClient flows;
+  private final Supplier<List<ResultSource>> versionReader;
+  private List<ResultSource> versions;
+
+  /** Contiguous publications of the version that the alias names for them. */
+  record Page(ResultSource version, List<Publication> publications) {}
+
+  /** {@code versionReader} returns the alias's versions as they are now, in order of scope. */
+  AliasFollower(FlowClient flows, Supplier<List<ResultSource>> versionReader) {
+    this.flows = flows;
+    this.versionReader = versionReader;
+    versions = versionReader.get();
+  }
+
+  List<ResultSource> getVersions() {
+    return versions;
+  }
+
+  /**
+   * Waits up to {@code wait} for the start of {@code windows}, and fails if it is a lasting gap.
+   */
+  Page readPage(WindowRange windows, Duration wait) {
+    ResultSource version = ResultSource.findVersion(versions, windows.start());
+    List<Publication> publications =
+        Futures.await(
+            flows.readFlow(version.getFlowId(), windows.intersect(version.scope()), wait));
+    // Read after the windows, so that none is sent that an earlier move has taken from its version.
+    List<ResultSource> polledVersions = versions;
+    versions = versionReader.get();
+    if (!versions.equals(polledVersions)) {
+      return readPage(windows, Duration.ZERO);
+    }
+    if (publications.isEmpty()) {
+      checkNoGap(version, windows.start());
+    }
+    return new Page(version, publications);
+  }
+
+  private void checkNoGap(ResultSource version, long window) {
+    FlowState state = flows.getFlowState(version.getFlowId(), WindowRange.startingAt(window));
+    long end = state.gaps().getFirst().end();
+    if (state.isStalled(window) && end < WindowRange.UNBOUNDED_END) {
+      throw version.createGapError(window, end - 1);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.fenceline.gateway.runs;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.flows.StoredFlows;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.gate.GateQuery.RunningRun;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.rpc.gate.WindowRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advances on-seal runs. Such a run has no last window and is held for good. Batch runs publish its
+ * windows, over which its cursor moves. Thread-safe.
+ */
+record SealFollower(ClusterClients cluster, StoredFlows storedFlows, UpstreamRuns upstreams) {
+  static boolean isOnSeal(RunStatus run) {
+    return run.mode() == RunMode.BATCH && run.windows().end() == WindowRange.UNBOUNDED_END;
+  }
+
+  /** Starts the publication of the newly sealed windows, and throws if it cannot succeed. */
+  void publishSealedWindows(RunningRun run) {
+    RunStatus status = run.status();
+    var sealed = new SealedInputs(cluster.catalog(), null);
+    BoundFlow flow = bindInputs(status, sealed);
+    long end = flow.plan().getSchedule().findLastSealedWindow(flow.getFrontier()) + 1;
+    if (status.cursor() < end) {
+      var link =
+          new RunLinks.UpstreamLink(
+              flow.plan().getName(),
+              status.runId().text(),
+              status.flowId(),
+              new WindowRange(status.windows().start(), end));
+      upstreams.publishWindows(run, link, sealed.resolveSnapshot(flow.sources()));
+      return;
+    }
+    for (DatasetInfo source : flow.sources()) {
+      if (sealed.getDataset(source.name()).generation() > source.generation()) {
+        throw new UpstreamRuns.UpstreamException(
+            ErrorCode.INVALID_STATE,
+            "A backfill, revert or restore has superseded the generation of dataset '%s' that the flow reads. Run the flow, and those that it reads, again"
+                .formatted(source.name()));
+      }
+    }
+  }
+
+  /** Returns the input that must be sealed further for the next window, if one must. */
+  @Nullable String findAwaitedInput(RunStatus run) {
+    BoundFlow flow = bindInputs(run, new SealedInputs(cluster.catalog(), null));
+    return run.cursor() > flow.plan().getSchedule().findLastSealedWindow(flow.getFrontier())
+        ? WindowResolver.findLimitingInput(flow.listInputDatasets()).name()
+        : null;
+  }
+
+  private BoundFlow bindInputs(RunStatus run, SealedInputs sealed) {
+    StoredFlows.StoredFlow stored = storedFlows.getFlow(run.runId().text());
+    return storedFlows.bindInputs(stored.definition(), stored.plan(), sealed.listDatasets());
+  }
+}

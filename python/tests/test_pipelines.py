@@ -1,0 +1,32 @@
+from datetime import UTC, datetime
+
+import polars as pl
+import pytest
+
+
+def seal_days(client, dataset, *days):
+    times = [datetime(2024, 1, day, tzinfo=UTC) for day in days]
+    frame = pl.DataFrame({"symbol": "A", "event_time": times, "known_time": times, "price": days})
+    client.import_frame(dataset, frame)
+    client.seal_snapshot(dataset)
+
+
+def test_subscription_follows_an_alias_over_on_seal_runs(client):
+    flow = "flow scaled\ninput days\nbar 1d\nparam n = 1\noutput x = n * last(days.price)"
+    seal_days(client, "days", 1)
+    runs = [client.run_flow(flow, params={"n": n}, on_seal=True) for n in (1, 10)]
+    client.set_alias("scaled@1", "production", start="2023-12-31")
+    windows = client.subscribe_results("scaled@production")
+    assert next(windows).values == {"x": [1]}
+
+    client.set_alias("scaled@2", "production")
+    seal_days(client, "days", 2)
+
+    with pytest.warns(UserWarning, match="scaled@production is admin:scaled@2"):
+        assert next(windows).values == {"x": [20]}
+    assert [move["version"] for move in client.list_aliases("scaled")] == [1, 2]
+    with pytest.warns(UserWarning, match="hindsight"):
+        reader = client.run_flow('input "scaled@production" as s\nbar 1d\noutput y = last(s.x)')
+    assert reader.to_polars()["y"].to_list() == [10, 20]
+    for run in runs:
+        run.cancel()

@@ -1,0 +1,203 @@
+package io.fenceline.testing.pipeline;
+
+import static io.fenceline.testing.pipeline.Pipelines.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.results.ResultWindow;
+import io.fenceline.client.results.Subscription;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Aliases of flow versions, and runs that follow the seals. */
+@Timeout(120)
+class AliasAndSealIT {
+  private static final String SCALED =
+      "flow %s\ninput %1$s\nbar 1d\noutput x = %d * last(%1$s.price)";
+
+  @AutoClose private static TestCluster cluster;
+  private static Pipelines pipelines;
+  private static FencelineClient client;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).gateways(2).start();
+    pipelines = new Pipelines(cluster);
+    client = cluster.getClient();
+  }
+
+  @AfterEach
+  void cancelRuns() {
+    cluster.startAllNodes();
+    pipelines.listRunningRuns().forEach(run -> client.cancelRun(run.runId()));
+  }
+
+  private static Instant getDay(int day) {
+    return Instant.parse("2024-01-%02dT00:00:00Z".formatted(day));
+  }
+
+  @Test
+  void eachWindowOfAnAliasComesFromTheVersionThatItsHistoryNames() {
+    pipelines.importDays("risk", 1, 4);
+    pipelines.runFlow(SCALED.formatted("risk", 1));
+    pipelines.runFlow(SCALED.formatted("risk", 10));
+
+    client.setAlias("risk@1", "production", getDay(1));
+    cluster.runCli("flow", "alias", "risk@2", "production", "--from", getDay(2)).requireOutput();
+    client.setAlias("risk@2", "production", null);
+
+    assertThat(pipelines.readRows("risk@production"))
+        .containsExactly("A,1.0", "A,2.0", "A,30.0", "A,40.0");
+    assertThat(client.readHashes("risk@production").get(getDay(3)))
+        .isEqualTo(client.readHashes("risk@2").get(getDay(3)));
+    assertThat(
+            cluster
+                .runCli(
+                    "results", "explain", "risk@production", "--window", getDay(2), "--key", "A")
+                .requireOutput())
+        .contains("x = 1 * last");
+    CliResult followed =
+        cluster.runCli(
+            "results",
+            "get",
+            "risk@production",
+            "--follow",
+            "--from",
+            getDay(1),
+            "--to",
+            getDay(4));
+    assertThat(followed.requireOutput().lines()).hasSize(4);
+    assertThat(followed.stderr())
+        .contains("is admin:risk@2 from the window that ends at " + getDay(3));
+    assertThat(cluster.runCli("flow", "aliases", "risk").requireOutput().lines()).hasSize(3);
+    assertThat(cluster.runCli("audit").requireOutput()).contains("alias", "risk@2");
+
+    Run reader = pipelines.runFlow("input \"risk@production\" as r\nbar 1d\noutput y = last(r.x)");
+    assertThat(pipelines.readRows(reader.runId())).startsWith("A,10.0");
+    assertThat(reader.notes()).singleElement().asString().contains("admin:risk@2", "hindsight");
+  }
+
+  @Test
+  void refusesMovesThatWouldBreakSubscribers() {
+    pipelines.importDays("shape", 1, 3);
+    pipelines.runFlow(SCALED.formatted("shape", 1));
+    pipelines.runFlow(SCALED.formatted("shape", 2));
+    pipelines.runFlow(SCALED.formatted("shape", 1) + "\noutput y = x");
+    pipelines.runFlow(SCALED.formatted("shape", 1) + "\ndelay 1h");
+    client.setAlias("shape@1", "production", getDay(2));
+    Path config = cluster.writeFile("bob.json", "");
+    cluster.runCli("user", "add", "bob", "--role", "analyst", "--output", config).requireOutput();
+
+    for (String flow : List.of("shape@3", "shape@4")) {
+      assertThatThrownBy(() -> client.setAlias(flow, "production", null))
+          .hasMessageContaining("delay and columns");
+    }
+    assertThatThrownBy(() -> client.setAlias("shape@2", "production", getDay(1)))
+        .hasMessageContaining("history does not change");
+    assertThatThrownBy(() -> client.setAlias("shape@2", "latest", null))
+        .hasMessageContaining("Invalid alias");
+    assertThatThrownBy(() ->
+            new FencelineClient(ClientConfig.read(config))
+                .setAlias("admin:shape@2", "production", null))
+        .hasMessageContaining("admin");
+    assertThat(client.listAliases("shape")).hasSize(1);
+  }
+
+  @Test
+  void subscriptionToAnAliasFailsAtAGap() {
+    pipelines.importDays("gap", 1, 4);
+    pipelines.runFlow(SCALED.formatted("gap", 1));
+    client.runFlow(RunRequest.builder(SCALED.formatted("gap", 2)).setFrom(getDay(3)).build());
+    client.setAlias("gap@1", "production", getDay(1));
+
+    assertThat(client.setAlias("gap@2", "production", getDay(2)).notes()).isNotEmpty();
+    try (Subscription subscription = client.subscribeResults("gap@production", getDay(1))) {
+      assertThat(subscription.next().windowEnd()).isEqualTo(getDay(2));
+      assertThatThrownBy(subscription::next)
+          .hasMessageContaining("admin:gap@2 that end from " + getDay(3));
+    }
+  }
+
+  @Test
+  void liveSubscriptionMovesWithoutGapOrRepeatAcrossTheLossOfItsGateway() {
+    pipelines.importDays("feed", 1, 1);
+    client.openDataset("feed");
+    String text = "flow feed\ninput feed\nbar 100ms\noutput x = %d * latest(feed.price, 36500d)";
+    pipelines.startStream(text.formatted(2), null);
+    Run old = pipelines.startStream(text.formatted(1), null);
+    client.setAlias("feed@2", "production", null);
+    var windows = new ArrayList<ResultWindow>();
+
+    try (Subscription subscription = client.subscribeResults("feed@production", null)) {
+      windows.add(subscription.next());
+      client.setAlias("feed@1", "production", null);
+      client.stopStream(old.runId());
+      cluster.listNodes(NodeRole.GATEWAY).getFirst().kill();
+      while (windows.size() < 30 || windows.getLast().source().equals("admin:feed@2")) {
+        windows.add(subscription.next());
+      }
+    }
+
+    Instant moveTime = client.listAliases("feed").getLast().firstWindowEnd();
+    for (int index = 0; index < windows.size(); index++) {
+      ResultWindow window = windows.get(index);
+      assertThat(window.windowEnd())
+          .isEqualTo(windows.getFirst().windowEnd().plusMillis(100L * index));
+      assertThat(window.values().get("x"))
+          .containsExactly(window.source().equals("admin:feed@2") ? 1 : 2);
+      if (window.windowEnd().isBefore(moveTime)) {
+        assertThat(window.source()).isEqualTo("admin:feed@2");
+      }
+    }
+  }
+
+  @Test
+  void onSealRunKeepsAChainCurrentUntilItIsCancelled() {
+    pipelines.importDays("daily", 1, 1);
+    pipelines.runFlow(SCALED.formatted("daily", 2));
+    Path flow =
+        cluster.writeFile("next.flow", "input \"daily@1\" as d\nbar 1d\noutput y = last(d.x) + 1");
+    String runId = cluster.runCli("run", flow, "--on-seal").requireOutput();
+
+    try (Subscription subscription = client.subscribeResults(runId, null)) {
+      assertThat(subscription.next().values().get("y")).containsExactly(3);
+      assertThat(client.getRun(runId).waitingFor()).isEqualTo("admin:daily@1");
+      cluster.listNodes(NodeRole.GATEWAY).getFirst().kill();
+      cluster.restartNode(cluster.listNodes(NodeRole.COORDINATOR).getFirst());
+      pipelines.importDays("daily", 2, 3);
+      assertThat(subscription.next().values().get("y")).containsExactly(5);
+      assertThat(subscription.next().values().get("y")).containsExactly(7);
+    }
+
+    assertThat(client.cancelRun(runId).publishedWindowCount()).isEqualTo(3);
+    waitUntil(() -> pipelines.listRunningRuns().isEmpty());
+  }
+
+  @Test
+  void onSealRunFailsOnceABackfillIsSealed() {
+    pipelines.importDays("history", 2, 2);
+    Run run =
+        client.submitRun(
+            RunRequest.builder(SCALED.formatted("history", 1)).setOnSeal(true).build());
+    pipelines.importRows(
+        "history", List.of("B,2024-01-01T00:00Z,2024-01-01T00:00Z,1"), "--backfill");
+    pipelines.importDays("history", 3, 3);
+
+    assertThat(client.awaitRun(run.runId()).error().message()).contains("'history'", "superseded");
+    assertThat(pipelines.readRows(run.runId())).containsExactly("A,2.0");
+  }
+}
