@@ -1,11 +1,10 @@
 package io.fenceline.core.segment;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable array of integers with random access, read in place. A value is {@code base +
@@ -92,18 +91,11 @@ public final class PackedLongs {
     return BinarySearch.findFirst(fromRow, toRow, row -> get(row) > value);
   }
 
-  /** Converts at most {@link DecodeBuffer#ROW_COUNT} rows to the nearest doubles. */
-  void readDoubles(int fromRow, int count, double[] target, int offset, DecodeBuffer buffer) {
-    if (hasSmallValues && bitWidth == Short.SIZE) {
-      convertShortCodes(fromRow, count, target, offset, buffer.shorts);
-    } else if (hasSmallValues && bitWidth == Integer.SIZE) {
-      convertIntCodes(fromRow, count, target, offset, buffer.ints);
-    } else {
-      read(fromRow, fromRow + count, buffer.longs, 0);
-      for (int index = 0; index < count; index++) {
-        target[offset + index] = (double) buffer.longs[index];
-      }
-    }
+  /** Returns null unless the codes are aligned, and all values are exact doubles. */
+  @Nullable CodeVectors createVectors(double divisor) {
+    return hasSmallValues && (bitWidth == Short.SIZE || bitWidth == Integer.SIZE)
+        ? new CodeVectors(codes, bitWidth, base, multiplier, divisor)
+        : null;
   }
 
   /**
@@ -134,32 +126,6 @@ public final class PackedLongs {
       rows.set(getExceptionRow(index));
     }
     return rows;
-  }
-
-  /**
-   * The compiler vectorizes conversions only of signed integers, so codes are centered. The double
-   * arithmetic is exact, because no term exceeds the range of the coded values.
-   */
-  private void convertShortCodes(
-      int fromRow, int count, double[] target, int offset, short[] shorts) {
-    MemorySegment.copy(codes, JAVA_SHORT_UNALIGNED, 2L * fromRow, shorts, 0, count);
-    for (int index = 0; index < count; index++) {
-      shorts[index] ^= Short.MIN_VALUE;
-    }
-    double step = (double) multiplier;
-    double middle = (double) (base - multiplier * Short.MIN_VALUE);
-    for (int index = 0; index < count; index++) {
-      target[offset + index] = middle + step * shorts[index];
-    }
-  }
-
-  private void convertIntCodes(int fromRow, int count, double[] target, int offset, int[] ints) {
-    MemorySegment.copy(codes, JAVA_INT_UNALIGNED, 4L * fromRow, ints, 0, count);
-    double step = (double) multiplier;
-    double middle = (double) (base - multiplier * Integer.MIN_VALUE);
-    for (int index = 0; index < count; index++) {
-      target[offset + index] = middle + step * (ints[index] ^ Integer.MIN_VALUE);
-    }
   }
 
   private long getCode(long bitOffset) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class Segment {
   static final SectionFormat FORMAT = new SectionFormat("FLSG", 2);
 
+  private static final int DECODED_ROW_COUNT = 2048;
+
   private final MemorySegment memory;
   private final Runnable verifier;
   private final SegmentStatistics statistics;
@@ -207,7 +209,7 @@ public final class Segment {
       return target;
     }
     knownDelays.read(0, target.length, target, 0);
-    long[] times = new long[Math.min(target.length, DecodeBuffer.ROW_COUNT)];
+    long[] times = new long[Math.min(target.length, DECODED_ROW_COUNT)];
     for (int fromRow = 0; fromRow < target.length; fromRow += times.length) {
       int count = Math.min(times.length, target.length - fromRow);
       eventTimes.read(fromRow, fromRow + count, times, 0);

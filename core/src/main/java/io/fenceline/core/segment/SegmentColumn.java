@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One value column of a {@link Segment}. Immutable and thread-safe. */
 public final class SegmentColumn {
+  /** The elements after its rows that a {@link NumberReader} may overwrite. */
+  public static final int MAX_OVERRUN = 7;
+
   /** The scale of a FLOAT64 column that stores IEEE 754 bits instead of scaled integers. */
   static final double RAW_BITS_SCALE = 0;
 
@@ -33,53 +36,25 @@ public final class SegmentColumn {
     return dictionary;
   }
 
-  /**
-   * Decodes the rows [fromRow, toRow) as the engine's numbers: NaN for a null or non-finite value,
-   * and the dictionary index for a string.
-   */
-  public void readNumbers(
-      int fromRow, int toRow, double[] target, int offset, DecodeBuffer buffer) {
-    for (int row = fromRow; row < toRow; row += DecodeBuffer.ROW_COUNT) {
-      int count = Math.min(DecodeBuffer.ROW_COUNT, toRow - row);
-      decodeNumbers(row, count, target, offset + row - fromRow, buffer);
-    }
-    for (int row = nulls.findNext(fromRow, toRow);
-        row < toRow;
-        row = nulls.findNext(row + 1, toRow)) {
-      target[offset + row - fromRow] = Double.NaN;
-    }
+  public NumberReader createNumberReader() {
+    return new NumberReader(values, scale, nulls);
   }
 
-  private void decodeNumbers(
-      int fromRow, int count, double[] target, int offset, DecodeBuffer buffer) {
-    double divisor = scale;
-    if (divisor == RAW_BITS_SCALE) {
-      values.read(fromRow, fromRow + count, buffer.longs, 0);
-      for (int index = 0; index < count; index++) {
-        double value = Double.longBitsToDouble(buffer.longs[index]);
-        target[offset + index] = Double.isFinite(value) ? value : Double.NaN;
-      }
-      return;
-    }
-    values.readDoubles(fromRow, count, target, offset, buffer);
-    if (divisor != 1) {
-      for (int index = offset; index < offset + count; index++) {
-        target[index] /= divisor;
-      }
-    }
+  static double toNumber(long stored, double scale) {
+    double value = scale == RAW_BITS_SCALE ? Double.longBitsToDouble(stored) : stored / scale;
+    return Double.isFinite(value) ? value : Double.NaN;
   }
 
   /**
-   * Decodes the first {@code count} of {@code rows} as the bits of {@link #readNumbers}' values.
+   * Decodes the first {@code count} of {@code rows} as the bits of a {@link NumberReader}'s values.
    */
   public void gatherNumberBits(int[] rows, int count, long[] target) {
     values.gather(rows, count, target);
     boolean hasNulls = nulls.memory().byteSize() > 0;
     for (int index = 0; index < count; index++) {
-      long stored = target[index];
-      double value = scale == RAW_BITS_SCALE ? Double.longBitsToDouble(stored) : stored / scale;
-      boolean isNull = !Double.isFinite(value) || (hasNulls && nulls.contains(rows[index]));
-      target[index] = Double.doubleToRawLongBits(isNull ? Double.NaN : value);
+      boolean isNull = hasNulls && nulls.contains(rows[index]);
+      target[index] =
+          Double.doubleToRawLongBits(isNull ? Double.NaN : toNumber(target[index], scale));
     }
   }
 

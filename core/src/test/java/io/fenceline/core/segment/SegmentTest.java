@@ -65,7 +65,8 @@ class SegmentTest {
 
       double[] actual = new double[values.length];
       requireNonNull(Segment.open(encoded.bytes(), encoded.statistics()).findColumn("size"))
-          .readNumbers(0, values.length, actual, 0, new DecodeBuffer());
+          .createNumberReader()
+          .readNumbers(0, values.length, actual, 0);
 
       assertThat(actual)
           .as("seed %d", seed)

@@ -37,7 +37,7 @@ final class SegmentCursor {
   private final int[] barStarts;
 
   /** Whether the scan reads most of the keys, and so the rows that follow a run. */
-  final boolean readsMostKeys;
+  private final boolean readsMostKeys;
 
   private int keyIndex;
   private int nextEntry;

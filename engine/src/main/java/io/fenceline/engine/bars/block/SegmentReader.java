@@ -1,7 +1,6 @@
 package io.fenceline.engine.bars.block;
 
 import io.fenceline.core.record.StringDictionary;
-import io.fenceline.core.segment.DecodeBuffer;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordReader;
 import io.fenceline.engine.bars.fold.RecordTable;
@@ -34,8 +33,7 @@ final class SegmentReader extends RecordReader {
   private final List<Run> runs = new ArrayList<>();
   private final IntArrayList runCursorIndexes = new IntArrayList();
   private final RunMerger merger;
-  private final Map<String, ColumnWindow[]> windowsByColumn = new HashMap<>();
-  private final DecodeBuffer decodeBuffer = new DecodeBuffer();
+  private final Map<String, ColumnDecoder[]> decodersByColumn = new HashMap<>();
   private int rowCount;
   private long[] eventTimes = {};
 
@@ -93,15 +91,15 @@ final class SegmentReader extends RecordReader {
 
   @Override
   protected void readColumn(String name, double[] values) {
-    ColumnWindow[] windows =
-        windowsByColumn.computeIfAbsent(name, _ -> new ColumnWindow[cursors.length]);
+    ColumnDecoder[] decoders =
+        decodersByColumn.computeIfAbsent(name, _ -> new ColumnDecoder[cursors.length]);
     for (int index = 0; index < runs.size(); index++) {
       Run run = runs.get(index);
       int cursorIndex = runCursorIndexes.getInt(index);
-      if (windows[cursorIndex] == null) {
-        windows[cursorIndex] = new ColumnWindow(run.cursor(), name, strings, decodeBuffer);
+      if (decoders[cursorIndex] == null) {
+        decoders[cursorIndex] = new ColumnDecoder(run.getSegment(), name, strings);
       }
-      windows[cursorIndex].read(run.fromRow(), run.toRow(), values, run.offset());
+      decoders[cursorIndex].read(run.fromRow(), run.toRow(), values, run.offset());
     }
     merger.reorderValues(values);
   }

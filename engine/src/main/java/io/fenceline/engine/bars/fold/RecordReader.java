@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars.fold;
 
+import io.fenceline.core.segment.SegmentColumn;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -113,7 +114,7 @@ public abstract class RecordReader {
     public double[] get() {
       if (decodedLoadCount != loadCount && table.rowCount > 0) {
         decodedLoadCount = loadCount;
-        values = DoubleArrays.grow(values, table.rowCount, 0);
+        values = DoubleArrays.grow(values, table.rowCount + SegmentColumn.MAX_OVERRUN, 0);
         readColumn(name, values);
       }
       return values;

@@ -9,7 +9,6 @@ import static io.fenceline.engine.bars.live.PagePool.ORDINAL_SHIFT;
 import static io.fenceline.engine.bars.live.PagePool.RECORD_ID;
 
 import io.fenceline.core.segment.Bitmap;
-import io.fenceline.core.segment.DecodeBuffer;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentColumn;
 import io.fenceline.core.segment.StringTable;
@@ -30,7 +29,6 @@ final class ArchiveReader {
   private final long[] eventTimes = new long[CHUNK_ROW_COUNT];
   private final long[] column = new long[CHUNK_ROW_COUNT];
   private final double[] values = new double[CHUNK_ROW_COUNT];
-  private final DecodeBuffer buffer = new DecodeBuffer();
 
   ArchiveReader(DatasetView view) {
     this.view = view;
@@ -167,7 +165,7 @@ final class ArchiveReader {
       Arrays.fill(values, 0, count, Double.NaN);
       return;
     }
-    source.readNumbers(fromRow, fromRow + count, values, 0, buffer);
+    source.createNumberReader().readNumbers(fromRow, fromRow + count, values, 0);
     StringTable dictionary = source.getDictionary();
     if (dictionary.size() > 0) {
       for (int row = 0; row < count; row++) {

@@ -1,19 +1,17 @@
 package io.fenceline.flow.kernel.aggregate;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import java.lang.foreign.MemorySegment;
+import io.fenceline.flow.kernel.Lanes;
+import io.fenceline.flow.kernel.Nulls;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /** Finds the minimum or maximum. It rescans a bar only when a revision removes the extreme. */
 public final class ExtremeFold extends IncrementalFold {
-  /** The number of NaN bit patterns with one sign. */
-  private static final long NAN_COUNT = (1L << 52) - 1;
-
-  private static final int MIN_STRIP_LENGTH = 48;
-  private static final int MAX_STRIP_LENGTH = 512;
+  private static final VectorSpecies<Double> SPECIES = Lanes.SPECIES;
 
   private final double sign;
-  private long[] strip = {};
+
   private double signedMaximum;
   private boolean isExtremeRemoved;
 
@@ -31,43 +29,37 @@ public final class ExtremeFold extends IncrementalFold {
 
   @Override
   public double fold(double[] values, int from, int to) {
-    long signBit = Double.doubleToRawLongBits(sign) & Long.MIN_VALUE;
-    // Prices often reach a new extreme, so a comparison with a branch would be mispredicted.
-    long maxRank = computeRank(Double.doubleToRawLongBits(Double.NEGATIVE_INFINITY));
-    int index = from;
-    while (to - index >= MIN_STRIP_LENGTH) {
-      int length = Math.min(MAX_STRIP_LENGTH, to - index);
-      if (strip.length == 0) {
-        strip = new long[MAX_STRIP_LENGTH];
-      }
-      MemorySegment.copy(MemorySegment.ofArray(values), JAVA_LONG, 8L * index, strip, 0, length);
-      maxRank = Math.max(maxRank, findMaxRank(strip, length, signBit));
-      index += length;
-    }
-    for (; index < to; index++) {
-      maxRank = Math.max(maxRank, computeRank(Double.doubleToRawLongBits(values[index]) ^ signBit));
-    }
-    signedMaximum = Double.longBitsToDouble(reverseNegatives(maxRank - NAN_COUNT));
+    signedMaximum =
+        to - from < SPECIES.length()
+            ? findMaximum(values, from, to)
+            : findVectorMaximum(values, from, to);
     isExtremeRemoved = false;
     return getResult();
   }
 
-  /** The compiler vectorizes this loop, but not one that converts doubles to their bits. */
-  private static long findMaxRank(long[] bits, int length, long signBit) {
-    long maxRank = Long.MIN_VALUE;
-    for (int index = 0; index < length; index++) {
-      maxRank = Math.max(maxRank, computeRank(bits[index] ^ signBit));
+  private double findMaximum(double[] values, int from, int to) {
+    double maximum = Double.NEGATIVE_INFINITY;
+    for (int index = from; index < to; index++) {
+      // Prices often reach a new extreme, so a comparison with a branch would be mispredicted.
+      maximum = Math.max(maximum, Nulls.replaceIfNull(sign * values[index], maximum));
     }
-    return maxRank;
+    return maximum;
   }
 
-  /** Maps the bits of numbers to integers in the same order, and every NaN to below them. */
-  private static long computeRank(long bits) {
-    return reverseNegatives(bits) + NAN_COUNT;
-  }
-
-  private static long reverseNegatives(long bits) {
-    return bits ^ ((bits >> 63) >>> 1);
+  /** A comparison with null is false. The last vector overlaps the one before it. */
+  private double findVectorMaximum(double[] values, int from, int to) {
+    int last = to - SPECIES.length();
+    DoubleVector even = DoubleVector.broadcast(SPECIES, Double.NEGATIVE_INFINITY);
+    DoubleVector odd = even;
+    for (int index = from; index < to; index += 2 * SPECIES.length()) {
+      DoubleVector x = DoubleVector.fromArray(SPECIES, values, Math.min(index, last)).mul(sign);
+      DoubleVector y =
+          DoubleVector.fromArray(SPECIES, values, Math.min(index + SPECIES.length(), last))
+              .mul(sign);
+      even = even.blend(x, even.lt(x));
+      odd = odd.blend(y, odd.lt(y));
+    }
+    return even.blend(odd, even.lt(odd)).reduceLanes(VectorOperators.MAX);
   }
 
   @Override

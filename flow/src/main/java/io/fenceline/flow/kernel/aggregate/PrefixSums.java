@@ -1,45 +1,50 @@
 package io.fenceline.flow.kernel.aggregate;
 
+import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.Nulls;
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Sums many cells exactly, as differences of prefix sums, so that neither a cell nor a revision
  * costs a branch.
  *
  * <p>Each value is split into a high part on a coarse binary grid and a low part on a fine one. The
- * grids leave enough headroom that no addition of high parts, or of low parts, rounds. Values that
- * span more than about 90 bits do not fit, and the caller must sum them otherwise.
+ * grids leave enough headroom that no addition of high parts, or of low parts, rounds. Values whose
+ * * magnitudes span more than about 35 bits do not fit, and the caller must sum them otherwise.
  *
- * <p>Rows are added in {@link #LANE_COUNT} interleaved lanes, so that the compiler vectorizes the
- * loop. The prefix before row r of a strip is the sum of the elements [r, r + LANE_COUNT) of a lane
- * array. Not thread-safe.
+ * <p>Rows are added in {@link #LANE_COUNT} interleaved lanes. The prefix before row r of a strip is
+ * the sum of the elements [r, r + LANE_COUNT) of a lane array. Not thread-safe.
  */
 final class PrefixSums {
-  private static final int LANE_COUNT = 8;
+  private static final VectorSpecies<Double> SPECIES = Lanes.SPECIES;
+  private static final int LANE_COUNT = SPECIES.length();
   private static final int STRIP_LENGTH = 512;
   private static final int MAX_LIMIT_EXPONENT = 800;
 
   /** A batch that does not fit is usually followed by others. */
   private static final int SKIPPED_BATCH_COUNT = 8;
 
-  private final double[] strip = new double[STRIP_LENGTH];
-  private final int[] stripCounts = new int[STRIP_LENGTH];
   private final double[] highLanes = new double[STRIP_LENGTH + LANE_COUNT];
   private final double[] lowLanes = new double[STRIP_LENGTH + LANE_COUNT];
+  private final double[] countLanes = new double[STRIP_LENGTH + LANE_COUNT];
 
-  /** The magnitude of a value that is off the fine grid exceeds any limit. */
-  private final double[] magnitudeLanes = new double[STRIP_LENGTH + LANE_COUNT];
+  /** The last rows, padded to a whole vector. */
+  private final double[] tail = new double[LANE_COUNT];
 
   private double[] cellHighs = {};
   private double[] cellLows = {};
-  private int[] cellCounts = {};
+  private double[] cellCounts = {};
 
   /** A power of two that is expected to exceed the sum of magnitudes. It affects no result. */
   private double limit = 1;
 
   private double coarseBias;
-  private boolean expectsNulls;
+
   private int remainingSkipCount;
 
   /** As {@link AggregateKernel.Fold#foldCells}, but returns false if the values do not fit. */
@@ -64,7 +69,7 @@ final class PrefixSums {
   }
 
   private double getResult(int cell, boolean isMean) {
-    return SumFold.computeResult(cellHighs[cell] + cellLows[cell], cellCounts[cell], isMean);
+    return SumFold.computeResult(cellHighs[cell] + cellLows[cell], (int) cellCounts[cell], isMean);
   }
 
   private void applyChange(int cell, double value, int sign) {
@@ -78,16 +83,11 @@ final class PrefixSums {
 
   private boolean trySumRows(double[] values, VersionedCells cells) {
     if (cellCounts.length < cells.cellCount) {
-      cellCounts = new int[2 * cells.cellCount];
+      cellCounts = new double[2 * cells.cellCount];
       cellHighs = new double[cellCounts.length];
       cellLows = new double[cellCounts.length];
     }
-    double magnitude = sumRows(values, cells);
-    if (Double.isNaN(magnitude) && !expectsNulls) {
-      expectsNulls = true;
-      magnitude = sumRows(values, cells);
-    }
-    if (magnitude <= limit) {
+    if (sumRows(values, cells) <= limit) {
       return true;
     }
     limit = chooseLimit(values, cells.cellStarts[0], cells.cellStarts[cells.cellCount]);
@@ -110,64 +110,70 @@ final class PrefixSums {
     // changes.
     coarseBias = limit * 0x1.8p2;
     int maxTermCount = 2 * (STRIP_LENGTH + LANE_COUNT) + cells.changeCount;
-    double fineBias = limit * Integer.highestOneBit(maxTermCount) * 0x1.8p-51;
+    // A value of at least this magnitude has no bit below the fine grid.
+    double minMagnitude = limit * Integer.highestOneBit(maxTermCount) * 0x1p-51;
     Arrays.fill(highLanes, 0, LANE_COUNT, 0);
     Arrays.fill(lowLanes, 0, LANE_COUNT, 0);
-    Arrays.fill(magnitudeLanes, 0, LANE_COUNT, 0);
+    Arrays.fill(countLanes, 0, LANE_COUNT, 0);
     int endRow = cells.cellStarts[cells.cellCount];
     int cell = 0;
-    int count = 0;
-    for (int start = cells.cellStarts[0]; start < endRow; start += STRIP_LENGTH) {
-      int length = Math.min(STRIP_LENGTH, endRow - start);
-      System.arraycopy(values, start, strip, 0, length);
-      if (expectsNulls) {
-        count = replaceNulls(length, count);
+    double magnitude = 0;
+    for (int start = cells.cellStarts[0]; start < endRow; ) {
+      int length = Math.min(STRIP_LENGTH, SPECIES.loopBound(endRow - start));
+      if (length > 0) {
+        magnitude += addStrip(values, start, length, minMagnitude);
+      } else {
+        length = LANE_COUNT;
+        Arrays.fill(tail, 0);
+        System.arraycopy(values, start, tail, 0, endRow - start);
+        magnitude += addStrip(tail, 0, length, minMagnitude);
       }
-      addStrip(length, fineBias);
       cell = recordPrefixes(cells, cell, start, length);
       carryLanes(length);
+      start += length;
     }
     subtractPrefixes(cells.cellCount);
-    return sumLanes(magnitudeLanes, 0);
+    return magnitude;
   }
 
-  /** Replaces nulls by 0, and continues the prefix count of the other values. */
-  private int replaceNulls(int length, int startCount) {
-    int count = startCount;
-    for (int index = 0; index < length; index++) {
-      long bits = Double.doubleToRawLongBits(strip[index]);
-      long mask = Nulls.getPresenceMask(bits);
-      strip[index] = Double.longBitsToDouble(bits & mask);
-      count -= (int) mask;
-      stripCounts[index] = count;
+  /** Returns the sum of the magnitudes, or infinity if one other than 0 is too small. */
+  private double addStrip(double[] values, int start, int length, double minMagnitude) {
+    DoubleVector zero = DoubleVector.zero(SPECIES);
+    DoubleVector bias = DoubleVector.broadcast(SPECIES, coarseBias);
+    DoubleVector one = DoubleVector.broadcast(SPECIES, 1);
+    DoubleVector highs = DoubleVector.fromArray(SPECIES, highLanes, 0);
+    DoubleVector lows = DoubleVector.fromArray(SPECIES, lowLanes, 0);
+    DoubleVector counts = DoubleVector.fromArray(SPECIES, countLanes, 0);
+    DoubleVector magnitudes = zero;
+    LongVector minBits = zero.viewAsIntegralLanes().add(Long.MAX_VALUE);
+    for (int index = 0; index < length; index += LANE_COUNT) {
+      DoubleVector stored = DoubleVector.fromArray(SPECIES, values, start + index);
+      VectorMask<Double> isPresent = stored.eq(stored);
+      DoubleVector value = zero.blend(stored, isPresent);
+      DoubleVector high = value.add(bias).sub(bias);
+      highs = highs.add(high);
+      lows = lows.add(value.sub(high));
+      counts = counts.add(one, isPresent);
+      DoubleVector magnitude = value.abs();
+      magnitudes = magnitudes.add(magnitude);
+      // The subtraction moves 0 above all other magnitudes.
+      minBits = minBits.min(magnitude.viewAsIntegralLanes().sub(1).and(Long.MAX_VALUE));
+      highs.intoArray(highLanes, index + LANE_COUNT);
+      lows.intoArray(lowLanes, index + LANE_COUNT);
+      counts.intoArray(countLanes, index + LANE_COUNT);
     }
-    return count;
-  }
-
-  private void addStrip(int length, double fineBias) {
-    double bias = coarseBias;
-    for (int index = 0; index < length; index++) {
-      double value = strip[index];
-      double high = (value + bias) - bias;
-      double low = value - high;
-      double residual = low - ((low + fineBias) - fineBias);
-      double magnitude = Math.abs(value + residual * 0x1p1000 * 0x1p1000);
-      double highSum = highLanes[index] + high;
-      double lowSum = lowLanes[index] + low;
-      magnitudeLanes[index + LANE_COUNT] = magnitudeLanes[index] + magnitude;
-      highLanes[index + LANE_COUNT] = highSum;
-      lowLanes[index + LANE_COUNT] = lowSum;
-    }
+    boolean isOnGrid =
+        minBits.reduceLanes(VectorOperators.MIN) >= Double.doubleToRawLongBits(minMagnitude);
+    return magnitudes.reduceLanes(VectorOperators.ADD) + (isOnGrid ? 0 : Double.POSITIVE_INFINITY);
   }
 
   /** Starts the next strip's lanes, and moves what the coarse grid holds of each low sum. */
   private void carryLanes(int length) {
-    for (int lane = 0; lane < LANE_COUNT; lane++) {
-      double carry = (lowLanes[length + lane] + coarseBias) - coarseBias;
-      highLanes[lane] = highLanes[length + lane] + carry;
-      lowLanes[lane] = lowLanes[length + lane] - carry;
-      magnitudeLanes[lane] = magnitudeLanes[length + lane];
-    }
+    DoubleVector lows = DoubleVector.fromArray(SPECIES, lowLanes, length);
+    DoubleVector carry = lows.add(coarseBias).sub(coarseBias);
+    DoubleVector.fromArray(SPECIES, highLanes, length).add(carry).intoArray(highLanes, 0);
+    lows.sub(carry).intoArray(lowLanes, 0);
+    DoubleVector.fromArray(SPECIES, countLanes, length).intoArray(countLanes, 0);
   }
 
   /** Copies the prefixes of the cells that end in the strip, and returns the next cell. */
@@ -178,7 +184,7 @@ final class PrefixSums {
       int end = cellStarts[cell + 1] - start;
       cellHighs[cell] = sumLanes(highLanes, end);
       cellLows[cell] = sumLanes(lowLanes, end);
-      cellCounts[cell] = expectsNulls ? stripCounts[end - 1] : cellStarts[cell + 1] - cellStarts[0];
+      cellCounts[cell] = sumLanes(countLanes, end);
     }
     return cell;
   }
@@ -191,6 +197,7 @@ final class PrefixSums {
     }
   }
 
+  /** The sum is exact, so it has no order. */
   private static double sumLanes(double[] lanes, int start) {
     double sum = 0;
     for (int lane = 0; lane < LANE_COUNT; lane++) {
