@@ -56,9 +56,13 @@ final class KeySlots {
     return Lanes.padLength(Math.ceilDiv(minWidth - unit / 2, unit) * unit + unit / 2);
   }
 
-  /** Compares two slots by their keys. */
+  /** Compares two slots by their keys. Spare slots come last. */
   int compareSlots(int left, int right) {
-    return Integer.compare(positions[left], positions[right]);
+    return Integer.compare(getPosition(left), getPosition(right));
+  }
+
+  private int getPosition(int slot) {
+    return slot < positions.length ? positions[slot] : slot;
   }
 
   /** Returns whether the keys ascend with their slots, as in a batch source. */

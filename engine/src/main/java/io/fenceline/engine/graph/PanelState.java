@@ -59,7 +59,7 @@ final class PanelState extends DerivedState {
       barSums.markAllStale();
     } else if (barSums != null) {
       for (int position = 0; position < slots.getCount(); position++) {
-        barSums.markStale(slots.getSlot(position));
+        barSums.markStale(slots.getSlot(position), context.keys::compareSlots);
       }
     }
   }

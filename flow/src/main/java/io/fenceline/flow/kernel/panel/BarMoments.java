@@ -2,6 +2,7 @@ package io.fenceline.flow.kernel.panel;
 
 import io.fenceline.flow.kernel.Moments;
 import java.util.BitSet;
+import java.util.function.IntBinaryOperator;
 
 /**
  * The {@link Moments} of one bar's members, which a revision updates in constant time.
@@ -12,6 +13,7 @@ import java.util.BitSet;
  * slots that divide them into buckets. Not thread-safe.
  */
 public final class BarMoments {
+  private static final int NO_SLOT = -1;
   private static final int LOW_BIT_COUNT = 32;
   private static final long LOW_MASK = (1L << LOW_BIT_COUNT) - 1;
 
@@ -33,6 +35,9 @@ public final class BarMoments {
   private final double[] components;
   private boolean areAllStale = true;
 
+  /** The first member, unless a revision may have replaced it. */
+  private int pivotSlot = NO_SLOT;
+
   public BarMoments(int argumentCount, int width) {
     this.argumentCount = argumentCount;
     moments = new Moments(argumentCount);
@@ -48,12 +53,17 @@ public final class BarMoments {
     components = new double[moments.getComponentCount()];
   }
 
-  public void markStale(int slot) {
+  /** {@code keyOrder} compares two slots by their keys. */
+  public void markStale(int slot, IntBinaryOperator keyOrder) {
     staleBuckets.set(slot / BucketSummarizer.SLOT_COUNT);
+    if (pivotSlot != NO_SLOT && keyOrder.applyAsInt(slot, pivotSlot) <= 0) {
+      pivotSlot = NO_SLOT;
+    }
   }
 
   public void markAllStale() {
     areAllStale = true;
+    pivotSlot = NO_SLOT;
   }
 
   /** Returns the components of the sample as of the last refresh. */
@@ -63,7 +73,8 @@ public final class BarMoments {
 
   /** Reads the stale buckets of the padded {@code rows}, or all if the pivots or scales change. */
   public void refreshSums(double[][] rows, int[] sortedSlots, BucketSummarizer summarizer) {
-    if (updatePivots(rows, sortedSlots) || areAllStale) {
+    if (areAllStale) {
+      updatePivots(rows, sortedSlots);
       for (int bucket = 0; bucket < bucketCount; bucket++) {
         loadBucket(rows, bucket, summarizer);
       }
@@ -80,10 +91,15 @@ public final class BarMoments {
         addToTotals(bucket, 1);
       }
       staleBuckets.set(0, bucketCount);
-    } while (updateScales());
+    } while ((pivotSlot == NO_SLOT && hasMembers() && updatePivots(rows, sortedSlots))
+        || updateScales());
     staleBuckets.clear();
     areAllStale = false;
     convertTotals();
+  }
+
+  private boolean hasMembers() {
+    return highTotals[0] > 0;
   }
 
   private void loadBucket(double[][] rows, int bucket, BucketSummarizer summarizer) {
@@ -94,6 +110,7 @@ public final class BarMoments {
   private boolean updatePivots(double[][] rows, int[] sortedSlots) {
     for (int slot : sortedSlots) {
       if (isMember(rows, slot)) {
+        pivotSlot = slot;
         boolean isChanged = false;
         for (int argument = 0; argument < argumentCount; argument++) {
           isChanged |= pivots[argument] != rows[argument][slot];
@@ -144,7 +161,7 @@ public final class BarMoments {
       // A deviation that overflows has the exponent of infinity.
       boolean isFinite = exponents[first] <= Double.MAX_EXPONENT + 1;
       double sum = convertTotal(product++, exponents[first]);
-      components[Moments.getPivotIndex(first)] = components[0] == 0 ? 0 : pivots[first];
+      components[Moments.getPivotIndex(first)] = hasMembers() ? pivots[first] : 0;
       components[moments.getSumIndex(first)] = isFinite ? sum : Double.NaN;
       for (int second = 0; second <= first; second++) {
         components[moments.getProductIndex(first, second)] =

@@ -28,7 +28,7 @@ class BarMomentsTest {
       int slot = random.nextInt(random.nextBoolean() ? 4 : WIDTH);
       rows[random.nextInt(2)][slot] =
           random.nextInt(4) == 0 ? Double.NaN : 1 / random.nextGaussian();
-      revised.markStale(slot);
+      revised.markStale(slot, Integer::compare);
       revised.refreshSums(rows, SLOTS, summarizer);
 
       double[][] reversed =
