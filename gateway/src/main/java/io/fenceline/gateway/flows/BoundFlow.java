@@ -88,7 +88,11 @@ public record BoundFlow(
             .mapToLong(dataset -> estimateRecordsPerWindow(dataset.statistics()))
             .sum();
     boolean isReplay = mode == RunMode.REPLAY;
-    long scanNanos = recordCount * (isReplay ? REPLAY_NANOS_PER_RECORD : BATCH_NANOS_PER_RECORD);
+    // Flows that share columns have also left their bars in the caches.
+    long scanNanos =
+        !fragment.findSharedHashes().isEmpty()
+            ? 0
+            : recordCount * (isReplay ? REPLAY_NANOS_PER_RECORD : BATCH_NANOS_PER_RECORD);
     // Only a replay task scans its lookback by itself.
     double lookbackWindowCount = (double) plan.getLookbackBars() / schedule.getMaxBarsPerWindow();
     long setupNanos =

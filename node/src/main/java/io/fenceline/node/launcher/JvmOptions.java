@@ -46,11 +46,15 @@ public final class JvmOptions {
           "-XX:FreqInlineSize=150");
 
   /**
-   * Batch and import threads have the lowest Java priority, so streams, feeds and lease renewals
-   * preempt them. It is only nice 5, because a starved thread delays every safepoint.
+   * Streams, feeds and lease renewals preempt the threads of short runs, and those preempt long
+   * runs and imports. Each step is a third of the CPU weight; a starved thread would delay every
+   * safepoint.
    */
   private static final List<String> THREAD_PRIORITY_OPTIONS =
-      List.of("-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=5");
+      List.of(
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority1_To_OSPriority=10",
+          "-XX:JavaPriority2_To_OSPriority=5");
 
   private static final Predicate<String> SELECTS_COLLECTOR =
       Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah)GC").asMatchPredicate();

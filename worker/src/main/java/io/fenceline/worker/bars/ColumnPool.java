@@ -35,6 +35,8 @@ final class ColumnPool implements AutoCloseable {
   private final Map<QueueKey, ScanQueue> queues = new ConcurrentHashMap<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(BatchThreads.createFactory("column-"));
+  private final ExecutorService bucketThreads =
+      Executors.newCachedThreadPool(BatchThreads.createLongRunFactory("bucket-"));
 
   ColumnPool(BlockService service, ManifestCache manifests, LongAdder computedBlockCount) {
     this.service = service;
@@ -49,8 +51,9 @@ final class ColumnPool implements AutoCloseable {
     queue.acquirePermit(recipe.key().flow().flowId(), recipe.range().firstWindow()).join();
     try {
       return Futures.await(
-          threads.submit(() ->
-              BlockJob.Result.measure(() -> List.of(evaluateBlock(column, recipe, isUrgent)))));
+          (column.bucketCount() == 1 || isUrgent ? threads : bucketThreads)
+              .submit(() ->
+                  BlockJob.Result.measure(() -> List.of(evaluateBlock(column, recipe, isUrgent)))));
     } catch (FencelineException e) {
       // Compaction may have retired a segment.
       manifests.invalidateManifests(column.fragment().plan());
@@ -68,6 +71,7 @@ final class ColumnPool implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
+    bucketThreads.shutdownNow();
   }
 
   private BarBlock evaluateBlock(Column column, BlockRecipe.ColumnBlock recipe, boolean isUrgent) {
