@@ -1,5 +1,7 @@
 # Evaluating a sweep's runs together
 
+This design was replaced by [shared columns](shared-columns.md); 9e0e4ed is the last commit that has all of it.
+
 ## Problem
 
 On an idle machine (88922a8), 23 of the 24 slowest interactive runs of six desk runs were due during the sweep or
