@@ -65,10 +65,14 @@ record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
 
   FencelineException createError(ErrorCode errorCode, int row, String reason) {
     String text = requireNonNullElse(column.getText(row), "");
-    String quoted =
-        text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
     return new FencelineException(
         errorCode,
-        "%s, column '%s': '%s' %s".formatted(chunk.locator().apply(row), name, quoted, reason));
+        "%s, column '%s': '%s' %s"
+            .formatted(
+                chunk.locator().apply(row), abbreviateText(name), abbreviateText(text), reason));
+  }
+
+  private static String abbreviateText(String text) {
+    return text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
   }
 }

@@ -157,7 +157,10 @@ public final class TableReader implements AutoCloseable {
         : new FencelineException(
             ErrorCode.INVALID_INPUT,
             "%s: not a complete, valid %s file: %s"
-                .formatted(file.name(), format, requireNonNullElse(cause.getMessage(), cause)),
+                .formatted(
+                    file.name(),
+                    format,
+                    requireNonNullElse(cause.getMessage(), "its structure is damaged")),
             failure);
   }
 }
