@@ -1,124 +1,91 @@
 package io.fenceline.core.result;
 
 import io.fenceline.core.record.KeyOrder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
-/**
- * Collects the key lists of a blob's windows, and expresses them as runs in one sorted table. Not
- * thread-safe.
- */
+/** Expresses the key lists of a blob's windows as runs in one sorted table. */
 final class KeyListEncoder {
-  /** The distinct keys in order, and each list that was added. */
-  record Encoding(byte[] texts, int keyCount, List<KeyRuns> lists) {}
+  /** The texts of the distinct keys in order, and each list's codes in them. */
+  record Encoding(ByteBuffer texts, int keyCount, List<KeyRuns> lists) {}
 
-  private final ResultKeys firstKeys;
+  /** A key of a list's table, and where its code in the blob's table is to be stored. */
+  private record Occurrence(String key, int[] newCodes, int oldCode) {}
 
-  // These stay empty while there is one list, which is its own table.
-  private final List<String> keysById = new ArrayList<>();
-  private final Object2IntOpenHashMap<String> idsByKey = new Object2IntOpenHashMap<>();
-  private final List<KeyRuns> idLists = new ArrayList<>();
+  private KeyListEncoder() {}
 
-  /** For each code in the tables of {@code tableOrigin}, one more than its id, or 0. */
-  private int[] idsByCode = {};
-
-  private @Nullable Object tableOrigin;
-  private int estimatedByteCount;
-
-  KeyListEncoder(ResultKeys firstKeys) {
-    this.firstKeys = firstKeys;
-  }
-
-  void addList(ResultKeys keys) {
-    if (idLists.isEmpty()) {
-      idLists.add(findIds(firstKeys));
-    }
-    idLists.add(findIds(keys));
-  }
-
-  /** Estimates the bytes that the lists after the first add to a blob. */
-  int estimateByteCount() {
-    return estimatedByteCount;
-  }
-
-  Encoding encodeLists() {
-    if (idLists.isEmpty()) {
-      int keyCount = firstKeys.getCount();
+  static Encoding encodeLists(List<ResultKeys> lists) {
+    if (lists.size() == 1) {
+      ResultKeys keys = lists.getFirst();
       return new Encoding(
-          firstKeys.getTable().gatherTexts(firstKeys.getCodes()),
-          keyCount,
-          List.of(new KeyRuns(new int[] {0, keyCount})));
+          keys.getTable().gatherTexts(keys.getCodes()),
+          keys.getCount(),
+          List.of(new KeyRuns(new int[] {0, keys.getCount()})));
     }
-    List<String> sortedKeys = new ArrayList<>(keysById);
-    sortedKeys.sort(KeyOrder::compare);
-    int[] codesById = new int[sortedKeys.size()];
-    for (int code = 0; code < codesById.length; code++) {
-      codesById[idsByKey.getInt(sortedKeys.get(code))] = code;
+    List<Occurrence> occurrences = new ArrayList<>();
+    List<int[]> newCodes = new ArrayList<>();
+    for (int start = 0, end; start < lists.size(); start = end) {
+      end = start + 1;
+      while (end < lists.size()
+          && lists.get(end).getTable().hasSameCodes(lists.get(start).getTable())) {
+        end++;
+      }
+      newCodes.addAll(
+          Collections.nCopies(
+              end - start, findOccurrences(lists.subList(start, end), occurrences)));
     }
-    int[] runEndsById = new int[codesById.length];
-    for (int id = codesById.length - 1; id >= 0; id--) {
-      boolean isContinued = id + 1 < codesById.length && codesById[id + 1] == codesById[id] + 1;
-      runEndsById[id] = isContinued ? runEndsById[id + 1] : id + 1;
+    // Most keys come from the first list, so they are nearly in order.
+    occurrences.sort((left, right) -> KeyOrder.compare(left.key(), right.key()));
+    var table = new KeyTable.Builder();
+    String lastKey = null;
+    for (Occurrence occurrence : occurrences) {
+      if (!occurrence.key().equals(lastKey)) {
+        lastKey = occurrence.key();
+        table.addKey(lastKey);
+      }
+      occurrence.newCodes()[occurrence.oldCode()] = table.getKeyCount() - 1;
     }
+    int[] scratch = new int[2 * table.getKeyCount() + 3];
     return new Encoding(
-        KeyTable.of(sortedKeys).copyTexts(),
-        codesById.length,
-        idLists.stream().map(ids -> translateRuns(ids, codesById, runEndsById)).toList());
+        ByteBuffer.wrap(table.build().copyTexts()),
+        table.getKeyCount(),
+        IntStream.range(0, lists.size())
+            .mapToObj(index -> findRuns(lists.get(index).getCodes(), newCodes.get(index), scratch))
+            .toList());
   }
 
-  private KeyRuns findIds(ResultKeys keys) {
-    KeyTable table = keys.getTable();
-    if (!table.getOrigin().equals(tableOrigin)) {
-      tableOrigin = table.getOrigin();
-      idsByCode = new int[table.getKeyCount()];
-    }
-    idsByCode = IntArrays.grow(idsByCode, table.getKeyCount());
-    var bounds = new IntArrayList();
-    int end = -1;
-    for (int code : keys.getCodes()) {
-      if (idsByCode[code] == 0) {
-        idsByCode[code] = 1 + findId(table.getKey(code));
-      }
-      int id = idsByCode[code] - 1;
-      if (id != end) {
-        bounds.add(end);
-        bounds.add(id);
-      }
-      end = id + 1;
-    }
-    bounds.add(end);
-    estimatedByteCount += bounds.size();
-    return new KeyRuns(Arrays.copyOfRange(bounds.elements(), 1, bounds.size()));
-  }
-
-  private int findId(String key) {
-    int id = idsByKey.computeIfAbsent(key, _ -> keysById.size());
-    if (id == keysById.size()) {
-      keysById.add(key);
-      estimatedByteCount += Character.BYTES + key.length();
-    }
-    return id;
-  }
-
-  /** {@code runEndsById} tells how far the codes of consecutive ids are consecutive too. */
-  private static KeyRuns translateRuns(KeyRuns ids, int[] codesById, int[] runEndsById) {
-    var bounds = new IntArrayList();
-    for (int index = 0; index < ids.bounds().length; index += 2) {
-      int endId = ids.bounds()[index + 1];
-      for (int id = ids.bounds()[index]; id < endId; id = runEndsById[id]) {
-        if (!bounds.isEmpty() && bounds.topInt() == codesById[id]) {
-          bounds.popInt();
-        } else {
-          bounds.add(codesById[id]);
+  /** Adds each key of lists with common codes once, and returns the array for their new codes. */
+  private static int[] findOccurrences(List<ResultKeys> lists, List<Occurrence> occurrences) {
+    int keyCount = lists.stream().mapToInt(keys -> keys.getTable().getKeyCount()).max().orElse(0);
+    int[] newCodes = new int[keyCount];
+    boolean[] isFound = new boolean[keyCount];
+    for (ResultKeys keys : lists) {
+      for (int code : keys.getCodes()) {
+        if (!isFound[code]) {
+          isFound[code] = true;
+          occurrences.add(new Occurrence(keys.getTable().getKey(code), newCodes, code));
         }
-        bounds.add(codesById[id] + Math.min(endId, runEndsById[id]) - id);
       }
     }
-    return new KeyRuns(bounds.toIntArray());
+    return newCodes;
+  }
+
+  /** Has no branch, because a universe's runs are short and irregular. */
+  private static KeyRuns findRuns(int[] oldCodes, int[] newCodes, int[] bounds) {
+    int count = 0;
+    int end = -1;
+    for (int oldCode : oldCodes) {
+      int code = newCodes[oldCode];
+      bounds[count] = end;
+      bounds[count + 1] = code;
+      count += 2 * (((code - end) | (end - code)) >>> (Integer.SIZE - 1));
+      end = code + 1;
+    }
+    bounds[count] = end;
+    return new KeyRuns(Arrays.copyOfRange(bounds, 1, count + 1));
   }
 }

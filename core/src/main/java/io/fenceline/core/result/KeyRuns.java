@@ -49,12 +49,17 @@ record KeyRuns(int[] bounds) {
   }
 
   int[] listCodes(int rowCount) {
+    // Sums each code's distance from the previous one, because a loop for each run mispredicts.
     int[] codes = new int[rowCount];
     int row = 0;
-    for (int index = 0; index < bounds.length; index += 2) {
-      for (int code = bounds[index]; code < bounds[index + 1]; code++) {
-        codes[row++] = code;
-      }
+    for (int index = 0; row < rowCount; index += 2) {
+      codes[row] += bounds[index] - (index == 0 ? 0 : bounds[index - 1]);
+      row += bounds[index + 1] - bounds[index];
+    }
+    int skippedCount = 0;
+    for (row = 0; row < rowCount; row++) {
+      skippedCount += codes[row];
+      codes[row] = row + skippedCount;
     }
     return codes;
   }

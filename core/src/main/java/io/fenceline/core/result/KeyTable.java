@@ -26,9 +26,13 @@ public final class KeyTable {
   private static final int SHORT_BYTE_COUNT = 2 * Long.BYTES;
 
   private final Object origin;
+
+  /** Has room for a word copy from its last text. */
   private final byte[] texts;
+
   private final int[] offsets;
   private final int keyCount;
+  private final int maxTextByteCount;
 
   /** Decoded on demand. A race only decodes a key twice. */
   private final @Nullable String[] keys;
@@ -38,6 +42,7 @@ public final class KeyTable {
     private byte[] texts = {};
     private final IntArrayList offsets = IntArrayList.of(0);
     private String[] keys = {};
+    private int maxTextByteCount;
 
     public int getKeyCount() {
       return offsets.size() - 1;
@@ -50,7 +55,8 @@ public final class KeyTable {
       keys[getKeyCount()] = key;
       int start = offsets.topInt();
       offsets.add(start + Character.BYTES + bytes.length);
-      texts = ByteArrays.grow(texts, offsets.topInt());
+      texts = ByteArrays.grow(texts, offsets.topInt() + SHORT_BYTE_COUNT);
+      maxTextByteCount = Math.max(maxTextByteCount, offsets.topInt() - start);
       texts[start] = (byte) bytes.length;
       texts[start + 1] = (byte) (bytes.length >> Byte.SIZE);
       System.arraycopy(bytes, 0, texts, start + Character.BYTES, bytes.length);
@@ -58,16 +64,22 @@ public final class KeyTable {
 
     /** Returns the keys so far, without copying them. */
     public KeyTable build() {
-      return new KeyTable(this, texts, offsets.elements(), getKeyCount(), keys);
+      return new KeyTable(this, texts, offsets.elements(), getKeyCount(), maxTextByteCount, keys);
     }
   }
 
   private KeyTable(
-      Object origin, byte[] texts, int[] offsets, int keyCount, @Nullable String[] keys) {
+      Object origin,
+      byte[] texts,
+      int[] offsets,
+      int keyCount,
+      int maxTextByteCount,
+      @Nullable String[] keys) {
     this.origin = origin;
     this.texts = texts;
     this.offsets = offsets;
     this.keyCount = keyCount;
+    this.maxTextByteCount = maxTextByteCount;
     this.keys = keys;
   }
 
@@ -82,14 +94,17 @@ public final class KeyTable {
     byte[] bytes = buffer.array();
     int start = buffer.arrayOffset() + buffer.position();
     int[] offsets = new int[keyCount + 1];
+    int maxTextByteCount = 0;
     for (int code = 0; code < keyCount; code++) {
       int offset = start + offsets[code];
       int length = (bytes[offset] & 0xFF) | (bytes[offset + 1] & 0xFF) << Byte.SIZE;
       offsets[code + 1] = offsets[code] + Character.BYTES + length;
+      maxTextByteCount = Math.max(maxTextByteCount, Character.BYTES + length);
     }
-    byte[] texts = new byte[offsets[keyCount]];
-    buffer.get(texts);
-    return new KeyTable(new Object(), texts, offsets, keyCount, new String[keyCount]);
+    byte[] texts = new byte[offsets[keyCount] + SHORT_BYTE_COUNT];
+    buffer.get(texts, 0, offsets[keyCount]);
+    return new KeyTable(
+        new Object(), texts, offsets, keyCount, maxTextByteCount, new String[keyCount]);
   }
 
   public int getKeyCount() {
@@ -118,45 +133,36 @@ public final class KeyTable {
             texts, 0, offsets[keyCount], other.texts, 0, other.offsets[other.keyCount]);
   }
 
-  /** Returns an object that is the same for all tables of one builder. */
-  Object getOrigin() {
-    return origin;
+  /** Returns whether each code that both tables have stands for the same key. It may miss that. */
+  boolean hasSameCodes(KeyTable other) {
+    return origin.equals(other.origin) || hasSameKeys(other);
   }
 
   /** Returns the concatenated texts of {@code codes}. */
-  byte[] gatherTexts(int[] codes) {
-    var ranges = new IntArrayList();
-    int byteCount = 0;
-    for (int row = 0, endRow; row < codes.length; row = endRow) {
-      endRow = findRunEnd(codes, row);
-      ranges.add(offsets[codes[row]]);
-      ranges.add(offsets[codes[endRow - 1] + 1] - offsets[codes[row]]);
-      byteCount += ranges.topInt();
-    }
-    ByteBuffer bytes = ByteBuffer.allocate(byteCount);
-    for (int index = 0; index < ranges.size(); index += 2) {
-      bytes.put(texts, ranges.getInt(index), ranges.getInt(index + 1));
-    }
-    return bytes.array();
+  ByteBuffer gatherTexts(int[] codes) {
+    return gatherBytes(codes, 0, new int[codes.length]);
   }
 
   /**
-   * Concatenates the UTF-8 bytes of {@code codes}, and stores each one's end in {@code endOffsets}.
+   * Concatenates the texts of {@code codes}, each without its first {@code skippedByteCount} bytes,
+   * and stores each one's end in {@code endOffsets}.
    */
-  byte[] gatherBytes(int[] codes, int[] endOffsets) {
-    int byteCount = 0;
-    for (int row = 0; row < codes.length; row++) {
-      byteCount += offsets[codes[row] + 1] - offsets[codes[row]] - Character.BYTES;
-      endOffsets[row] = byteCount;
+  ByteBuffer gatherBytes(int[] codes, int skippedByteCount, int[] endOffsets) {
+    boolean areShort = maxTextByteCount - skippedByteCount <= SHORT_BYTE_COUNT;
+    int capacity = SHORT_BYTE_COUNT;
+    if (areShort) {
+      capacity += codes.length * (maxTextByteCount - skippedByteCount);
+    } else {
+      for (int code : codes) {
+        capacity += offsets[code + 1] - offsets[code];
+      }
     }
-    byte[] bytes = new byte[byteCount];
+    byte[] bytes = new byte[capacity];
     int offset = 0;
     for (int row = 0; row < codes.length; row++) {
-      int start = offsets[codes[row]] + Character.BYTES;
-      int length = endOffsets[row] - offset;
-      if (length <= SHORT_BYTE_COUNT
-          && offset + SHORT_BYTE_COUNT <= byteCount
-          && start + SHORT_BYTE_COUNT <= texts.length) {
+      int start = offsets[codes[row]] + skippedByteCount;
+      int length = offsets[codes[row] + 1] - start;
+      if (areShort || length <= SHORT_BYTE_COUNT) {
         // The next keys overwrite the excess bytes.
         WORDS.set(bytes, offset, (long) WORDS.get(texts, start));
         WORDS.set(bytes, offset + Long.BYTES, (long) WORDS.get(texts, start + Long.BYTES));
@@ -164,18 +170,8 @@ public final class KeyTable {
         System.arraycopy(texts, start, bytes, offset, length);
       }
       offset += length;
+      endOffsets[row] = offset;
     }
-    return bytes;
-  }
-
-  /** Returns the end of the consecutive codes from {@code start} on. */
-  private static int findRunEnd(int[] codes, int start) {
-    int distance = codes[start] - start;
-    for (int end = start + 1; end < codes.length; end++) {
-      if (codes[end] - end != distance) {
-        return end;
-      }
-    }
-    return codes.length;
+    return ByteBuffer.wrap(bytes, 0, offset);
   }
 }

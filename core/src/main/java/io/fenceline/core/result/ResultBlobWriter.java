@@ -25,23 +25,24 @@ public final class ResultBlobWriter {
 
   private final List<EncodedWindow> windows = new ArrayList<>();
   private @Nullable WindowResult lastResult;
-  private @Nullable KeyListEncoder keyLists;
+  private final List<ResultKeys> keyLists = new ArrayList<>();
   private ContentHash columnNamesHash = ContentHash.ZERO;
   private int entryByteCount;
   private int chunkByteCount;
+  private int keyRowCount;
 
   /** Appends the next window. */
   public void append(WindowResult result) {
     boolean hasNewKeys = true;
     if (lastResult == null) {
-      keyLists = new KeyListEncoder(result.keys());
       columnNamesHash = ResultKeys.of(result.columnNames()).getHash();
     } else {
       checkIsNext(lastResult, result);
       hasNewKeys = !result.keys().hasSameCodes(lastResult.keys());
-      if (hasNewKeys) {
-        requireNonNull(keyLists).addList(result.keys());
-      }
+    }
+    if (hasNewKeys) {
+      keyLists.add(result.keys());
+      keyRowCount += result.getRowCount();
     }
     lastResult = result;
     EncodedWindow window = encodeWindow(result, hasNewKeys);
@@ -54,15 +55,18 @@ public final class ResultBlobWriter {
     return windows.size();
   }
 
-  /** Returns about the size of the blob that {@link #finish} would return. */
+  /**
+   * Returns about the size of the blob that {@link #finish} would return, at one byte for each row
+   * of a key list.
+   */
   public int estimateByteCount() {
-    return entryByteCount + chunkByteCount + (keyLists == null ? 0 : keyLists.estimateByteCount());
+    return entryByteCount + chunkByteCount + keyRowCount;
   }
 
   /** Returns the blob. At least one window must have been appended. */
   public byte[] finish() {
     ByteBuffer index =
-        encodeIndex(requireNonNull(lastResult), requireNonNull(keyLists).encodeLists());
+        encodeIndex(requireNonNull(lastResult), KeyListEncoder.encodeLists(keyLists));
     ByteBuffer blob = ByteBuffer.allocate(index.limit() + chunkByteCount).put(index);
     windows.forEach(window -> blob.put(window.chunks().rewind()));
     return blob.array();
@@ -108,7 +112,7 @@ public final class ResultBlobWriter {
   private ByteBuffer encodeIndex(WindowResult last, KeyListEncoder.Encoding keys) {
     byte[] columnNames = KeyTable.of(last.columnNames()).copyTexts();
     int maxByteCount =
-        ResultIndex.HEADER_BYTE_COUNT + columnNames.length + keys.texts().length + entryByteCount;
+        ResultIndex.HEADER_BYTE_COUNT + columnNames.length + keys.texts().limit() + entryByteCount;
     for (KeyRuns runs : keys.lists()) {
       maxByteCount += runs.getMaxByteCount();
     }

@@ -1,6 +1,7 @@
 package io.fenceline.core.result;
 
 import io.fenceline.core.ContentHash;
+import java.security.MessageDigest;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,14 +54,15 @@ public final class ResultKeys {
 
   /** Returns whether both have equal tables and codes, which is cheaper than comparing keys. */
   boolean hasSameCodes(ResultKeys other) {
-    return Arrays.equals(codes, other.codes)
-        && (table.getOrigin().equals(other.table.getOrigin()) || table.hasSameKeys(other.table));
+    return Arrays.equals(codes, other.codes) && table.hasSameCodes(other.table);
   }
 
   ContentHash getHash() {
     ContentHash result = hash;
     if (result == null) {
-      result = ContentHash.of(table.gatherTexts(codes));
+      MessageDigest digest = ContentHash.createDigest();
+      digest.update(table.gatherTexts(codes));
+      result = ContentHash.fromDigest(digest);
       hash = result;
     }
     return result;

@@ -1,76 +1,61 @@
 package io.fenceline.gateway.table;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.WritableByteChannel;
+import java.util.ArrayList;
 import java.util.List;
-import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.BaseFixedWidthVector;
-import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.VectorUnloader;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.vector.ipc.WriteChannel;
+import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
+import org.apache.arrow.vector.ipc.message.IpcOption;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 
-/**
- * An uncompressed Arrow IPC stream, and the vectors that its batches reuse. A batch overwrites all
- * the buffers of every vector. Not thread-safe.
- */
+/** An uncompressed Arrow IPC stream. One thread at a time may use it. */
 final class ArrowStream implements AutoCloseable {
   private final BufferAllocator allocator = new RootAllocator();
-  private final VectorSchemaRoot vectors;
-  private final ArrowStreamWriter writer;
+  private final List<ArrowBatch> batches = new ArrayList<>();
+  private final Schema schema;
+  private final WriteChannel channel;
 
   ArrowStream(List<TableColumn> columns, WritableByteChannel output) throws IOException {
-    var schema =
+    schema =
         new Schema(
             columns.stream()
                 .map(column -> Field.nullable(column.name(), toArrowType(column.kind())))
                 .toList());
-    vectors = VectorSchemaRoot.create(schema, allocator);
-    writer = new ArrowStreamWriter(vectors, null, output);
-    writer.start();
+    channel = new WriteChannel(output);
+    MessageSerializer.serialize(channel, schema);
   }
 
-  static ByteBuffer viewBuffer(ArrowBuf buffer) {
-    return buffer.nioBuffer(0, Math.toIntExact(buffer.capacity())).order(ByteOrder.LITTLE_ENDIAN);
+  /** Returns new vectors, which closing the stream frees. */
+  ArrowBatch createBatch() {
+    batches.add(new ArrowBatch(VectorSchemaRoot.create(schema, allocator)));
+    return batches.getLast();
   }
 
-  BaseFixedWidthVector reserveValues(int columnIndex, int rowCount) {
-    var vector = (BaseFixedWidthVector) vectors.getVector(columnIndex);
-    if (vector.getValueCapacity() < rowCount) {
-      vector.allocateNew(rowCount);
+  void writeBatch(ArrowBatch batch, int rowCount) throws IOException {
+    batch.vectors().setRowCount(rowCount);
+    try (ArrowRecordBatch records = new VectorUnloader(batch.vectors()).getRecordBatch()) {
+      MessageSerializer.serialize(channel, records);
     }
-    return vector;
-  }
-
-  VarCharVector reserveStrings(int columnIndex, int rowCount, int byteCount) {
-    var vector = (VarCharVector) vectors.getVector(columnIndex);
-    if (vector.getValueCapacity() <= rowCount || vector.getByteCapacity() < byteCount) {
-      vector.allocateNew(byteCount, rowCount + 1);
-    }
-    vector.setLastSet(rowCount - 1);
-    return vector;
-  }
-
-  void writeBatch(int rowCount) throws IOException {
-    vectors.setRowCount(rowCount);
-    writer.writeBatch();
   }
 
   void writeEnd() throws IOException {
-    writer.end();
+    ArrowStreamWriter.writeEndOfStream(channel, IpcOption.DEFAULT);
   }
 
   @Override
   public void close() {
-    vectors.close();
+    batches.forEach(batch -> batch.vectors().close());
     allocator.close();
   }
 

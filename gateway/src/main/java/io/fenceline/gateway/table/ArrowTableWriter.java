@@ -16,10 +16,12 @@ import org.apache.arrow.vector.VarCharVector;
 /** Writes the Arrow IPC streaming format, uncompressed. */
 final class ArrowTableWriter implements TableWriter {
   private final ArrowStream stream;
+  private final ArrowBatch vectors;
   private final DictionaryCache<byte[]> dictionaries = new DictionaryCache<>();
 
   ArrowTableWriter(List<TableColumn> columns, OutputStream output) throws IOException {
     stream = new ArrowStream(columns, Channels.newChannel(output));
+    vectors = stream.createBatch();
   }
 
   @Override
@@ -28,13 +30,13 @@ final class ArrowTableWriter implements TableWriter {
     for (int index = 0; index < batch.columns().size(); index++) {
       ValueColumn cells = batch.columns().get(index);
       switch (cells.type()) {
-        case FLOAT64, INT64 -> copyWords(cells, rowCount, stream.reserveValues(index, rowCount));
+        case FLOAT64, INT64 -> copyWords(cells, rowCount, vectors.reserveValues(index, rowCount));
         case BOOLEAN ->
-            copyBooleans(cells, rowCount, (BitVector) stream.reserveValues(index, rowCount));
+            copyBooleans(cells, rowCount, (BitVector) vectors.reserveValues(index, rowCount));
         case STRING -> copyStrings(cells, rowCount, index);
       }
     }
-    stream.writeBatch(rowCount);
+    stream.writeBatch(vectors, rowCount);
   }
 
   @Override
@@ -48,7 +50,7 @@ final class ArrowTableWriter implements TableWriter {
   }
 
   private static void copyWords(ValueColumn cells, int rowCount, BaseFixedWidthVector vector) {
-    ArrowStream.viewBuffer(vector.getDataBuffer()).asLongBuffer().put(cells.values(), 0, rowCount);
+    ArrowBatch.viewBuffer(vector.getDataBuffer()).asLongBuffer().put(cells.values(), 0, rowCount);
     vector.getValidityBuffer().setBytes(0, encodeValidity(cells, rowCount));
   }
 
@@ -81,8 +83,8 @@ final class ArrowTableWriter implements TableWriter {
       }
       offsets[row + 1] = bytes.length;
     }
-    VarCharVector vector = stream.reserveStrings(columnIndex, rowCount, bytes.length);
-    ArrowStream.viewBuffer(vector.getOffsetBuffer()).asIntBuffer().put(offsets);
+    VarCharVector vector = vectors.reserveStrings(columnIndex, rowCount, bytes.length);
+    ArrowBatch.viewBuffer(vector.getOffsetBuffer()).asIntBuffer().put(offsets);
     vector.getDataBuffer().setBytes(0, bytes.array, 0, bytes.length);
     vector.getValidityBuffer().setBytes(0, encodeValidity(cells, rowCount));
   }

@@ -12,12 +12,16 @@ import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.ToLongFunction;
 import org.apache.arrow.vector.FieldVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies windows straight into Arrow's buffers. Unlike {@link TableBatch}es, it creates no string
- * and no array per batch. Not thread-safe.
+ * and no array per batch. It fills a batch while another thread sends the previous one. Not
+ * thread-safe.
  */
 public final class ArrowWindowWriter implements AutoCloseable {
   private static final int BATCH_CELL_COUNT = 1 << 17;
@@ -29,6 +33,9 @@ public final class ArrowWindowWriter implements AutoCloseable {
   private final ArrowStream stream;
   private final int columnCount;
   private final List<Window> windows = new ArrayList<>();
+  private ArrowBatch vectors;
+  private ArrowBatch sentVectors;
+  private CompletableFuture<@Nullable Void> write = CompletableFuture.completedFuture(null);
   private int rowCount;
   private int keyByteCount;
   private ResultKeys lastKeys = ResultKeys.of(List.of());
@@ -40,6 +47,8 @@ public final class ArrowWindowWriter implements AutoCloseable {
   public ArrowWindowWriter(List<TableColumn> columns, WritableByteChannel output)
       throws IOException {
     stream = new ArrowStream(columns, output);
+    vectors = stream.createBatch();
+    sentVectors = stream.createBatch();
     columnCount = columns.size();
   }
 
@@ -57,7 +66,7 @@ public final class ArrowWindowWriter implements AutoCloseable {
     }
     windows.add(new Window(window, lastUtf8Keys));
     rowCount += window.getRowCount();
-    keyByteCount += lastUtf8Keys.bytes().length;
+    keyByteCount += lastUtf8Keys.bytes().limit();
     if (rowCount >= BATCH_CELL_COUNT / columnCount) {
       flushWindows();
     }
@@ -67,11 +76,14 @@ public final class ArrowWindowWriter implements AutoCloseable {
     if (rowCount > 0) {
       flushWindows();
     }
+    awaitWrite();
     stream.writeEnd();
   }
 
   @Override
   public void close() {
+    // The write in progress reads native memory. Its failure has been thrown, or is a later one.
+    write.exceptionally(_ -> null).join();
     stream.close();
   }
 
@@ -82,14 +94,41 @@ public final class ArrowWindowWriter implements AutoCloseable {
     for (int column = FIRST_OUTPUT_COLUMN; column < columnCount; column++) {
       copyValues(column);
     }
-    stream.writeBatch(rowCount);
+    startWrite(vectors, rowCount);
     windows.clear();
     rowCount = 0;
     keyByteCount = 0;
   }
 
+  private void startWrite(ArrowBatch batch, int batchRowCount) throws IOException {
+    awaitWrite();
+    write =
+        CompletableFuture.runAsync(
+            () -> {
+              try {
+                stream.writeBatch(batch, batchRowCount);
+              } catch (IOException e) {
+                throw new CompletionException(e);
+              }
+            },
+            Thread::startVirtualThread);
+    vectors = sentVectors;
+    sentVectors = batch;
+  }
+
+  private void awaitWrite() throws IOException {
+    try {
+      write.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw e;
+    }
+  }
+
   private void copyTimes(int column, ToLongFunction<WindowResult> getTime) {
-    LongBuffer times = resetVector(stream.reserveValues(column, rowCount)).asLongBuffer();
+    LongBuffer times = resetVector(vectors.reserveValues(column, rowCount)).asLongBuffer();
     for (Window window : windows) {
       int windowRowCount = window.result().getRowCount();
       Arrays.fill(timeBuffer, 0, windowRowCount, getTime.applyAsLong(window.result()));
@@ -98,13 +137,13 @@ public final class ArrowWindowWriter implements AutoCloseable {
   }
 
   private void copyKeys() {
-    FieldVector vector = stream.reserveStrings(KEY_COLUMN, rowCount, keyByteCount);
+    FieldVector vector = vectors.reserveStrings(KEY_COLUMN, rowCount, keyByteCount);
     ByteBuffer bytes = resetVector(vector);
-    IntBuffer offsets = ArrowStream.viewBuffer(vector.getOffsetBuffer()).asIntBuffer().put(0);
+    IntBuffer offsets = ArrowBatch.viewBuffer(vector.getOffsetBuffer()).asIntBuffer().put(0);
     for (Window window : windows) {
       shiftOffsets(window.keys().endOffsets(), bytes.position());
       offsets.put(offsetBuffer, 0, window.result().getRowCount());
-      bytes.put(window.keys().bytes());
+      bytes.put(window.keys().bytes().rewind());
     }
   }
 
@@ -115,9 +154,9 @@ public final class ArrowWindowWriter implements AutoCloseable {
   }
 
   private void copyValues(int column) {
-    FieldVector vector = stream.reserveValues(column, rowCount);
+    FieldVector vector = vectors.reserveValues(column, rowCount);
     DoubleBuffer target = resetVector(vector).asDoubleBuffer();
-    ByteBuffer validity = ArrowStream.viewBuffer(vector.getValidityBuffer());
+    ByteBuffer validity = ArrowBatch.viewBuffer(vector.getValidityBuffer());
     for (Window window : windows) {
       double[] values = window.result().columns()[column - FIRST_OUTPUT_COLUMN];
       markNulls(values, validity, target.position());
@@ -137,6 +176,6 @@ public final class ArrowWindowWriter implements AutoCloseable {
   /** Marks every row of the batch as not null, and returns the vector's data. */
   private ByteBuffer resetVector(FieldVector vector) {
     vector.getValidityBuffer().setOne(0L, Math.ceilDiv((long) rowCount, Byte.SIZE));
-    return ArrowStream.viewBuffer(vector.getDataBuffer());
+    return ArrowBatch.viewBuffer(vector.getDataBuffer());
   }
 }

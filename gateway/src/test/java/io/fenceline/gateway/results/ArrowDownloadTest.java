@@ -1,6 +1,7 @@
 package io.fenceline.gateway.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.TableFormat;
 import io.fenceline.core.result.ResultKeys;
@@ -12,12 +13,15 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +48,23 @@ class ArrowDownloadTest {
     }
 
     assertThat(readRows(actual)).isEqualTo(readRows(expected));
+  }
+
+  @Test
+  void throwsTheFailureOfAWriteInTheBackground() throws IOException {
+    WritableByteChannel channel = Channels.newChannel(new ByteArrayOutputStream());
+    try (var writer = new ArrowWindowWriter(COLUMNS, channel)) {
+      channel.close();
+
+      assertThatThrownBy(
+              () -> {
+                for (WindowResult window : generateWindows(100)) {
+                  writer.addWindow(window);
+                }
+                writer.finishTable();
+              })
+          .isInstanceOf(ClosedChannelException.class);
+    }
   }
 
   /** Windows have no to thousands of rows, and half of them keep the previous keys. */
