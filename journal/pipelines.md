@@ -31,3 +31,9 @@ A published window fixes view(T), so the frontier has to pass T, and a late deli
 | **A hold that gateways release, and deliveries known at their arrival** | Chosen. It is what a feed does. The cost is that a deferred row loses its stated known time |
 
 A first idea was to skip a repeated revision if an equal deferred one is stored. That loses the last step of A, B, A, so repeated revisions are stored again, in order.
+
+## Previews
+
+Staging a preview's output and never committing it would have reused the commit path, but writes three copies of bytes that nobody keeps. Workers send them to the reader's gateway instead, and the gate only checks the lease.
+
+Tying a preview to one HTTP request would have needed a new streaming endpoint, with its own resumption, in every client. So a preview is a stored description, and the ordinary result endpoints compute the range that each request asks for. A subscriber that loses its gateway resumes after its last window, as it always does. The cost is that reading a preview twice computes it twice.

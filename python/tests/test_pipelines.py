@@ -3,6 +3,8 @@ from datetime import UTC, datetime
 import polars as pl
 import pytest
 
+import fenceline
+
 
 def seal_days(client, dataset, *days):
     times = [datetime(2024, 1, day, tzinfo=UTC) for day in days]
@@ -30,3 +32,18 @@ def test_subscription_follows_an_alias_over_on_seal_runs(client):
     assert reader.to_polars()["y"].to_list() == [10, 20]
     for run in runs:
         run.cancel()
+
+
+@pytest.mark.filterwarnings("error")
+def test_preview_has_the_rows_and_hashes_of_a_run_but_no_version(client):
+    flow = "flow draft\ninput drafts\nbar 1d\noutput x = 2 * last(drafts.price)"
+    seal_days(client, "drafts", 1, 2)
+
+    preview = client.run_flow(flow, preview=True)
+    hashes = preview.get_hashes()
+
+    assert preview.to_polars()["x"].to_list() == [2, 4]
+    assert [window.content_hash for window in preview.subscribe_results()] == [*hashes.values()]
+    with pytest.raises(fenceline.FencelineError, match="no flow named 'draft'"):
+        client.get_results("draft@1").to_arrow()
+    assert client.run_flow(flow).get_hashes() == hashes

@@ -44,6 +44,7 @@ class RunOptions(TypedDict, total=False):
     recompute: bool
     speed: float | None
     on_seal: bool
+    preview: bool
 
 
 def connect(
@@ -199,6 +200,7 @@ class Client:
         """Publish the windows of `flow`, given as text or a path. Ctrl-C cancels the run.
 
         With `on_seal`, return at once: the run continues at each seal, until `Run.cancel`.
+        With `preview`, publish nothing: each read of the run's rows or hashes computes them.
         """
         body = _encode_run(flow, options) | {"wait_millis": PROGRESS_INTERVAL_MILLIS if wait else 0}
         return self._execute_runs("runs", body, wait=wait, show_progress=show_progress)[0]

@@ -14,13 +14,16 @@ from fenceline.transport import Request, Transport
 if TYPE_CHECKING:
     import polars as pl
 
+_READ_TIMEOUT_SECONDS = 60
 _COMPUTE_TIMEOUT_SECONDS = 300
+# A gateway computes a whole preview before it sends the first byte of a download.
+_PREVIEW_TIMEOUT_SECONDS = 3_600
 
 
 class Download(Rows):
     """Rows that each conversion fetches from the cluster."""
 
-    def __init__(self, transport: Transport, path: str, query: Json, timeout_seconds: float = 60):
+    def __init__(self, transport: Transport, path: str, query: Json, timeout_seconds: float):
         self._transport = transport
         self._request = Request(path, query | {"format": "arrow"}, None, timeout_seconds)
 
@@ -37,9 +40,10 @@ class Results(Rows):
     Tables have the columns `window_end`, `as_of`, `key` and then the flow's outputs.
     """
 
-    def __init__(self, transport: Transport, source: str) -> None:
+    def __init__(self, transport: Transport, source: str, *, is_preview: bool = False) -> None:
         self._transport = transport
         self._source = source
+        self._timeout_seconds = _PREVIEW_TIMEOUT_SECONDS if is_preview else _READ_TIMEOUT_SECONDS
 
     def to_arrow(self) -> pa.Table:
         return self.select_rows().to_arrow()
@@ -56,7 +60,8 @@ class Results(Rows):
     ) -> Rows:
         """Select the rows of `keys` in the windows that end in (start, end]."""
         query = {"key": list_keys(keys), "from": start, "to": end}
-        return Download(self._transport, build_path("results", self._source), query)
+        path = build_path("results", self._source)
+        return Download(self._transport, path, query, self._timeout_seconds)
 
     def subscribe_results(
         self,
@@ -71,7 +76,8 @@ class Results(Rows):
 
     def get_hashes(self) -> dict[str, str]:
         """Return each window's content hash by its end."""
-        text = self._transport.fetch_text(Request(build_path("results", self._source, "hashes")))
+        path = build_path("results", self._source, "hashes")
+        text = self._transport.fetch_text(Request(path, {}, None, self._timeout_seconds))
         return dict(line.split() for line in text.splitlines())
 
     def explain_value(

@@ -45,6 +45,7 @@ class RunStatus:
     shared_columns: list[str]
     task_times: dict[str, int] | None
     on_seal: bool
+    preview: bool
 
 
 class Run(Results):
@@ -53,7 +54,7 @@ class Run(Results):
     def __init__(self, transport: Transport, response: Json) -> None:
         self.status = _parse_status(response)
         self.run_id = self.status.run_id
-        super().__init__(transport, self.run_id)
+        super().__init__(transport, self.run_id, is_preview=self.status.preview)
 
     def __repr__(self) -> str:
         status = self.status
@@ -84,7 +85,8 @@ class Run(Results):
     ) -> Rows:
         """See `Results.select_rows`. Warn if the run has not published all its windows."""
         status = self.status if self.status.state == "succeeded" else self.refresh_status()
-        if status.published_window_count < status.window_count or status.state == "failed":
+        is_incomplete = status.published_window_count < status.window_count and not status.preview
+        if is_incomplete or status.state == "failed":
             warnings.warn(f"The results are incomplete: {self!r}", stacklevel=2)
         return super().select_rows(keys=keys, start=start, end=end)
 

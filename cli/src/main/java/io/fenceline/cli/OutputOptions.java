@@ -34,6 +34,10 @@ public final class OutputOptions {
       description = "Write to this file instead of stdout, with gzip if its name ends in .gz.")
   private @Nullable Path outputFile;
 
+  public boolean isGiven() {
+    return format != null || outputFile != null;
+  }
+
   public TableFormat getFormat() {
     if (format == null) {
       for (TableFormat candidate : TableFormat.values()) {

@@ -47,6 +47,7 @@ final class StartupTraining {
           null,
           List.of(),
           new Run.TaskTimes(0, 0, 0),
+          false,
           false);
 
   private StartupTraining() {}

@@ -28,6 +28,7 @@ import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.ingest.IngestRoutes;
 import io.fenceline.gateway.results.ResultRoutes;
 import io.fenceline.gateway.runs.InputTimes;
+import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.RunRoutes;
 import io.fenceline.gateway.status.StatusRoutes;
 import io.fenceline.rpc.cluster.NodeContext;
@@ -103,7 +104,14 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry, guard));
     routeGroups.add(
         new RunRoutes(cluster, binder, calendars, flowRegistry, guard, inputTimes, usage));
-    routeGroups.add(new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard));
+    routeGroups.add(
+        new ResultRoutes(
+            cluster,
+            calendars,
+            flowRegistry,
+            scanner,
+            guard,
+            new Previews(cluster, binder.getStoredFlows())));
   }
 
   public static GatewayNode start(NodeContext context, GatewayOptions options) {

@@ -111,7 +111,7 @@ public final class WorkerNode implements AutoCloseable {
   private static InputServices createInputServices(NodeContext context, DiskCache disk) {
     var catalog = new CatalogClient(context);
     var blobs = new BlobClient(context);
-    var flowSegments = new FlowSegments(new GateClient(context), blobs);
+    var flowSegments = new FlowSegments(new GateClient(context), blobs, context.getTransport());
     return new InputServices(
         catalog,
         blobs,

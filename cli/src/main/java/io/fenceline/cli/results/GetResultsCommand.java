@@ -3,14 +3,10 @@ package io.fenceline.cli.results;
 import io.fenceline.cli.OutputOptions;
 import io.fenceline.cli.WindowOptions;
 import io.fenceline.client.TableFormat;
-import io.fenceline.client.results.EventReader;
 import io.fenceline.client.results.ResultApi;
-import io.fenceline.client.results.ResultWindow;
-import io.fenceline.client.results.SubscriptionEvent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,25 +45,6 @@ public final class GetResultsCommand extends ResultCommand {
     var request =
         new ResultApi.SubscribeRequest(
             source, windows.getFrom(), windows.getTo(), keys, false, output.getFormat(), null);
-    try (var reader = new EventReader(createClient().getConnection(), request)) {
-      // A refused request must fail before the output file is truncated.
-      SubscriptionEvent start = reader.readEvent();
-      output.writeIncrementally(
-          getTerminal(),
-          destination -> {
-            String version = null;
-            for (SubscriptionEvent event = start; event != null; event = reader.readEvent()) {
-              ResultWindow window = event.window();
-              if (window != null && !Objects.equals(window.source(), version)) {
-                version = window.source();
-                printStatus(
-                    "Note: %s is %s from the window that ends at %s"
-                        .formatted(source, version, window.windowEnd()));
-              }
-              destination.write(Objects.requireNonNull(event.data()));
-              destination.flush();
-            }
-          });
-    }
+    WindowFollower.writeWindows(createClient(), request, output, getTerminal(), this::printStatus);
   }
 }

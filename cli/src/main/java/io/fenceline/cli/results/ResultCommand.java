@@ -20,7 +20,8 @@ abstract class ResultCommand extends ClientCommand {
       return;
     }
     Run run = createClient().getRun(source);
-    if (run.publishedWindowCount() < run.windowCount() || run.state() == Run.State.FAILED) {
+    if (!run.preview()
+        && (run.publishedWindowCount() < run.windowCount() || run.state() == Run.State.FAILED)) {
       printStatus(
           "warning: the results are incomplete: run %s has state %s, with %d of %d windows published"
               .formatted(

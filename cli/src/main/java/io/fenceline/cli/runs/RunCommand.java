@@ -1,7 +1,11 @@
 package io.fenceline.cli.runs;
 
+import io.fenceline.cli.OutputOptions;
 import io.fenceline.cli.WindowOptions;
 import io.fenceline.cli.flows.FlowOptions;
+import io.fenceline.cli.results.WindowFollower;
+import io.fenceline.client.TableFormat;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.ContentHash;
@@ -60,6 +64,13 @@ public final class RunCommand extends RunReportingCommand {
           "Publish the new windows whenever the inputs are sealed further, until 'runs cancel'. Does not wait.")
   private boolean onSeal;
 
+  @Option(
+      names = "--preview",
+      description = "Write the rows, as 'results get' does, and publish nothing.")
+  private boolean preview;
+
+  @Mixin private OutputOptions output;
+
   @Option(names = "--detach", description = "Do not wait.")
   private boolean detach;
 
@@ -70,6 +81,13 @@ public final class RunCommand extends RunReportingCommand {
           ErrorCode.INVALID_ARGUMENT,
           "--mode must be batch or replay; start a live run with 'fenceline live start'");
     }
+    if (preview ? !sweeps.isEmpty() && !detach : output.isGiven()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          preview
+              ? "--preview writes one run's rows; with --sweep, add --detach and read each id with 'results get'"
+              : "--format and --output need --preview; read published rows with 'results get'");
+    }
     RunRequest request =
         flow.createRequestBuilder()
             .setSnapshotId(snapshotId)
@@ -79,6 +97,7 @@ public final class RunCommand extends RunReportingCommand {
             .setSpeed(speed)
             .setRecompute(recompute)
             .setOnSeal(onSeal)
+            .setPreview(preview)
             .build();
     var grid = new LinkedHashMap<String, List<Double>>();
     sweeps.forEach((name, values) -> grid.put(name, SweepGrid.parseValues(name, values)));
@@ -93,8 +112,22 @@ public final class RunCommand extends RunReportingCommand {
         printRun(run);
       }
     }
-    if (!detach && !onSeal) {
+    if (!detach && preview) {
+      writePreview(runs.getFirst().runId());
+    } else if (!detach && !onSeal) {
       awaitAndPrintRuns(runs);
+    }
+  }
+
+  private void writePreview(String runId) throws IOException {
+    TableFormat format = output.getFormat();
+    if (format == TableFormat.PARQUET) {
+      output.saveDownload(createClient().downloadResults(runId, format), getTerminal());
+    } else {
+      var request =
+          new ResultApi.SubscribeRequest(runId, null, null, List.of(), false, format, null);
+      WindowFollower.writeWindows(
+          createClient(), request, output, getTerminal(), this::printStatus);
     }
   }
 }

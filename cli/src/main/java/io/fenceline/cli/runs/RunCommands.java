@@ -191,6 +191,7 @@ public final class RunCommands {
   private static String describeState(Run run) {
     return run.state().name().toLowerCase(Locale.ROOT)
         + (run.stopTime() == null ? "" : " (stopped)")
-        + (run.onSeal() ? " (on seal)" : "");
+        + (run.onSeal() ? " (on seal)" : "")
+        + (run.preview() ? " (preview)" : "");
   }
 }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor an input flow that lacks a window which the run needs, or for an on-seal run,
  *     the input that must be sealed further
  * @param onSeal whether it publishes new windows at each seal, until it is cancelled
+ * @param preview whether it publishes nothing, so that each read of its results computes them
  */
 public record Run(
     String runId,
@@ -53,7 +54,8 @@ public record Run(
     @Nullable String waitingFor,
     List<String> sharedColumns,
     @Nullable TaskTimes taskTimes,
-    boolean onSeal) {
+    boolean onSeal,
+    boolean preview) {
 
   /**
    * Where a run's tasks spent their time, summed over all of them.

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey a repeat with the same key returns the same run; the client generates one
  * @param waitMillis how long the response waits for the run to end, at most 30,000
  * @param onSeal whether the run publishes new windows at each seal, until it is cancelled
+ * @param preview publishes nothing: the run ends at once, and each read of its results computes
+ *     them
  */
 public record RunRequest(
     FlowFiles flow,
@@ -33,7 +35,8 @@ public record RunRequest(
     @Nullable Double speed,
     @Nullable String idempotencyKey,
     long waitMillis,
-    boolean onSeal) {
+    boolean onSeal,
+    boolean preview) {
 
   public static Builder builder(String flowText) {
     return builder(FlowFiles.of(flowText));
@@ -56,7 +59,8 @@ public record RunRequest(
         speed,
         IdempotencyKeys.getOrGenerate(idempotencyKey),
         wait.toMillis(),
-        onSeal);
+        onSeal,
+        preview);
   }
 
   /** Sets the optional parts of a request. Null selects the default. */
@@ -69,6 +73,7 @@ public record RunRequest(
     private Run.Mode mode = Run.Mode.BATCH;
     private boolean recompute;
     private boolean onSeal;
+    private boolean preview;
     private @Nullable Double speed;
     private @Nullable String idempotencyKey;
 
@@ -111,6 +116,11 @@ public record RunRequest(
       return this;
     }
 
+    public Builder setPreview(boolean preview) {
+      this.preview = preview;
+      return this;
+    }
+
     public Builder setSpeed(@Nullable Double speed) {
       this.speed = speed;
       return this;
@@ -133,7 +143,8 @@ public record RunRequest(
           speed,
           idempotencyKey,
           0,
-          onSeal);
+          onSeal,
+          preview);
     }
   }
 }

@@ -100,6 +100,11 @@ final class CommitCommands {
     }
 
     Run run = state.runs.requireRun(task.runId());
+    if (run.spec.isPreview()) {
+      saveOverlapWrite(lease, windows, List.of(), NO_OVERLAP);
+      finishWindows(run, task, windows, time);
+      return Ack.INSTANCE;
+    }
     if (!state.runs.getFlow(run).publishedWindows().contains(windows)) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,

@@ -41,7 +41,8 @@ final class GateReader {
               getPublishedWindows(state, get.flowId()).listGaps(get.windows()),
               describeRuns(
                   state.runs.findFlow(get.flowId()).stream()
-                      .flatMap(flow -> flow.runs().stream())));
+                      .flatMap(flow -> flow.runs().stream())
+                      .filter(run -> !run.spec.isPreview())));
       case GateQuery.ListSupervisedRuns _ -> describeRuns(state.runs.streamSupervisedRuns());
       case ListEvents list ->
           state.history.listEvents(list.runId(), list.afterSequence(), clampLimit(list.limit()));

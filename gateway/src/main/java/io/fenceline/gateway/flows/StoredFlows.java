@@ -32,7 +32,17 @@ public final class StoredFlows {
   private static final long CACHE_BYTE_COUNT = 64 << 20;
   private static final int BYTES_PER_NODE = 1_000;
 
-  public record StoredFlow(FlowDefinition definition, Plan plan, long keyCount) {}
+  public record StoredFlow(FlowDefinition definition, Plan plan, long keyCount) {
+    /** Returns 1 if it reads only datasets, and otherwise one more than its highest input. */
+    public int getLevel() {
+      return 1
+          + plan.getInputs().stream()
+              .map(Input::upstream)
+              .mapToInt(upstream -> upstream == null ? 0 : upstream.getBinding().level())
+              .max()
+              .orElse(0);
+    }
+  }
 
   private final ClusterClients cluster;
   private final FlowRegistry registry;
@@ -76,12 +86,6 @@ public final class StoredFlows {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     String calendarName = BoundFlow.getCalendarName(flow.definition(), plan);
-    int inputLevel =
-        plan.getInputs().stream()
-            .map(Input::upstream)
-            .mapToInt(upstream -> upstream == null ? 0 : upstream.getBinding().level())
-            .max()
-            .orElse(0);
     return new DatasetBinding(
         plan.getFlowId(),
         Upstream.createSchema(plan.getOutputNames()),
@@ -97,7 +101,7 @@ public final class StoredFlows {
             schedule.hasWholeSessionDays(),
             plan.isSummary(),
             (plan.isSummary() ? 1 : flow.keyCount()) * plan.getOutputs().size() * Double.BYTES,
-            inputLevel + 1,
+            flow.getLevel(),
             flow.definition().listSourceDatasets()));
   }
 

@@ -18,6 +18,7 @@ import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.gateway.http.RequestMemory;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
+import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.table.ArrowWindowWriter;
 import io.fenceline.gateway.table.TableColumn;
 import io.fenceline.gateway.table.TableWriter;
@@ -39,6 +40,7 @@ public final class ResultRoutes implements RouteGroup {
   private final ClusterClients cluster;
   private final GateClient gate;
   private final FlowClient flows;
+  private final Previews previews;
   private final SourceResolver sources;
   private final WindowReader reader;
   private final StreamPoller poller;
@@ -50,7 +52,9 @@ public final class ResultRoutes implements RouteGroup {
       CalendarRegistry calendars,
       FlowRegistry flowRegistry,
       RecordScanner scanner,
-      DatasetGuard guard) {
+      DatasetGuard guard,
+      Previews previews) {
+    this.previews = previews;
     this.cluster = cluster;
     gate = cluster.gate();
     flows = new FlowClient(cluster.node());
@@ -69,7 +73,8 @@ public final class ResultRoutes implements RouteGroup {
         ResultApi.MEASURE_DRIFT,
         (call, request) ->
             driftMeter.measureDrift(
-                sources.resolveVersions(call, request.source()).getLast(), request));
+                sources.resolveVersions(call, request.source()).getLast().requirePublished(),
+                request));
     router.addStream(ResultApi.SUBSCRIBE, this::serveSubscriber);
     router.add(ResultApi.EXPLAIN_VALUE, this::explainValue);
   }
@@ -79,8 +84,16 @@ public final class ResultRoutes implements RouteGroup {
     FlowReference alias = SourceResolver.findAlias(call, request.source()).orElse(null);
     if (alias == null) {
       ResultSource source = sources.resolveVersions(call, request.source()).getFirst();
-      new SubscriptionSession(gate, reader, poller, source.reference(), source, null, request)
-          .serveSubscriber(call);
+      var session =
+          new SubscriptionSession(gate, reader, poller, source.reference(), source, null, request);
+      if (source.isPreview()) {
+        try (var preview =
+            openPreview(source, source.selectReadableWindows(request.after(), request.to()))) {
+          session.servePreview(call, preview);
+        }
+      } else {
+        session.serveSubscriber(call);
+      }
       return;
     }
     var follower = new AliasFollower(flows, sources.createAliasReader(call, alias));
@@ -95,18 +108,20 @@ public final class ResultRoutes implements RouteGroup {
     ResultSource source =
         ResultSource.findVersion(
             sources.resolveVersions(call, request.source()), request.windowEnd());
-    return explainer.explainValue(call.getMemory(), source, request);
+    return explainer.explainValue(call.getMemory(), source.requirePublished(), request);
   }
 
-  /** Passes the windows of a request, in order, to a consumer. */
-  private interface WindowScan {
-    void readWindows(RowSelection selection, WindowReader.WindowConsumer consumer)
-        throws IOException;
+  private PreviewReader openPreview(ResultSource source, WindowRange windows) {
+    return new PreviewReader(gate, reader, previews, source.run(), windows);
   }
 
-  /** Lists the first publications at once, so that an invalid request fails before its response. */
+  /** Lists or computes the first windows at once, so that a failure precedes the response. */
   private WindowScan openScan(
       List<ResultSource> versions, Function<ResultSource, WindowRange> windowSelector) {
+    if (versions.getFirst().isPreview()) {
+      return openPreview(versions.getFirst(), windowSelector.apply(versions.getFirst()))
+          .awaitWindows();
+    }
     List<Stream<Publication>> publications =
         versions.stream()
             .map(version ->
@@ -122,17 +137,23 @@ public final class ResultRoutes implements RouteGroup {
 
   private void sendRows(HttpCall call, ResultApi.DownloadRequest request) throws IOException {
     List<ResultSource> versions = sources.resolveVersions(call, request.source());
-    WindowScan scan =
+    try (WindowScan scan =
         openScan(
             versions,
             version ->
                 version.selectLatestWindows(
-                    request.from(), request.to(), request.latestWindowCount()));
+                    request.from(), request.to(), request.latestWindowCount()))) {
+      writeRows(call, request, scan, ResultTable.listColumns(versions.getFirst().columns()));
+    }
+  }
+
+  private static void writeRows(
+      HttpCall call, ResultApi.DownloadRequest request, WindowScan scan, List<TableColumn> columns)
+      throws IOException {
     RequestMemory memory = call.getMemory();
     memory.reserveBytes(
         TableWriter.getBufferByteCount(request.format()), MemoryBudget.Priority.DOWNLOAD);
     RowSelection selection = RowSelection.ofKeys(request.key());
-    List<TableColumn> columns = ResultTable.listColumns(versions.getFirst().columns());
     if (request.format() == TableFormat.ARROW) {
       try (var writer =
           new ArrowWindowWriter(columns, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
@@ -166,14 +187,16 @@ public final class ResultRoutes implements RouteGroup {
   private void sendHashes(HttpCall call, ResultApi.HashesRequest request) throws IOException {
     List<ResultSource> versions = sources.resolveVersions(call, request.source());
     ResultSource source = versions.getFirst();
-    WindowScan scan =
-        openScan(versions, version -> version.selectReadableWindows(request.from(), request.to()));
-    OutputStream output = call.openResponseBody("text/plain");
-    scan.readWindows(
-        RowSelection.HASHES_ONLY,
-        (blob, window) ->
-            output.write(
-                (source.getWindowEnd(window) + " " + blob.getEntry(window).contentHash() + "\n")
-                    .getBytes(UTF_8)));
+    try (WindowScan scan =
+        openScan(
+            versions, version -> version.selectReadableWindows(request.from(), request.to()))) {
+      OutputStream output = call.openResponseBody("text/plain");
+      scan.readWindows(
+          RowSelection.HASHES_ONLY,
+          (blob, window) ->
+              output.write(
+                  (source.getWindowEnd(window) + " " + blob.getEntry(window).contentHash() + "\n")
+                      .getBytes(UTF_8)));
+    }
   }
 }

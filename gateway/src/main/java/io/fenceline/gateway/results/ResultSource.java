@@ -6,6 +6,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.rpc.gate.RunStatus;
 import io.fenceline.rpc.gate.WindowRange;
@@ -44,6 +45,10 @@ record ResultSource(
   /** Returns the windows that end in (from, to], without those that a run has not finished. */
   WindowRange selectReadableWindows(@Nullable Instant from, @Nullable Instant to) {
     WindowRange requested = WindowResolver.selectWindows(schedule, from, to);
+    WindowRange previewWindows = Previews.findPreviewWindows(run);
+    if (previewWindows != null) {
+      return requested.intersect(previewWindows);
+    }
     return isFlowVersion
         ? requested.intersect(scope)
         : requested.intersect(new WindowRange(run.windows().start(), run.cursor()));
@@ -67,6 +72,16 @@ record ResultSource(
         ErrorCode.INVALID_STATE,
         "No run has published the windows of %s that end from %s to %s. Run the flow over them, or subscribe after them"
             .formatted(reference, getWindowEnd(firstWindow), getWindowEnd(lastWindow)));
+  }
+
+  boolean isPreview() {
+    return Previews.findPreviewWindows(run) != null;
+  }
+
+  /** Returns this source, unless it is a preview. */
+  ResultSource requirePublished() {
+    Previews.checkNotPreview(run);
+    return this;
   }
 
   Instant getWindowEnd(long window) {

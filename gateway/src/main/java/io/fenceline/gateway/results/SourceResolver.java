@@ -88,6 +88,10 @@ final class SourceResolver {
   }
 
   private ResultSource checkReader(HttpCall call, ResultSource source) {
+    if (source.isPreview()) {
+      // Reading it computes it, in its owner's share of the workers.
+      call.getPrincipal().checkOwnerOrAdmin(source.run().owner(), "Preview " + source.reference());
+    }
     guard.checkResultReader(call, () -> gate.getRunSpec(source.run().runId()));
     return source;
   }

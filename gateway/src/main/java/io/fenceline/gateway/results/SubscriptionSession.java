@@ -97,7 +97,31 @@ final class SubscriptionSession {
     return source.isFlowVersion() && source.run().mode() != RunMode.LIVE;
   }
 
+  private interface WindowSender {
+    void sendWindows(EventWriter events) throws IOException;
+  }
+
   void serveSubscriber(HttpCall call) throws IOException {
+    serveEvents(call, events -> sendPublications(call, events));
+  }
+
+  void servePreview(HttpCall call, PreviewReader preview) throws IOException {
+    serveEvents(
+        call,
+        events ->
+            preview.readWindows(
+                selection,
+                (blob, window) -> sendWindow(events, source, blob, window),
+                hasTimedOut -> {
+                  if (hasTimedOut) {
+                    events.writeEvent(SubscriptionEvent.HEARTBEAT);
+                  }
+                  events.flushEvents();
+                  call.recheckAccess();
+                }));
+  }
+
+  private void serveEvents(HttpCall call, WindowSender sender) throws IOException {
     OutputStream body = call.openResponseBody(EventWriter.getMediaType(request));
     if (request.stopAtCursor() || source.run().mode() != RunMode.LIVE) {
       // Each window would otherwise cost a system call. A live one is flushed alone anyway.
@@ -109,26 +133,30 @@ final class SubscriptionSession {
               reference, findResumeTime(), source.getFlowId(), source.columns()));
       events.flushEvents();
       try {
-        if (request.stopAtCursor()) {
-          for (ResultSource version : alias == null ? List.of(source) : alias.getVersions()) {
-            reader.readWindows(
-                version.getFlowId(),
-                reader.streamPublications(version, request.after(), request.to()),
-                selection,
-                (blob, window) -> sendWindow(events, version, blob, window));
-          }
-        } else if (alias != null) {
-          followAlias(call, events, alias);
-        } else {
-          sendEarlierRuns(events);
-          followRun(call, events);
-        }
+        sender.sendWindows(events);
         events.writeEnd();
       } catch (FencelineException e) {
         events.writeEvent(
             SubscriptionEvent.ofError(ErrorResponse.of(e.getErrorCode(), e.getMessage())));
       }
       events.flushEvents();
+    }
+  }
+
+  private void sendPublications(HttpCall call, EventWriter events) throws IOException {
+    if (request.stopAtCursor()) {
+      for (ResultSource version : alias == null ? List.of(source) : alias.getVersions()) {
+        reader.readWindows(
+            version.getFlowId(),
+            reader.streamPublications(version, request.after(), request.to()),
+            selection,
+            (blob, window) -> sendWindow(events, version, blob, window));
+      }
+    } else if (alias != null) {
+      followAlias(call, events, alias);
+    } else {
+      sendEarlierRuns(events);
+      followRun(call, events);
     }
   }
 

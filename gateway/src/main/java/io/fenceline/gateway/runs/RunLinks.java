@@ -23,13 +23,19 @@ import org.jspecify.annotations.Nullable;
  * @param upstreams the flows that it reads
  * @param recomputesUpstreams whether their windows are computed again even if they are published
  * @param origin null for a run that a user submitted
+ * @param previewWindows the range of a preview; null for a run that publishes
  */
 public record RunLinks(
     List<String> heldDatasets,
     List<UpstreamLink> upstreams,
     boolean recomputesUpstreams,
-    @Nullable Origin origin) {
-  static final RunLinks NONE = new RunLinks(List.of(), List.of(), false, null);
+    @Nullable Origin origin,
+    @Nullable WindowRange previewWindows) {
+  static final RunLinks NONE = new RunLinks(List.of(), List.of(), false, null, null);
+
+  static RunLinks ofPreview(WindowRange windows) {
+    return new RunLinks(List.of(), List.of(), false, null, windows);
+  }
 
   /**
    * The windows of a flow that a run reads, which for a live run have no end.
@@ -37,7 +43,11 @@ public record RunLinks(
    * @param sourceRunId a run that holds the flow's definition
    */
   public record UpstreamLink(
-      String reference, String sourceRunId, ContentHash flowId, WindowRange windows) {}
+      String reference, String sourceRunId, ContentHash flowId, WindowRange windows) {
+    UpstreamLink span(UpstreamLink other) {
+      return new UpstreamLink(reference, sourceRunId, flowId, windows.span(other.windows));
+    }
+  }
 
   /**
    * The user's run for which the cluster started this one.

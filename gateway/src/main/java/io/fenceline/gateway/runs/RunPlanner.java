@@ -153,18 +153,21 @@ final class RunPlanner {
     var links =
         request.onSeal()
             ? RunLinks.NONE
-            : new RunLinks(
-                heldDatasets,
-                RunLinks.listUpstreams(flow.plan(), windows, mode),
-                request.recompute(),
-                null);
+            : request.preview()
+                ? RunLinks.ofPreview(windows)
+                : new RunLinks(
+                    heldDatasets,
+                    RunLinks.listUpstreams(flow.plan(), windows, mode),
+                    request.recompute(),
+                    null,
+                    null);
     return new RunSpec(
         runId,
         owner,
         flow.createDescriptor(mode, request.recompute(), sharedNodeIds),
         sealed == null ? null : sealed.resolveSnapshot(flow.sources()),
         mode,
-        windows,
+        request.preview() ? new WindowRange(windows.start(), windows.start()) : windows,
         request.recompute(),
         Objects.requireNonNullElse(request.speed(), 0.0),
         VersionedRecords.encode(
@@ -196,6 +199,7 @@ final class RunPlanner {
             List.of(),
             RunLinks.listUpstreams(flow.plan(), finishedWindows, RunMode.BATCH),
             true,
+            null,
             null);
     return new RunSpec(
         runId,
@@ -266,6 +270,9 @@ final class RunPlanner {
         !request.onSeal()
             || (sharesColumns(request) && request.snapshotId() == null && request.to() == null),
         "on_seal requires mode=batch, and takes no snapshot_id, to or recompute");
+    checkArgument(
+        !request.preview() || (sharesColumns(request) && !request.onSeal()),
+        "preview requires mode=batch, and takes no recompute or on_seal");
   }
 
   /** Returns the combinations in row-major order: the last parameter varies fastest. */

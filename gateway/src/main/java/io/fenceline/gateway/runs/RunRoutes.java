@@ -162,10 +162,13 @@ public final class RunRoutes implements RouteGroup {
 
   private void registerVersion(RunStatus run) {
     RunMetadata metadata = RunMetadata.decode(run.metadata());
-    flowRegistry.registerRun(metadata.flowName(), metadata.params(), run);
+    if (Previews.findPreviewWindows(run) == null) {
+      flowRegistry.registerRun(metadata.flowName(), metadata.params(), run);
+    }
   }
 
   private RunStatus retryRun(Principal user, RunId runId) {
+    Previews.checkNotPreview(gate.getRun(runId));
     RunSpec spec = gate.getRunSpec(runId);
     submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
     return supervisor.startRun(spec, () -> gate.retryRun(runId));
@@ -175,6 +178,7 @@ public final class RunRoutes implements RouteGroup {
     Principal user = call.getPrincipal();
     RunStatus run = gate.getRun(RunId.parse(request.runId()));
     guard.checkResultReader(call, () -> gate.getRunSpec(run.runId()));
+    Previews.checkNotPreview(run);
     WindowRange windows =
         WindowResolver.selectWindows(getSchedule(run), request.from(), request.to());
     RunSpec spec =
@@ -232,14 +236,15 @@ public final class RunRoutes implements RouteGroup {
     RunMetadata metadata = RunMetadata.decode(run.metadata());
     Schedule schedule = metadata.createSchedule(calendars);
     RunFailure failure = run.failure();
+    WindowRange previewWindows = Previews.findPreviewWindows(run);
     return new Run(
         run.runId().text(),
         run.flowId(),
         run.snapshotId(),
         Run.Mode.valueOf(run.mode().name()),
         Run.State.valueOf(run.state().name()),
-        run.getWindowCount(),
-        run.publishedWindowCount(),
+        previewWindows == null ? run.getWindowCount() : previewWindows.getWindowCount(),
+        previewWindows == null ? run.publishedWindowCount() : 0,
         run.computedWindowCount(),
         run.owner(),
         metadata.flowName(),
@@ -258,7 +263,8 @@ public final class RunRoutes implements RouteGroup {
         supervisor.findAwaitedInput(run, schedule),
         Objects.requireNonNullElse(metadata.sharedColumns(), List.of()),
         describeTimes(run.taskTimes()),
-        SealFollower.isOnSeal(run));
+        SealFollower.isOnSeal(run),
+        previewWindows != null);
   }
 
   private static Run.@Nullable TaskTimes describeTimes(@Nullable TaskTimes times) {

@@ -209,7 +209,8 @@ final class UpstreamRuns {
                 .toList(),
             RunLinks.listUpstreams(flow.plan(), windows, mode),
             recomputes,
-            origin);
+            origin,
+            null);
     String note = "The cluster started this run for run " + origin.runId();
     return new RunSpec(
         runId,

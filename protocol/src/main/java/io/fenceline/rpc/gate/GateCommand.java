@@ -70,7 +70,10 @@ public sealed interface GateCommand {
    */
   record CommitResult(List<WindowRange> overlaps) {}
 
-  /** Advances a task over published windows whose hashes equal those that the worker computed. */
+  /**
+   * Advances a task over published windows whose hashes equal those that the worker computed, or
+   * over a preview's windows that its gateway has received.
+   */
   @TypeTag(6)
   record ConfirmWindows(Lease lease, WindowRange windows)
       implements GateCommand, AttemptRequest<Ack> {}

@@ -75,7 +75,7 @@ public sealed interface GateQuery {
   record GetFlowState(GroupId groupId, ContentHash flowId, WindowRange windows)
       implements GateQuery, GroupRequest<FlowState> {}
 
-  /** {@code gaps} ascend, and {@code runs} are the flow's running runs. */
+  /** {@code gaps} ascend, and {@code runs} are the flow's running runs, other than previews. */
   record FlowState(List<WindowRange> gaps, List<RunningRun> runs) {
     /** Returns whether {@code window} is in a gap, and no run is going to publish it. */
     public boolean isStalled(long window) {

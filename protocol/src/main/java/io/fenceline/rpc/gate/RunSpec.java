@@ -1,6 +1,7 @@
 package io.fenceline.rpc.gate;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.rpc.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     #MAX_OPAQUE_BYTE_COUNT} bytes together with the flow's definition
  * @param group null for a run that is evaluated alone
  * @param supervision null for a run that needs no gateway
+ * @param previewGateway for a preview, where its results go instead of the stores
  */
 public record RunSpec(
     RunId runId,
@@ -26,8 +28,41 @@ public record RunSpec(
     double replaySpeed,
     byte[] metadata,
     @Nullable RunGroup group,
-    @Nullable Supervision supervision) {
+    @Nullable Supervision supervision,
+    @Nullable Address previewGateway) {
   public static final int MAX_OPAQUE_BYTE_COUNT = 4 << 20;
+
+  /** Creates a run that publishes. */
+  public RunSpec(
+      RunId runId,
+      String owner,
+      FlowDescriptor flow,
+      @Nullable ContentHash snapshotId,
+      RunMode mode,
+      WindowRange windows,
+      boolean recompute,
+      double replaySpeed,
+      byte[] metadata,
+      @Nullable RunGroup group,
+      @Nullable Supervision supervision) {
+    this(
+        runId,
+        owner,
+        flow,
+        snapshotId,
+        mode,
+        windows,
+        recompute,
+        replaySpeed,
+        metadata,
+        group,
+        supervision,
+        null);
+  }
+
+  public boolean isPreview() {
+    return previewGateway != null;
+  }
 
   public RunSpec withGroup(@Nullable RunGroup newGroup) {
     return new RunSpec(
@@ -41,7 +76,8 @@ public record RunSpec(
         replaySpeed,
         metadata,
         newGroup,
-        supervision);
+        supervision,
+        previewGateway);
   }
 
   /** Returns whether a clock paces the run, so that it is one long task that takes no slot. */
@@ -51,6 +87,6 @@ public record RunSpec(
 
   /** Returns whether windows that other runs published count as finished. */
   public boolean reusesPublications() {
-    return mode != RunMode.REPLAY && !recompute;
+    return mode != RunMode.REPLAY && !recompute && !isPreview();
   }
 }

@@ -2,6 +2,8 @@ package io.fenceline.rpc.gate;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The windows with indexes in {@code [start, end)} of one flow's schedule. */
 public record WindowRange(long start, long end) {
@@ -42,6 +44,22 @@ public record WindowRange(long start, long end) {
   public WindowRange intersect(WindowRange other) {
     long commonStart = Math.max(start, other.start);
     return new WindowRange(commonStart, Math.max(commonStart, Math.min(end, other.end)));
+  }
+
+  /** Returns the least range that holds both. */
+  public WindowRange span(WindowRange other) {
+    if (isEmpty() || other.isEmpty()) {
+      return isEmpty() ? other : this;
+    }
+    return new WindowRange(Math.min(start, other.start), Math.max(end, other.end));
+  }
+
+  /** Returns the non-empty parts of this range outside {@code other}, in order. */
+  public List<WindowRange> subtract(WindowRange other) {
+    return Stream.of(new WindowRange(ALL.start, other.start), startingAt(other.end))
+        .map(this::intersect)
+        .filter(part -> !part.isEmpty())
+        .toList();
   }
 
   @Override

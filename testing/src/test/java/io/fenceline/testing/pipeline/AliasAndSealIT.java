@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Aliases of flow versions, and runs that follow the seals. */
-@Timeout(120)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AliasAndSealIT {
   private static final String SCALED =
       "flow %s\ninput %1$s\nbar 1d\noutput x = %d * last(%1$s.price)";

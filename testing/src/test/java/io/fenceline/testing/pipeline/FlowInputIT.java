@@ -39,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batch runs and replays of flows that read other flows. */
-@Timeout(180)
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FlowInputIT {
   private static final long START = Times.parse("2024-01-01");
   private static final int SECOND_COUNT = 240;

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Live flows that read imported datasets and other flows. */
-@Timeout(180)
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LivePipelineIT {
   @AutoClose private static TestCluster cluster;
   private static Pipelines pipelines;

@@ -164,7 +164,7 @@ public final class BarLoader {
             schedule.getLastBarOfWindow(runWindows.end() - 1));
     return new FragmentLoader(
             fetcher,
-            inputs.getSegments(task.getPlan(), runWindows, asOfTime),
+            inputs.getSegments(task.getRun(), task.getPlan(), runWindows, asOfTime),
             inputs.manifests().getFrontier(plan, asOfTime))
         .loadPrefix(
             fragment,

@@ -81,7 +81,7 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
   private Map<String, List<SegmentRef>> getSegments(TaskContext task, long lastWindow) {
     Plan plan = task.getPlan();
     return inputs.getSegments(
-        plan, task.getRun().windows(), plan.getSchedule().getAsOfTime(lastWindow));
+        task.getRun(), plan, task.getRun().windows(), plan.getSchedule().getAsOfTime(lastWindow));
   }
 
   private static void awaitDeadline(TaskContext task, long deadlineNanos) {

@@ -21,7 +21,9 @@ import io.fenceline.flow.plan.Upstream;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.Publication;
+import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.transport.Transport;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -40,10 +42,11 @@ public final class FlowSegments {
   private static final int ASSUMED_ROW_BYTE_COUNT = 16;
   private static final int HEADER_BYTE_COUNT = 2 * Integer.BYTES;
 
-  private record ListingKey(Upstream upstream, WindowRange windows) {}
+  private record ListingKey(Upstream upstream, FlowOrigin origin, WindowRange windows) {}
 
   private final GateClient gate;
   private final BlobClient blobs;
+  private final Transport transport;
   private final Semaphore conversionPermits = new Semaphore(4, true);
   private final SingleFlightCache<ListingKey, List<SegmentRef>> listings;
 
@@ -55,7 +58,8 @@ public final class FlowSegments {
           .expireAfterWrite(Duration.ofSeconds(5))
           .build();
 
-  public FlowSegments(GateClient gate, BlobClient blobs) {
+  public FlowSegments(GateClient gate, BlobClient blobs, Transport transport) {
+    this.transport = transport;
     this.gate = gate;
     this.blobs = blobs;
     listings =
@@ -67,16 +71,22 @@ public final class FlowSegments {
                 .build(),
             key ->
                 createSegments(
-                    key.upstream(), listPublications(key.upstream().getFlowId(), key.windows())));
+                    key.upstream(), key.origin(), listPublications(key.origin(), key.windows())));
   }
 
-  /** Returns the segments of {@code windows}, all of which must be published. */
-  public List<SegmentRef> getSegments(Upstream upstream, WindowRange windows) {
-    return Futures.await(listings.getValue(new ListingKey(upstream, windows)));
+  /** Returns the segments of {@code windows}, all of which must be published or previewed. */
+  public List<SegmentRef> getSegments(RunSpec reader, Upstream upstream, WindowRange windows) {
+    var key = new ListingKey(upstream, FlowOrigin.of(upstream.getFlowId(), reader), windows);
+    return Futures.await(listings.getValue(key));
   }
 
   /** Returns the segments of contiguous {@code publications}. */
   public List<SegmentRef> createSegments(Upstream upstream, List<Publication> publications) {
+    return createSegments(upstream, new FlowOrigin(upstream.getFlowId(), null, null), publications);
+  }
+
+  private List<SegmentRef> createSegments(
+      Upstream upstream, FlowOrigin origin, List<Publication> publications) {
     var segments = new ArrayList<SegmentRef>();
     var group = new ArrayList<Publication>();
     long byteCount = 0;
@@ -98,7 +108,10 @@ public final class FlowSegments {
             || end == publications.getLast().windows().end()) {
           segments.add(
               createSegment(
-                  upstream, List.copyOf(group), Math.clamp(byteCount, 1, BlobRef.MAX_BYTE_COUNT)));
+                  upstream,
+                  origin,
+                  List.copyOf(group),
+                  Math.clamp(byteCount, 1, BlobRef.MAX_BYTE_COUNT)));
           group.clear();
           byteCount = 0;
         }
@@ -113,17 +126,18 @@ public final class FlowSegments {
       return blobs.read(blob);
     }
     BlobId id = blob.blobId();
-    ContentHash flowId = ContentHash.parse(id.resource().substring(RESOURCE_PREFIX.length()));
+    FlowOrigin origin = FlowOrigin.parse(id.resource().substring(RESOURCE_PREFIX.length()));
     var windows = new WindowRange(id.fenceToken(), id.part());
     conversionPermits.acquireUninterruptibly();
     try {
-      return convertWindows(recentPublications.get(id, _ -> listPublications(flowId, windows)));
+      return convertWindows(
+          origin, recentPublications.get(id, _ -> listPublications(origin, windows)));
     } catch (FencelineException e) {
       if (!e.getErrorCode().isMissingBlob()) {
         throw e;
       }
       // A roll-up has replaced a publication.
-      return convertWindows(listPublications(flowId, windows));
+      return convertWindows(origin, listPublications(origin, windows));
     } finally {
       conversionPermits.release();
     }
@@ -163,10 +177,10 @@ public final class FlowSegments {
   }
 
   private SegmentRef createSegment(
-      Upstream upstream, List<Publication> publications, int byteCount) {
+      Upstream upstream, FlowOrigin origin, List<Publication> publications, int byteCount) {
     long start = publications.getFirst().windows().start();
     long end = publications.getLast().windows().end();
-    var id = new BlobId(GroupId.CATALOG, RESOURCE_PREFIX + upstream.getFlowId(), start, end);
+    var id = new BlobId(GroupId.CATALOG, RESOURCE_PREFIX + origin, start, end);
     recentPublications.put(id, publications);
     Schedule schedule = upstream.getSchedule();
     int rowCount = Math.ceilDiv(byteCount, ASSUMED_ROW_BYTE_COUNT);
@@ -184,20 +198,23 @@ public final class FlowSegments {
   }
 
   /** Never lets a reader pass a gap. */
-  private List<Publication> listPublications(ContentHash flowId, WindowRange windows) {
-    List<Publication> publications = gate.streamPublications(flowId, windows).toList();
+  private List<Publication> listPublications(FlowOrigin origin, WindowRange windows) {
+    List<Publication> publications = origin.listPublications(gate, transport, windows);
     if (publications.stream().mapToLong(each -> each.windows().getWindowCount()).sum()
         != windows.getWindowCount()) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE,
-          "Windows %s of the input flow %s are not all published".formatted(windows, flowId));
+          "Windows %s of the input flow %s are not all published"
+              .formatted(windows, origin.flowId()));
     }
     return publications;
   }
 
-  private byte[] convertWindows(List<Publication> publications) {
+  private byte[] convertWindows(FlowOrigin origin, List<Publication> publications) {
     List<ResultBlob> results =
-        blobs.readAll(publications.stream().map(Publication::blob).toList()).stream()
+        origin
+            .readBlobs(blobs, transport, publications.stream().map(Publication::blob).toList())
+            .stream()
             .map(ResultBlob::open)
             .toList();
     long firstWindow = publications.getFirst().windows().start();

@@ -6,6 +6,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
+import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ public record InputServices(
    * flows that {@code runWindows} read. The gate holds a run until those are published.
    */
   public Map<String, List<SegmentRef>> getSegments(
-      Plan plan, WindowRange runWindows, long asOfTime) {
+      RunSpec run, Plan plan, WindowRange runWindows, long asOfTime) {
     Map<String, List<SegmentRef>> result = manifests.getSegments(plan, asOfTime);
     for (Input input : plan.getInputs()) {
       Upstream upstream = input.upstream();
@@ -32,7 +33,7 @@ public record InputServices(
         long end = upstream.findLastReadWindow(plan.getSchedule(), runWindows.end() - 1) + 1;
         result.put(
             input.name(),
-            flowSegments.getSegments(upstream, new WindowRange(start, Math.max(start, end))));
+            flowSegments.getSegments(run, upstream, new WindowRange(start, Math.max(start, end))));
       }
     }
     return result;

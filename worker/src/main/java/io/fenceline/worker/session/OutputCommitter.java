@@ -1,6 +1,8 @@
 package io.fenceline.worker.session;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.SpacePriority;
@@ -10,10 +12,13 @@ import io.fenceline.rpc.gate.GateCommand.CommitOutput;
 import io.fenceline.rpc.gate.GateCommand.ConfirmWindows;
 import io.fenceline.rpc.gate.InputState;
 import io.fenceline.rpc.gate.OutputPart;
+import io.fenceline.rpc.gate.PreviewRequest;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.TaskTimes;
 import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.Payload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +65,7 @@ final class OutputCommitter {
   void addPart(WindowRange windows, byte[] content, InputState inputs) {
     var part = new ResultPart(windows, content, inputs);
     parts.add(part);
-    if (!assignment.isPublished()) {
+    if (!assignment.isPublished() && !assignment.run().isPreview()) {
       // A live stream usually commits its newest part at once, and stages it on the same thread.
       boolean defersPart = assignment.run().mode() == RunMode.LIVE && !lease.isRevoked();
       stageParts(parts.size() - (defersPart ? 1 : 0), Thread::startVirtualThread);
@@ -71,7 +76,13 @@ final class OutputCommitter {
   long commitParts() {
     var windows =
         new WindowRange(parts.getFirst().windows().start(), parts.getLast().windows().end());
-    List<WindowRange> overlaps = assignment.isPublished() ? List.of(windows) : publishParts();
+    Address previewGateway = assignment.run().previewGateway();
+    List<WindowRange> overlaps = List.of();
+    if (previewGateway != null) {
+      parts.forEach(part -> deliverPart(previewGateway, part));
+    } else {
+      overlaps = assignment.isPublished() ? List.of(windows) : publishParts();
+    }
     if (!overlaps.isEmpty()) {
       overlaps.forEach(this::verifyOverlap);
       lease.callGate(new ConfirmWindows(assignment.lease(), windows));
@@ -129,6 +140,25 @@ final class OutputCommitter {
                 System.nanoTime() - evaluatedNanos);
     var commit = new CommitOutput(assignment.lease(), outputParts, times);
     return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
+  }
+
+  /** Nobody reads a preview whose gateway is gone, so that failure is not retried for long. */
+  private void deliverPart(Address gateway, ResultPart part) {
+    var delivery =
+        new PreviewRequest.DeliverPreview(
+            assignment.run().runId(),
+            assignment.lease(),
+            part.windows(),
+            Payload.of(part.content()));
+    try {
+      services.transport().call(gateway, delivery);
+    } catch (FencelineException e) {
+      throw e.getErrorCode().isRetryable()
+          ? new FencelineException(
+              ErrorCode.RUN_FAILED, "The preview's gateway is unreachable: " + e.getMessage(), e)
+          : e;
+    }
+    lease.addProgress(part.content().length);
   }
 
   private void verifyOverlap(WindowRange overlap) {

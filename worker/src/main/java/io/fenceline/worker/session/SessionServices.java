@@ -5,6 +5,7 @@ import io.fenceline.rpc.cluster.LatencyHistogram;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.PublicationReader;
+import io.fenceline.rpc.transport.Transport;
 
 /** The clients that all attempts of one session share. */
 record SessionServices(
@@ -12,7 +13,8 @@ record SessionServices(
     BlobClient blobClient,
     PublicationReader publicationReader,
     LatencyHistogram commitLatencies,
-    StreamPublisher streamPublisher) {
+    StreamPublisher streamPublisher,
+    Transport transport) {
   static SessionServices create(NodeContext context) {
     var gateClient = new GateClient(context);
     var blobClient = new BlobClient(context);
@@ -22,6 +24,7 @@ record SessionServices(
         blobClient,
         new PublicationReader(gateClient, blobClient),
         commitLatencies,
-        new StreamPublisher(context.getGroupClient(), commitLatencies));
+        new StreamPublisher(context.getGroupClient(), commitLatencies),
+        context.getTransport());
   }
 }

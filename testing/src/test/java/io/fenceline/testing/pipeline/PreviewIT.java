@@ -1,0 +1,158 @@
+package io.fenceline.testing.pipeline;
+
+import static io.fenceline.testing.pipeline.Pipelines.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.results.Subscription;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.gate.GateClient;
+import io.fenceline.rpc.gate.PreviewRequest;
+import io.fenceline.rpc.gate.RunId;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.lease.Lease;
+import io.fenceline.rpc.transport.Payload;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Previews give the bytes of a run, and publish nothing. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PreviewIT {
+  private static final String FLOW =
+      "flow %s\ninput trades\nbar 5m\noutput x = %d * ts_mean(latest(trades.price, 1d), 5)";
+
+  @AutoClose private static TestCluster cluster;
+  private static Pipelines pipelines;
+  private static FencelineClient client;
+
+  @BeforeAll
+  static void importTrades(@TempDir Path directory) {
+    cluster = TestCluster.builder().coordinators(1).stores(1).gateways(2).start();
+    pipelines = new Pipelines(cluster);
+    client = cluster.getClient();
+    cluster.runCli("generate", directory, "--rows", 40_000, "--days", 10).requireOutput();
+    cluster.runCli("import", "trades", directory.resolve("trades.csv")).requireOutput();
+    cluster.runCli("snapshot", "seal").requireOutput();
+  }
+
+  @AfterEach
+  void restoreCluster() {
+    cluster.startAllNodes();
+  }
+
+  private static String submitPreview(String text) {
+    return client.runFlow(RunRequest.builder(text).setPreview(true).build()).runId();
+  }
+
+  private static Run publishDay(String text, int day) {
+    Instant from = Instant.parse("2024-01-%02dT00:00:00Z".formatted(day));
+    return client.runFlow(
+        RunRequest.builder(text).setFrom(from).setTo(from.plus(Duration.ofDays(1))).build());
+  }
+
+  @Test
+  void writesTheRowsOfARunAndPublishesNothing() {
+    String text = FLOW.formatted("draft", 1);
+    long publishedCount = client.getClusterStatus().publishedWindowCount();
+
+    String rows =
+        cluster.runCli("run", cluster.writeFile("draft.flow", text), "--preview").requireOutput();
+    String previewId = submitPreview(text);
+    var hashes = client.readHashes(previewId);
+
+    assertThat(client.getClusterStatus().publishedWindowCount()).isEqualTo(publishedCount);
+    assertThat(cluster.runCli("flow", "versions", "draft").stderr()).contains("no flow named");
+    assertThat(cluster.runCli("results", "verify", previewId).stderr()).contains("is a preview");
+    Run run = pipelines.runFlow(text);
+    assertThat(run.computedWindowCount()).isEqualTo(hashes.size());
+    assertThat(client.readHashes(run.runId())).isEqualTo(hashes);
+    assertThat(cluster.runCli("results", "get", run.runId()).requireOutput()).isEqualTo(rows);
+    assertThat(client.readHashes(previewId)).isEqualTo(hashes);
+  }
+
+  @Test
+  void previewsTheMissingWindowsOfAChain() {
+    String second =
+        "flow second\ninput \"first@1\" as up\nbar 5m\noutput x = ts_sum(last(up.x), 3)";
+    String third =
+        "input \"first@1\" as a\ninput \"second@1\" as b\nbar 1h\noutput x = mean(a.x) - last(b.x)";
+    publishDay(FLOW.formatted("first", 2), 1);
+    publishDay(FLOW.formatted("first", 2), 5);
+    publishDay(second, 1);
+    publishDay(third, 1);
+    long publishedCount = client.getClusterStatus().publishedWindowCount();
+
+    var hashes = client.readHashes(submitPreview(third));
+
+    assertThat(client.getClusterStatus().publishedWindowCount()).isEqualTo(publishedCount);
+    assertThat(hashes)
+        .hasSizeGreaterThan(200)
+        .isEqualTo(client.readHashes(pipelines.runFlow(third).runId()));
+  }
+
+  @Test
+  void survivesAPausedWorkerAndTheLossOfItsGateway() {
+    String text = FLOW.formatted("faults", 3);
+    var hashes = new TreeMap<Instant, ContentHash>();
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    workers.forEach(NodeProcess::pause);
+
+    try (Subscription subscription = client.readWindows(submitPreview(text), null, null)) {
+      waitUntil(() -> !pipelines.listRunningRuns().isEmpty());
+      cluster.listNodes(NodeRole.GATEWAY).forEach(cluster::restartNode);
+      workers.getFirst().resume();
+      subscription.forEachRemaining(
+          window -> assertThat(hashes.put(window.windowEnd(), window.contentHash())).isNull());
+    } finally {
+      workers.forEach(NodeProcess::resume);
+    }
+
+    waitUntil(() -> pipelines.listRunningRuns().isEmpty());
+    assertThat(hashes).isEqualTo(client.readHashes(pipelines.runFlow(text).runId()));
+  }
+
+  @Test
+  void refusesWindowsOfAnAttemptThatHasLostItsLease() {
+    String text = FLOW.formatted("fenced", 4);
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    workers.forEach(NodeProcess::pause);
+    var hashes = new TreeMap<Instant, ContentHash>();
+
+    try (Subscription subscription = client.readWindows(submitPreview(text), null, null)) {
+      waitUntil(() -> !pipelines.listRunningRuns().isEmpty());
+      RunId runId = RunId.parse(pipelines.listRunningRuns().getFirst().runId());
+      RunSpec spec = new GateClient(cluster.getContext()).getRunSpec(runId);
+      var staleLease = new Lease(runId.getGroupId(), "task-0", workers.getFirst().getNodeId(), 0);
+      var delivery =
+          new PreviewRequest.DeliverPreview(
+              runId, staleLease, spec.windows(), Payload.of(new byte[9]));
+
+      assertThatThrownBy(
+              () -> cluster.getContext().getTransport().call(spec.previewGateway(), delivery))
+          .extracting("errorCode")
+          .isEqualTo(ErrorCode.STALE_FENCE_TOKEN);
+      workers.forEach(NodeProcess::resume);
+      subscription.forEachRemaining(window -> hashes.put(window.windowEnd(), window.contentHash()));
+    } finally {
+      workers.forEach(NodeProcess::resume);
+    }
+
+    assertThat(hashes).isEqualTo(client.readHashes(pipelines.runFlow(text).runId()));
+  }
+}
