@@ -108,50 +108,7 @@ public record StringTable(MemorySegment memory) {
    * of each of their strings to {@code indexes} and {@code otherIndexes}.
    */
   public StringTable mergeSorted(StringTable other, int[] indexes, int[] otherIndexes) {
-    byte[] left = memory.toArray(JAVA_BYTE);
-    byte[] right = other.memory.toArray(JAVA_BYTE);
-    int[] leftOffsets = copyOffsets();
-    int[] rightOffsets = other.copyOffsets();
-    byte[] merged = new byte[Math.addExact(left.length, right.length)];
-    int[] offsets = new int[indexes.length + otherIndexes.length + 1];
-    int count = 0;
-    for (int index = 0, otherIndex = 0;
-        index < indexes.length || otherIndex < otherIndexes.length;
-        count++) {
-      int order =
-          index == indexes.length
-              ? 1
-              : otherIndex == otherIndexes.length
-                  ? -1
-                  : Arrays.compareUnsigned(
-                      left,
-                      leftOffsets[index],
-                      leftOffsets[index + 1],
-                      right,
-                      rightOffsets[otherIndex],
-                      rightOffsets[otherIndex + 1]);
-      int start = order <= 0 ? leftOffsets[index] : rightOffsets[otherIndex];
-      int length = (order <= 0 ? leftOffsets[index + 1] : rightOffsets[otherIndex + 1]) - start;
-      System.arraycopy(order <= 0 ? left : right, start, merged, offsets[count], length);
-      offsets[count + 1] = offsets[count] + length;
-      if (order <= 0) {
-        indexes[index++] = count;
-      }
-      if (order >= 0) {
-        otherIndexes[otherIndex++] = count;
-      }
-    }
-    int headerLength = Integer.BYTES * (count + 1);
-    ByteBuffer buffer =
-        ByteBuffer.allocate(headerLength + offsets[count]).order(ByteOrder.LITTLE_ENDIAN);
-    for (int index = 0; index <= count; index++) {
-      buffer.putInt(headerLength + offsets[index]);
-    }
-    return new StringTable(MemorySegment.ofArray(buffer.put(merged, 0, offsets[count]).array()));
-  }
-
-  private int[] copyOffsets() {
-    return memory.asSlice(0, getOffset(0)).toArray(JAVA_INT_UNALIGNED);
+    return StringTableMerger.mergeTables(this, indexes, other, otherIndexes);
   }
 
   public boolean hasSameStrings(StringTable other) {
