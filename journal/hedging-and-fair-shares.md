@@ -43,8 +43,14 @@ I had expected the faults to set the p99. They did not: the estimates were sever
 were one task on one core. A run's own tasks can't correct that, because they all start at once. Workers used 2.2
 and 2.0 cores in the two trials, so the extra tasks cost nothing visible.
 
-In each of three trials one of the slowest runs came within 5 s of the restart, although the restarted worker ran none of
-its tasks. It had become the owner of shared blocks at once, so it now owns none for 30 s.
+That first version measured a task's elapsed time. Waits for shared columns then inflated the correction, and each
+run of a sweep kept the value from its submission, so one trial cut every sweep run into 18 tasks. The correction now
+uses the worker's own evaluation time, and belongs to the burst. A sweep's runs then had 1.1 tasks each, and
+interactive runs 4.3. That trial, with a sweep and at a machine load of 87, had a p50 of 0.28 s and a p99 of 0.89 s.
+
+In each of two trials one of the slowest runs came within 3 s of the restart, although the restarted worker ran none of
+its tasks. It became an owner of shared blocks at once, which is my guess at the cause, so it now owns none for 30 s.
+I did not measure that change alone.
 
 ## Fair shares
 

@@ -77,6 +77,9 @@ final class CommitCommands {
     var result = new CommitResult(unverifiedWindows.listRanges());
     state.counters.commitCount++;
     run.taskTimes = commit.times() == null ? run.taskTimes : commit.times().addTimes(run.taskTimes);
+    if (commit.times() != null && task.kind() == TaskKind.RANGE) {
+      state.observer.onWorkEvent(new WorkEvent.TaskMeasured(task.taskId(), commit.times()));
+    }
     if (hasOverlap) {
       saveOverlapWrite(commit.lease(), windows, blobs, result);
     }

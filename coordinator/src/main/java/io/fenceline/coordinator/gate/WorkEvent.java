@@ -3,6 +3,7 @@ package io.fenceline.coordinator.gate;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.TaskTimes;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 
@@ -23,4 +24,7 @@ public sealed interface WorkEvent {
 
   /** A task was completed, or dropped. */
   record TaskRemoved(long taskId, boolean isCompleted) implements WorkEvent {}
+
+  /** Where a range task spent the time since its previous commit. */
+  record TaskMeasured(long taskId, TaskTimes times) implements WorkEvent {}
 }

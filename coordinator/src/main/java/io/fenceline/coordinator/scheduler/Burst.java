@@ -18,8 +18,14 @@ final class Burst {
 
   double usedNanos;
 
-  Burst(RunOwner owner) {
+  /** The ratio of measured to estimated work, and the completed tasks that have corrected it. */
+  double costScale;
+
+  int sampleCount;
+
+  Burst(RunOwner owner, double costScale) {
     this.owner = owner;
+    this.costScale = costScale;
   }
 
   /** Once it holds, it always does. */

@@ -47,7 +47,7 @@ final class FairQueue {
 
   RunDemand addRun(RunSpec spec, long nowNanos) {
     RunOwner owner = owners.computeIfAbsent(spec.owner(), _ -> new RunOwner());
-    Burst burst = spec.isStream() ? new Burst(owner) : joinBurst(owner, nowNanos);
+    Burst burst = spec.isStream() ? new Burst(owner, 1) : joinBurst(owner, spec, nowNanos);
     var run = new RunDemand(spec, this, burst, nextSequence++, nowNanos);
     owner.runCount++;
     burst.runs.add(run);
@@ -210,13 +210,13 @@ final class FairQueue {
     }
   }
 
-  private Burst joinBurst(RunOwner owner, long nowNanos) {
+  private Burst joinBurst(RunOwner owner, RunSpec spec, long nowNanos) {
     if (competingOwners.add(owner) && competingOwners.size() > 1) {
       contendedUntilNanos = nowNanos + CONTENTION_NANOS;
     }
     if (owner.bursts.isEmpty()
         || nowNanos - owner.bursts.getLast().lastArrivalNanos > BURST_GAP_NANOS) {
-      owner.bursts.add(new Burst(owner));
+      owner.bursts.add(new Burst(owner, costScales.getScale(spec.flow().inputKey())));
     }
     Burst burst = owner.bursts.getLast();
     burst.lastArrivalNanos = nowNanos;

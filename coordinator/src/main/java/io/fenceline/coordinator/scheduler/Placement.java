@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.TaskTimes;
 import io.fenceline.rpc.gate.WindowRange;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class Placement {
   boolean isRevoking;
   boolean isReleasing;
   int hedgeCount;
+
+  /** The sum over its commits. A task that only verifies windows has none. */
+  @Nullable TaskTimes times;
 
   /** Whether the attempt can be older than {@code startNanos}, as after a failover. */
   boolean isAdopted;
@@ -82,6 +86,17 @@ final class Placement {
       workUnitCount = newWorkUnitCount;
       lastProgressNanos = nowNanos;
     }
+  }
+
+  /**
+   * Returns the part of a completed attempt's time that a smaller task would have saved. Most of a
+   * long wait for input is for shared blocks, which are computed once. Staging and the commit each
+   * take about {@code grantNanos}.
+   */
+  double measureWorkNanos(long nowNanos, double grantNanos) {
+    return times == null
+        ? nowNanos - startNanos - 2 * grantNanos
+        : times.evaluationNanos() + Math.min(times.inputNanos(), times.evaluationNanos());
   }
 
   private void addUsage(int count) {

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** A running run as the scheduler sees it: the windows that need a task, and what they cost. */
 final class RunDemand {
 
-  /** The weight of the newest task in the moving average of measured over estimated time. */
-  private static final double CALIBRATION_WEIGHT = 0.25;
-
   /** Standbys report at least every 300 ms. */
   private static final long STANDBY_REPORT_TIMEOUT_NANOS = 400 * Times.MILLISECOND;
 
@@ -38,7 +35,6 @@ final class RunDemand {
   private List<WindowRange> pendingWindows = List.of();
   private @Nullable WindowSet unreservedWindows;
   private long unreservedWindowCount;
-  private double costScale;
   private boolean isCalibrated;
 
   RunDemand(RunSpec spec, FairQueue queue, Burst burst, long sequence, long startNanos) {
@@ -47,7 +43,6 @@ final class RunDemand {
     this.burst = burst;
     this.sequence = sequence;
     this.startNanos = startNanos;
-    costScale = queue.costScales.getScale(spec.flow().inputKey());
   }
 
   void setPendingWindows(List<WindowRange> windows) {
@@ -113,11 +108,11 @@ final class RunDemand {
   }
 
   double getWindowNanos() {
-    return Math.max(1, spec.flow().cost().windowNanos()) * costScale;
+    return Math.max(1, spec.flow().cost().windowNanos()) * burst.costScale;
   }
 
   double getSetupNanos() {
-    return spec.flow().cost().setupNanos() * costScale;
+    return spec.flow().cost().setupNanos() * burst.costScale;
   }
 
   /**
@@ -148,18 +143,11 @@ final class RunDemand {
     return placements.remove(placement);
   }
 
-  /**
-   * Corrects the cost estimate with the duration of a completed range task. Its staging and its
-   * commit each took about {@code grantNanos}.
-   */
-  void recordCompletion(Placement placement, long nowNanos, double grantNanos) {
-    double expectedNanos = 2 * grantNanos + estimateTaskNanos(placement.windows);
-    double ratio = Math.max(1, nowNanos - placement.startNanos) / expectedNanos;
-    costScale *= Math.pow(ratio, CALIBRATION_WEIGHT);
+  /** Corrects the cost estimates with the work of a completed range task. */
+  void recordCompletion(WindowRange windows, double workNanos) {
     isCalibrated = true;
-    queue.costScales.addSample(
-        spec.flow().inputKey(),
-        spec.flow().cost().estimateTaskNanos(placement.windows),
-        nowNanos - placement.startNanos - 2 * grantNanos);
+    double ratio =
+        Math.max(1, workNanos) / Math.max(1, spec.flow().cost().estimateTaskNanos(windows));
+    queue.costScales.addSample(burst, spec.flow().inputKey(), ratio);
   }
 }

@@ -8,6 +8,7 @@ import io.fenceline.coordinator.gate.WorkEvent.PendingChanged;
 import io.fenceline.coordinator.gate.WorkEvent.RunEnded;
 import io.fenceline.coordinator.gate.WorkEvent.RunStarted;
 import io.fenceline.coordinator.gate.WorkEvent.TaskChanged;
+import io.fenceline.coordinator.gate.WorkEvent.TaskMeasured;
 import io.fenceline.coordinator.gate.WorkEvent.TaskRemoved;
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
@@ -18,6 +19,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.TaskTimes;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -221,6 +223,9 @@ final class ShardView {
       case PendingChanged(RunId runId, var windows) ->
           requireNonNull(runs.get(runId)).setPendingWindows(windows);
       case RunEnded(RunId runId) -> queue.removeRun(requireNonNull(runs.remove(runId)));
+      case TaskMeasured(long taskId, TaskTimes times) ->
+          Optional.ofNullable(attemptsByTaskId.get(taskId))
+              .ifPresent(attempt -> attempt.times = times.addTimes(attempt.times));
       case TaskChanged(Task task) -> putTask(task, nowNanos);
       case TaskRemoved(long taskId, boolean isCompleted) ->
           removeTask(taskId, isCompleted, nowNanos);
@@ -279,7 +284,7 @@ final class ShardView {
     attempt.worker.recordCompletion(attempt);
     if (attempt.kind == TaskKind.RANGE && !attempt.isAdopted) {
       workers.slowStart.offerWarmUp(attempt, nowNanos, onDirective);
-      attempt.run.recordCompletion(attempt, nowNanos, grantNanos);
+      attempt.run.recordCompletion(attempt.windows, attempt.measureWorkNanos(nowNanos, grantNanos));
     }
   }
 }

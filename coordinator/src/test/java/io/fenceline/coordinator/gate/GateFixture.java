@@ -187,7 +187,7 @@ public final class GateFixture implements TimeSource {
   }
 
   /** The part number of the commit's blob is {@code start}. */
-  static CommitOutput createCommit(Lease lease, long start, long end, String content) {
+  public static CommitOutput createCommit(Lease lease, long start, long end, String content) {
     return createCommit(
         lease, new WindowRange(start, end), stageBlob(lease.getBlobId(start), content));
   }

@@ -8,6 +8,7 @@ import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.rpc.gate.TaskTimes;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.gate.WorkerCapacity;
 import java.time.Duration;
@@ -120,15 +121,35 @@ class PlacementTest {
   @Test
   void earlierRunsCorrectEstimateOfNewRun() {
     cluster.addWorkers(4, 3);
+    cluster.measureTask =
+        task -> new TaskTimes(0, task.windows().getWindowCount() * 10 * Times.MILLISECOND, 0);
     for (int index = 0; index < 30; index++) {
       cluster.submitBatch("alice", 10);
-      cluster.advanceMillis(100);
       cluster.listAssignments().forEach(cluster::finishTask);
     }
 
     cluster.submitBatch("alice", 10);
 
     assertThat(cluster.listAssignments()).hasSizeBetween(8, 10);
+  }
+
+  @Test
+  void sweepRunsStayWholeAlthoughTheirTasksWaitForInput() {
+    cluster.addWorkers(2, 2);
+    cluster.measureTask =
+        task ->
+            new TaskTimes(3 * Times.SECOND, task.windows().getWindowCount() * Times.MILLISECOND, 0);
+    for (int index = 0; index < 50; index++) {
+      cluster.submitBatch("alice", 100);
+    }
+
+    for (int round = 0; round < 8; round++) {
+      cluster.listAssignments().forEach(cluster::finishTask);
+    }
+
+    assertThat(cluster.listAssignments())
+        .extracting(Assignment::windows)
+        .containsOnly(new WindowRange(0, 100));
   }
 
   @Test

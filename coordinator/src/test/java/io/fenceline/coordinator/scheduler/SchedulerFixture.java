@@ -11,6 +11,7 @@ import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.rpc.gate.GateCommand.CommitOutput;
 import io.fenceline.rpc.gate.GateCommand.SubmitRun;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
@@ -19,6 +20,7 @@ import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.rpc.gate.SchedulerRequest.Directives;
 import io.fenceline.rpc.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.rpc.gate.SchedulerRequest.ReportProgress;
+import io.fenceline.rpc.gate.TaskTimes;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.gate.WorkerCapacity;
 import io.fenceline.rpc.lease.Lease;
@@ -31,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The production scheduler over two production shards, with scripted workers and a manual clock.
@@ -76,6 +79,9 @@ final class SchedulerFixture {
       List.of(new GateFixture(GroupId.ofGateShard(0)), new GateFixture(GroupId.ofGateShard(1)));
   final List<Worker> workers = new ArrayList<>();
   Scheduler scheduler;
+  Function<Assignment, TaskTimes> measureTask =
+      task ->
+          new TaskTimes(0, (long) task.run().flow().cost().estimateTaskNanos(task.windows()), 0);
   Duration grantLatency = Duration.ZERO;
   private int runCount;
 
@@ -153,8 +159,12 @@ final class SchedulerFixture {
 
   void finishTask(Assignment assignment) {
     Lease lease = assignment.lease();
-    getShard(lease.groupId())
-        .commitWindows(lease, assignment.windows().start(), assignment.windows().end());
+    GateFixture shard = getShard(lease.groupId());
+    long start = assignment.windows().start();
+    long end = assignment.windows().end();
+    CommitOutput commit =
+        GateFixture.createCommit(lease, start, end, "windows " + start + " " + end);
+    shard.call(new CommitOutput(lease, commit.parts(), measureTask.apply(assignment)));
     workers.forEach(worker -> worker.assignments.remove(lease));
     exchangeMessages();
   }
