@@ -78,7 +78,8 @@ public final class WorkerNode implements AutoCloseable {
             new WorkerCapacity(
                 options.slotCount(), memory.getPool().getLimit(), Set.of(Plan.KERNEL_VERSION)),
             this::startAttempt);
-    context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
+    context.getMetrics().registerGauge("downloaded_segment_bytes", inputs.segments()::getDownloadedByteCount);
+context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()
         .registerGauge(
@@ -116,7 +117,7 @@ public final class WorkerNode implements AutoCloseable {
         catalog,
         blobs,
         new ManifestCache(catalog::getManifest),
-        new SegmentCache(flowSegments::readBlob, disk, SMALL_SEGMENT_BYTE_COUNT),
+        new SegmentCache(flowSegments::readBlob, blobs::readRanges, disk, SMALL_SEGMENT_BYTE_COUNT),
         flowSegments);
   }
 

@@ -32,19 +32,15 @@ public record SectionFormat(String magic, int version) {
                 sections.stream().mapToLong(MemorySegment::byteSize),
                 LongStream.of(reservedByteCounts))
             .toArray();
-    long offset = align(HEADER_BYTES + 4L * lengths.length);
-    byte[] bytes =
-        new byte[Math.toIntExact(offset + LongStream.of(lengths).map(SectionFormat::align).sum())];
-    ByteBuffer header = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    long[] offsets = computeOffsets(lengths);
+ byte[] bytes = new byte[Math.toIntExact(offsets[lengths.length])];
+ByteBuffer header = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     header.put(magic.getBytes(US_ASCII)).putInt(version).putInt(lengths.length);
     for (long length : lengths) {
       header.putInt((int) length);
     }
-    for (MemorySegment section : sections) {
-      MemorySegment.ofArray(bytes).asSlice(offset).copyFrom(section);
-      offset += align(section.byteSize());
-    }
-    return bytes;
+    for (int index = 0; index < sections.size(); index++) { MemorySegment.ofArray(bytes).asSlice(offsets[index]).copyFrom(sections.get(index)); }
+return bytes;
   }
 
   /** Inverts {@link #joinSections} without copying. */
@@ -62,6 +58,16 @@ public record SectionFormat(String magic, int version) {
       offset += align(length);
     }
     return sections;
+  }
+
+  /** Returns each section's offset, and then the container's size. */
+  static long[] computeOffsets(long[] lengths) {
+    long[] offsets = new long[lengths.length + 1];
+    offsets[0] = align(HEADER_BYTES + 4L * lengths.length);
+    for (int index = 0; index < lengths.length; index++) {
+      offsets[index + 1] = offsets[index] + align(lengths[index]);
+    }
+    return offsets;
   }
 
   private void checkHeader(MemorySegment memory) {
@@ -88,7 +94,7 @@ public record SectionFormat(String magic, int version) {
     }
   }
 
-  private static long align(long offset) {
+  static long align(long offset) {
     return (offset + 7) & ~7L;
   }
 }

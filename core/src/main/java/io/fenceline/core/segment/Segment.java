@@ -1,5 +1,8 @@
 package io.fenceline.core.segment;
 
+import java.util.function.Supplier;
+import java.util.function.IntFunction;
+import java.util.Objects;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -27,7 +30,7 @@ public final class Segment {
 
   private static final int DECODED_ROW_COUNT = 2048;
 
-  private final MemorySegment memory;
+  private final @Nullable MemorySegment memory;
   private final Runnable verifier;
   private final SegmentStatistics statistics;
   private final long ordinalOffset;
@@ -35,54 +38,71 @@ public final class Segment {
   private final StringTable keys;
   private final MemorySegment keyStarts;
   private final PackedLongs eventTimes;
-  private final PackedLongs recordIds;
+  private final @Nullable PackedLongs recordIds;
   private final RevisionIndex revisionIndex;
   private final long maxUnindexedDelay;
   private final Bitmap deletedRows;
   private final @Nullable PackedLongs knownDelays;
-  private final PackedLongs ordinals;
-  private final List<SegmentColumn> columns = new ArrayList<>();
+  private final @Nullable PackedLongs ordinals;
+  private final List<@Nullable SegmentColumn> columns = new ArrayList<>();
 
-  private Segment(MemorySegment memory, SegmentStatistics statistics, Runnable verifier) {
+  private Segment(
+      @Nullable MemorySegment memory,
+      List<? extends @Nullable MemorySegment> sections,
+      SegmentStatistics statistics,
+      Runnable verifier) {
     this.memory = memory;
     this.verifier = verifier;
     this.statistics = statistics;
-    Iterator<MemorySegment> sections = FORMAT.splitSections(memory).iterator();
-    long[] header = sections.next().toArray(JAVA_LONG_UNALIGNED);
-    if (header[0] != statistics.rowCount()) {
+    IntFunction<MemorySegment> section = index -> requirePart(sections.get(index));
+    long[] header = section.apply(0).toArray(JAVA_LONG_UNALIGNED);
+if (header[0] != statistics.rowCount()) {
       throw new FencelineException(
           ErrorCode.CORRUPT_DATA,
           "Segment has rowCount=%d, but its catalog entry has %d"
               .formatted(header[0], statistics.rowCount()));
     }
     ordinalOffset = statistics.minOrdinal() - header[1];
-    schema = decodeSchema(new StringTable(sections.next()));
-    keys = new StringTable(sections.next());
-    keyStarts = sections.next();
-    eventTimes = new PackedLongs(sections.next());
-    recordIds = new PackedLongs(sections.next(), statistics.recordIdOffset());
-    deletedRows = new Bitmap(sections.next());
-    MemorySegment delays = sections.next();
+    schema = decodeSchema(new StringTable(section.apply(1)));
+    keys = new StringTable(section.apply(2));
+    keyStarts = section.apply(3);
+    eventTimes = new PackedLongs(section.apply(4));
+    recordIds = sections.get(5) == null ? null : new PackedLongs(section.apply(5), statistics.recordIdOffset());
+    deletedRows = new Bitmap(section.apply(6));
+    MemorySegment delays = section.apply(7);
     knownDelays = delays.byteSize() == 0 ? null : new PackedLongs(delays);
     revisionIndex =
-        new RevisionIndex(sections.next(), knownDelays == null ? statistics.minKnownTime() : 0);
+        new RevisionIndex(section.apply(8), knownDelays == null ? statistics.minKnownTime() : 0);
     maxUnindexedDelay = findMaxUnindexedDelay(statistics, knownDelays);
-    ordinals = new PackedLongs(sections.next());
+    ordinals = sections.get(9) == null ? null : new PackedLongs(section.apply(9));
     for (Schema.Column column : schema.columns()) {
-      columns.add(new SegmentColumn(column.type(), sections));
+      int first = SegmentIndex.FIRST_COLUMN_SECTION + SegmentIndex.SECTIONS_PER_COLUMN * columns.size();
+      columns.add(
+          sections.get(first) == null
+              ? null
+              : new SegmentColumn(column.type(), offset -> section.apply(first + offset)));
     }
   }
 
   /** Opens a segment with the ordinals and known time that {@code statistics} were stamped with. */
   public static Segment open(MemorySegment memory, SegmentStatistics statistics) {
-    return new Segment(memory, statistics, () -> {});
+    return open(memory, statistics, () -> {});
   }
 
   /** Opens a segment in a mapped file. {@code verifier} throws if the disk has damaged it. */
   public static Segment open(
       MemorySegment memory, SegmentStatistics statistics, Runnable verifier) {
+    return openSections(memory, () -> FORMAT.splitSections(memory), statistics, verifier);
+  }
+
+  /** If only some parts were loaded, {@code memory} and the other parts' sections are null. */
+  static Segment openSections(
+      @Nullable MemorySegment memory,
+      Supplier<List<? extends @Nullable MemorySegment>> sections,
+      SegmentStatistics statistics,
+      Runnable verifier) {
     try {
-      return new Segment(memory, statistics, verifier);
+      return new Segment(memory, sections.get(), statistics, verifier);
     } catch (RuntimeException e) {
       verifier.run();
       throw e;
@@ -99,7 +119,7 @@ public final class Segment {
   }
 
   public MemorySegment getMemory() {
-    return memory;
+    return requirePart(memory);
   }
 
   public SegmentStatistics getStatistics() {
@@ -153,7 +173,7 @@ public final class Segment {
   }
 
   public long getOrdinal(int row) {
-    return ordinals.get(row) + ordinalOffset;
+    return requirePart(ordinals).get(row) + ordinalOffset;
   }
 
   public PackedLongs getEventTimes() {
@@ -161,7 +181,7 @@ public final class Segment {
   }
 
   public PackedLongs getRecordIds() {
-    return recordIds;
+    return requirePart(recordIds);
   }
 
   public RevisionIndex getRevisionIndex() {
@@ -180,7 +200,7 @@ public final class Segment {
   /** Returns null if the segment has no such column, which means that all its values are null. */
   public @Nullable SegmentColumn findColumn(String name) {
     int index = schema.indexOf(name);
-    return index < 0 ? null : columns.get(index);
+    return index < 0 ? null : requirePart(columns.get(index));
   }
 
   /**
@@ -222,7 +242,7 @@ public final class Segment {
 
   /** Decodes the ordinals of the rows [fromRow, toRow) into {@code target} at {@code offset}. */
   public void readOrdinals(int fromRow, int toRow, long[] target, int offset) {
-    ordinals.read(fromRow, toRow, target, offset);
+    requirePart(ordinals).read(fromRow, toRow, target, offset);
     for (int index = offset; index < offset + toRow - fromRow; index++) {
       target[index] += ordinalOffset;
     }
@@ -230,7 +250,7 @@ public final class Segment {
 
   /** Decodes the ordinals of the first {@code count} of {@code rows}. */
   public void gatherOrdinals(int[] rows, int count, long[] target) {
-    ordinals.gather(rows, count, target);
+    requirePart(ordinals).gather(rows, count, target);
     for (int index = 0; index < count; index++) {
       target[index] += ordinalOffset;
     }
@@ -264,9 +284,9 @@ public final class Segment {
             new long[rowCount],
             new long[rowCount],
             deletedRows.toArray(fromRow, toRow),
-            columns.stream().map(column -> column.readValues(fromRow, toRow)).toList());
+            columns.stream().map(column -> requirePart(column).readValues(fromRow, toRow)).toList());
     eventTimes.read(fromRow, toRow, batch.eventTimes(), 0);
-    recordIds.read(fromRow, toRow, batch.recordIds(), 0);
+    getRecordIds().read(fromRow, toRow, batch.recordIds(), 0);
     readKnownTimes(fromRow, toRow, batch.eventTimes(), batch.knownTimes(), 0);
     readOrdinals(fromRow, toRow, batch.ordinals(), 0);
     return batch;
@@ -284,7 +304,10 @@ public final class Segment {
     return knownDelays == null ? span : Math.clamp(knownDelays.getMaxCodedValue(), 0, span);
   }
 
-  private static Schema decodeSchema(StringTable namesAndTypes) {
+  private static <T> T requirePart(@Nullable T part) {
+ return Objects.requireNonNull(part, "This part of the segment was not loaded"); }
+
+ static Schema decodeSchema(StringTable namesAndTypes) {
     List<Schema.Column> columns = new ArrayList<>();
     for (int index = 0; index < namesAndTypes.size(); index += 2) {
       ColumnType type = ColumnType.valueOf(namesAndTypes.getString(index + 1));

@@ -1,5 +1,6 @@
 package io.fenceline.core.segment;
 
+import java.util.function.IntFunction;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import io.fenceline.core.record.ColumnType;
@@ -23,12 +24,12 @@ public final class SegmentColumn {
   private final StringTable dictionary;
   private volatile String @Nullable [] decodedDictionary;
 
-  SegmentColumn(ColumnType type, Iterator<MemorySegment> sections) {
+  SegmentColumn(ColumnType type, IntFunction<MemorySegment> sections) {
     this.type = type;
-    scale = sections.next().get(JAVA_DOUBLE_UNALIGNED, 0);
-    values = new PackedLongs(sections.next());
-    nulls = new Bitmap(sections.next());
-    dictionary = new StringTable(sections.next());
+    scale = sections.apply(0).get(JAVA_DOUBLE_UNALIGNED, 0);
+    values = new PackedLongs(sections.apply(1));
+    nulls = new Bitmap(sections.apply(2));
+    dictionary = new StringTable(sections.apply(3));
   }
 
   /** Returns the strings that the values of a STRING column index. */

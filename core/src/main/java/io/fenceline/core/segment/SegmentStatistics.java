@@ -1,5 +1,6 @@
 package io.fenceline.core.segment;
 
+import org.jspecify.annotations.Nullable;
 /**
  * What the catalog records about a segment. All bounds are inclusive and attained by a row.
  *
@@ -7,6 +8,7 @@ package io.fenceline.core.segment;
  * feed batch, its known time. The commit stamps them here, and {@link Segment#open} applies them.
  *
  * @param recordIdOffset added to every record id that the segment holds
+ * @param index null if the segment can only be read whole
  */
 public record SegmentStatistics(
     int rowCount,
@@ -17,7 +19,7 @@ public record SegmentStatistics(
     long maxKnownTime,
     long minOrdinal,
     long maxOrdinal,
-    long recordIdOffset) {
+    long recordIdOffset, SegmentIndex.@Nullable Reference index) {
   /** The {@code recordIdOffset} of a feed batch whose commit must choose it. */
   public static final long UNSTAMPED = -1;
 
@@ -39,8 +41,7 @@ public record SegmentStatistics(
         minKnownTime,
         maxKnownTime,
         minOrdinal,
-        maxOrdinal,
-        0);
+        maxOrdinal, 0, null);
   }
 
   public SegmentStatistics withRecordIdOffset(long offset) {
@@ -52,8 +53,7 @@ public record SegmentStatistics(
         minKnownTime,
         maxKnownTime,
         minOrdinal,
-        maxOrdinal,
-        offset);
+        maxOrdinal, offset, index);
   }
 
   /** Adds {@code offset}, the dataset's row count before the commit, to every ordinal. */
@@ -67,7 +67,7 @@ public record SegmentStatistics(
         maxKnownTime,
         minOrdinal + offset,
         maxOrdinal + offset,
-        recordIdOffset);
+        recordIdOffset, index);
   }
 
   /** Stamps every row of a feed batch with {@code knownTime}. */
@@ -81,7 +81,7 @@ public record SegmentStatistics(
         knownTime,
         minOrdinal,
         maxOrdinal,
-        recordIdOffset);
+        recordIdOffset, index);
   }
 
   /** Tells whether a row can have an event time in (afterTime, throughTime]. */

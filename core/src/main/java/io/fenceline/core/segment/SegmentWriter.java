@@ -1,5 +1,7 @@
 package io.fenceline.core.segment;
 
+import io.fenceline.core.ContentHash;
+import org.jspecify.annotations.Nullable;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.ValueColumn;
 import java.lang.foreign.MemorySegment;
@@ -58,8 +60,8 @@ public final class SegmentWriter {
   }
 
   private EncodedSegment encode(boolean hasKnownTimes) {
-    SegmentStatistics statistics = computeStatistics();
-    long[] header = {batch.rowCount(), statistics.minOrdinal()};
+    LongRange ordinals = LongRange.of(batch.ordinals(), 0, batch.rowCount());
+ long[] header = {batch.rowCount(), ordinals.min()};
     String[] schema =
         batch.schema().columns().stream()
             .flatMap(column -> Stream.of(column.name(), column.type().name()))
@@ -75,14 +77,23 @@ public final class SegmentWriter {
     for (ValueColumn column : batch.columns()) {
       sections.addAll(ColumnEncoder.encode(column, order.rows(), buffer));
     }
-    return new EncodedSegment(
+    SegmentStatistics statistics = computeStatistics(ordinals, hasKnownTimes ? addIndex() : null);
+return new EncodedSegment(
         Segment.FORMAT.joinSections(sections), statistics, KeySketch.of(order.keys()));
   }
 
-  private SegmentStatistics computeStatistics() {
+  private SegmentIndex.@Nullable Reference addIndex() {
+    if (sections.stream().mapToLong(MemorySegment::byteSize).sum() < SegmentIndex.MIN_SEGMENT_BYTE_COUNT) {
+      return null;
+    }
+    byte[] index = SegmentIndex.encode(sections);
+    sections.add(MemorySegment.ofArray(index));
+    return new SegmentIndex.Reference(index.length, ContentHash.of(index));
+  }
+
+  private SegmentStatistics computeStatistics(LongRange ordinals, SegmentIndex.@Nullable Reference index) {
     LongRange eventTimes = LongRange.of(batch.eventTimes(), 0, batch.rowCount());
     LongRange knownTimes = LongRange.of(batch.knownTimes(), 0, batch.rowCount());
-    LongRange ordinals = LongRange.of(batch.ordinals(), 0, batch.rowCount());
     return new SegmentStatistics(
         batch.rowCount(),
         order.keys().length,
@@ -91,7 +102,7 @@ public final class SegmentWriter {
         knownTimes.min(),
         knownTimes.max(),
         ordinals.min(),
-        ordinals.max());
+        ordinals.max(), 0, index);
   }
 
   private void addVersions(boolean hasKnownTimes) {

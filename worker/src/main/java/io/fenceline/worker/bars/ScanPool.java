@@ -1,5 +1,6 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.engine.bars.block.SegmentUsage;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
@@ -58,7 +59,7 @@ final class ScanPool implements AutoCloseable {
   BlockJob.Result computeBlocks(ContentHash flowId, BarBlockGroup group) {
     queue.acquirePermit(flowId, group.extent().firstBar()).join();
     try {
-      SegmentLoader loader = segments.loadAll(listSegments(group));
+      SegmentLoader loader = segments.loadUsedParts(SegmentUsage.listUsages(group));
       BlockJob.Result result =
           Futures.await(
               threads.submit(() -> BlockJob.Result.measure(() -> scanSegments(group, loader))));

@@ -1,56 +1,66 @@
 package io.fenceline.worker.input;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.BlobRef;
-import io.fenceline.core.FencelineException;
+import io.fenceline.core.ByteRange;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.segment.MappedCopy;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.worker.memory.CachedFile;
+import io.fenceline.engine.bars.block.SegmentUsage;
+import io.fenceline.worker.input.SegmentFiles.Content;
 import io.fenceline.worker.memory.DiskCache;
-import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
- * Keeps verified copies of segments: small ones on the heap, and large ones in the disk cache.
+ * Keeps verified copies of segments: small ones on the heap, and large ones or their parts in the
+ * disk cache.
  *
- * <p>The garbage collector unmaps a file once neither the cache nor a task refers to it. Concurrent
- * requests for a segment share one download. A copy that fails {@link Segment#verifyReads} is
+ * <p>Concurrent requests share one download. A copy that fails {@link Segment#verifyReads} is
  * downloaded again. Thread-safe.
  */
 public final class SegmentCache implements SegmentLoader {
-
   static final int MIN_MAPPED_BYTE_COUNT = 512 << 10;
 
   private static final int MAX_DOWNLOAD_COUNT = 32;
-  private static final int MAX_DOWNLOAD_BYTE_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 12, 1, 256 << 20);
+
+  /** Returns the concatenated ranges of a copy for which {@code verifier} accepts them. */
+  @FunctionalInterface
+  public interface RangeReader {
+    byte[] readRanges(BlobRef blob, List<ByteRange> ranges, Predicate<byte[]> verifier);
+  }
 
   private final Function<BlobRef, byte[]> blobReader;
-  private final DiskCache disk;
+  private final RangeReader rangeReader;
   private final SingleFlightCache<BlobRef, MemorySegment> heapSegments;
-  private final SingleFlightCache<BlobRef, MappedCopy> mappedSegments;
-  private final Semaphore downloadBudget = new Semaphore(MAX_DOWNLOAD_BYTE_COUNT, true);
+  private final SingleFlightCache<SegmentRef, SegmentIndex> indexes;
+  private final SegmentFiles files;
   private final Semaphore smallDownloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
   private final LongAdder downloadCount = new LongAdder();
+  private final LongAdder downloadedByteCount = new LongAdder();
 
-  public SegmentCache(Function<BlobRef, byte[]> blobReader, DiskCache disk, long heapByteLimit) {
+  public SegmentCache(
+      Function<BlobRef, byte[]> blobReader,
+      RangeReader rangeReader,
+      DiskCache disk,
+      long heapByteLimit) {
     this.blobReader = blobReader;
-    this.disk = disk;
+    this.rangeReader = rangeReader;
+    files = new SegmentFiles(disk, this::downloadContent);
     heapSegments =
         new SingleFlightCache<>(
             Caffeine.newBuilder()
@@ -59,10 +69,16 @@ public final class SegmentCache implements SegmentLoader {
                 .weigher((BlobRef blob, MemorySegment _) -> blob.byteCount() + 512)
                 .build(),
             this::downloadToHeap);
-    // The disk cache keeps the mappings, so that its eviction frees them.
-    mappedSegments =
+    indexes =
         new SingleFlightCache<>(
-            Caffeine.newBuilder().executor(Runnable::run).maximumSize(0).build(), this::loadFile);
+            Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(heapByteLimit / 8)
+                .weigher(
+                    (SegmentRef segment, SegmentIndex _) ->
+                        4 * requireNonNull(segment.statistics().index()).byteCount() + 512)
+                .build(),
+            this::downloadIndex);
   }
 
   @Override
@@ -72,95 +88,103 @@ public final class SegmentCache implements SegmentLoader {
 
   /** Downloads {@code segments} concurrently, and returns a loader that holds all of them. */
   public SegmentLoader loadAll(List<SegmentRef> segments) {
-    Map<SegmentRef, CompletableFuture<Segment>> loads = new HashMap<>();
-    segments.forEach(segment -> loads.put(segment, loadAsync(segment)));
-    loads.values().forEach(Futures::await);
-    return segment -> requireNonNull(loads.get(segment)).resultNow();
+    return awaitLoads(segments, this::loadAsync);
   }
 
-  /** Starts a download if one is needed. Never blocks. */
+  /** As {@link #loadAll}, but a large segment has only the parts that its usage needs. */
+  public SegmentLoader loadUsedParts(Map<SegmentRef, SegmentUsage> usages) {
+    return awaitLoads(
+        usages.keySet(), segment -> startLoad(segment, requireNonNull(usages.get(segment))));
+  }
+
+  /** Starts a download of the whole segment if one is needed. Never blocks. */
   public CompletableFuture<Segment> loadAsync(SegmentRef segment) {
     BlobRef blob = segment.blob();
-    return blob.byteCount() < MIN_MAPPED_BYTE_COUNT
-        ? heapSegments
-            .getValue(blob)
-            .thenApply(memory -> FlowSegments.openSegment(memory, segment, () -> {}))
-        : getMapping(blob)
-            .thenApply(copy ->
-                FlowSegments.openSegment(copy.getMemory(), segment, () -> verifyCopy(blob, copy)));
+    if (blob.byteCount() < MIN_MAPPED_BYTE_COUNT) {
+      return heapSegments
+          .getValue(blob)
+          .thenApply(memory -> FlowSegments.openSegment(memory, segment, () -> {}));
+    }
+    var content = new Content(blob, null);
+    return files
+        .getMapping(content)
+        .thenApply(copy ->
+            FlowSegments.openSegment(
+                copy.getMemory(), segment, () -> files.verifyCopy(content, copy)));
   }
 
   public long getDownloadCount() {
     return downloadCount.sum();
   }
 
-  private CompletableFuture<MappedCopy> getMapping(BlobRef blob) {
-    return disk.findFile(createKey(blob))
-        .flatMap(CachedFile::findMapping)
-        .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> mappedSegments.getValue(blob));
+  public long getDownloadedByteCount() {
+    return downloadedByteCount.sum();
   }
 
-  private MappedCopy loadFile(BlobRef blob) {
-    return disk.findFile(createKey(blob))
-        .flatMap(this::mapFile)
-        .orElseGet(() -> downloadToFile(blob));
+  private static SegmentLoader awaitLoads(
+      Collection<SegmentRef> segments, Function<SegmentRef, CompletableFuture<Segment>> loader) {
+    Map<SegmentRef, CompletableFuture<Segment>> loads = new HashMap<>();
+    segments.forEach(segment -> loads.put(segment, loader.apply(segment)));
+    loads.values().forEach(Futures::await);
+    return segment -> requireNonNull(loads.get(segment)).resultNow();
+  }
+
+  private CompletableFuture<Segment> startLoad(SegmentRef segment, SegmentUsage usage) {
+    return segment.statistics().index() == null || files.hasFile(new Content(segment.blob(), null))
+        ? loadAsync(segment)
+        : indexes.getValue(segment).thenCompose(index -> loadParts(segment, index, usage));
+  }
+
+  private CompletableFuture<Segment> loadParts(
+      SegmentRef segment, SegmentIndex index, SegmentUsage usage) {
+    Map<SegmentIndex.Part, CompletableFuture<MappedCopy>> copies = new HashMap<>();
+    for (SegmentIndex.Part part : index.listParts(usage.columnNames(), usage.readsIds())) {
+      copies.put(part, files.getMapping(new Content(segment.blob(), part)));
+    }
+    Runnable verifier =
+        () ->
+            copies.forEach(
+                (part, copy) ->
+                    files.verifyCopy(new Content(segment.blob(), part), copy.resultNow()));
+    return CompletableFuture.allOf(copies.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> {
+          Map<SegmentIndex.Part, MemorySegment> contents = new HashMap<>();
+          copies.forEach((part, copy) -> contents.put(part, copy.resultNow().getMemory()));
+          return index.openParts(contents, segment.statistics(), verifier);
+        });
   }
 
   private MemorySegment downloadToHeap(BlobRef blob) {
     smallDownloadSlots.acquireUninterruptibly();
     try {
-      return MemorySegment.ofArray(readBlob(blob));
+      return MemorySegment.ofArray(countDownload(blobReader.apply(blob)));
     } finally {
       smallDownloadSlots.release();
     }
   }
 
-  private MappedCopy downloadToFile(BlobRef blob) {
-    int permitCount =
-        Math.clamp(blob.byteCount(), MAX_DOWNLOAD_BYTE_COUNT / 16, MAX_DOWNLOAD_BYTE_COUNT);
-    downloadBudget.acquireUninterruptibly(permitCount);
-    try {
-      return saveContent(blob, readBlob(blob));
-    } finally {
-      downloadBudget.release(permitCount);
-    }
+  private SegmentIndex downloadIndex(SegmentRef segment) {
+    SegmentIndex.Reference index = requireNonNull(segment.statistics().index());
+    var range = new ByteRange(segment.blob().byteCount() - index.byteCount(), index.byteCount());
+    return new SegmentIndex(
+        countDownload(
+            rangeReader.readRanges(
+                segment.blob(),
+                List.of(range),
+                bytes -> ContentHash.of(bytes).equals(index.contentHash()))));
   }
 
-  private byte[] readBlob(BlobRef blob) {
-    byte[] content = blobReader.apply(blob);
+  private byte[] downloadContent(Content content) {
+    SegmentIndex.Part part = content.part();
+    return countDownload(
+        part == null
+            ? blobReader.apply(content.blob())
+            : rangeReader.readRanges(content.blob(), part.ranges(), part::hasContent));
+  }
+
+  private byte[] countDownload(byte[] bytes) {
     downloadCount.increment();
-    return content;
-  }
-
-  /** Without room on the disk, the copy is in native memory for as long as it is in use. */
-  private MappedCopy saveContent(BlobRef blob, byte[] content) {
-    MemorySegment memory = MemorySegment.ofArray(content);
-    return disk.writeFile(createKey(blob), memory, MappedCopy.computeChecksum(memory))
-        .flatMap(this::mapFile)
-        .orElseGet(() ->
-            new MappedCopy(Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, content), content));
-  }
-
-  private Optional<MappedCopy> mapFile(CachedFile file) {
-    try {
-      return Optional.of(file.mapContent());
-    } catch (IOException | FencelineException e) {
-      disk.discardFile(file, e);
-      return Optional.empty();
-    }
-  }
-
-  private void verifyCopy(BlobRef blob, MappedCopy copy) {
-    try {
-      copy.verifyContent();
-    } catch (FencelineException e) {
-      disk.findFile(createKey(blob)).ifPresent(file -> disk.discardFile(file, e));
-      throw e;
-    }
-  }
-
-  private static DiskCache.Key createKey(BlobRef blob) {
-    return new DiskCache.Key(DiskCache.Kind.SEGMENT, blob.contentHash());
+    downloadedByteCount.add(bytes.length);
+    return bytes;
   }
 }

@@ -55,6 +55,11 @@ final class SmallSegments {
     return result;
   }
 
+  /** Returns false if {@link #combine} is certain to leave these segments as they are. */
+  static boolean canCombine(List<SegmentStatistics> segments) {
+    return segments.stream().filter(SmallSegments::hasFewRows).count() >= MIN_SEGMENT_COUNT;
+  }
+
   private static Segment encodeSlices(List<SegmentSlice> slices) {
     Schema schema = slices.getFirst().segment().getSchema();
     EncodedSegment encoded = SegmentWriter.write(SliceDecoder.decodeSlices(schema, slices));
@@ -63,9 +68,12 @@ final class SmallSegments {
 
   private static boolean isSmall(Segment segment) {
     SegmentStatistics statistics = segment.getStatistics();
-    return statistics.rowCount() <= MAX_SMALL_ROW_COUNT
-        && statistics.rowCount() <= MAX_SMALL_ROWS_PER_KEY * statistics.keyCount()
-        && segment.getMemory().byteSize()
+    return hasFewRows(statistics) && statistics.index() == null && segment.getMemory().byteSize()
             <= Math.max(ALWAYS_SMALL_BYTE_COUNT, MAX_SMALL_BYTES_PER_ROW * statistics.rowCount());
+  }
+
+private static boolean hasFewRows(SegmentStatistics statistics) {
+    return statistics.rowCount() <= MAX_SMALL_ROW_COUNT
+        && statistics.rowCount() <= MAX_SMALL_ROWS_PER_KEY * statistics.keyCount();
   }
 }

@@ -1,0 +1,145 @@
+package io.fenceline.core.segment;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+
+import io.fenceline.core.ByteRange;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.record.Schema;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last section of a large segment, with which a reader fetches and verifies only some parts: the
+ * rows' keys and times, their ids, and each value column. Immutable.
+ */
+public final class SegmentIndex {
+  /** A smaller segment costs less to fetch whole. */
+  static final int MIN_SEGMENT_BYTE_COUNT = 2 << 20;
+
+  private static final SectionFormat FORMAT = new SectionFormat("FLSI", 1);
+  private static final int SCHEMA_SECTION = 1;
+  private static final int[] TIME_SECTIONS = {0, 1, 2, 3, 4, 6, 7, 8};
+  private static final int[] ID_SECTIONS = {5, 9};
+  static final int FIRST_COLUMN_SECTION = 10;
+  static final int SECTIONS_PER_COLUMN = 4;
+  private static final int TIME_PART = 0;
+  private static final int ID_PART = 1;
+  private static final int FIRST_COLUMN_PART = 2;
+
+  /** What the catalog records of an index, which is the last {@code byteCount} bytes of its blob. */
+  public record Reference(int byteCount, ContentHash contentHash) {}
+
+  /** Some sections with their padding. {@code checksum} is the CRC-32C of their concatenation. */
+  public record Part(int number, List<ByteRange> ranges, int checksum) {
+    public int getByteCount() {
+      return ranges.stream().mapToInt(ByteRange::byteCount).sum();
+    }
+
+    public boolean hasContent(byte[] content) {
+      return content.length == getByteCount()
+          && (int) MappedCopy.computeChecksum(MemorySegment.ofArray(content)) == checksum;
+    }
+  }
+
+  private final int[] lengths;
+  private final int[] checksums;
+  private final Schema schema;
+  private final long[] offsets;
+
+  /** Opens verified bytes. */
+  public SegmentIndex(byte[] bytes) {
+    List<MemorySegment> sections = FORMAT.splitSections(MemorySegment.ofArray(bytes));
+    lengths = sections.get(0).toArray(JAVA_INT_UNALIGNED);
+    checksums = sections.get(1).toArray(JAVA_INT_UNALIGNED);
+    schema = Segment.decodeSchema(new StringTable(sections.get(2)));
+    offsets =
+        SectionFormat.computeOffsets(
+            IntStream.concat(IntStream.of(lengths), IntStream.of(bytes.length))
+                .asLongStream()
+                .toArray());
+  }
+
+  /** Returns the index that follows {@code sections}. */
+  static byte[] encode(List<MemorySegment> sections) {
+    int[] lengths = sections.stream().mapToInt(section -> (int) section.byteSize()).toArray();
+    int[] checksums =
+        new int[FIRST_COLUMN_PART + (lengths.length - FIRST_COLUMN_SECTION) / SECTIONS_PER_COLUMN];
+    Arrays.setAll(checksums, part -> computeChecksum(sections, listSections(part)));
+    return FORMAT.joinSections(
+        List.of(
+            MemorySegment.ofArray(lengths),
+            MemorySegment.ofArray(checksums),
+            sections.get(SCHEMA_SECTION)));
+  }
+
+  /** Lists the parts with the rows' times, those of the columns that exist, and perhaps the ids. */
+  public List<Part> listParts(Collection<String> columnNames, boolean includesIds) {
+    IntStream columnParts =
+        columnNames.stream()
+            .mapToInt(schema::indexOf)
+            .filter(index -> index >= 0)
+            .map(index -> FIRST_COLUMN_PART + index);
+    return IntStream.concat(
+            includesIds ? IntStream.of(TIME_PART, ID_PART) : IntStream.of(TIME_PART), columnParts)
+        .mapToObj(this::getPart)
+        .toList();
+  }
+
+  /** Opens a segment that throws when a reader needs a part that {@code contents} lack. */
+  public Segment openParts(
+      Map<Part, MemorySegment> contents, SegmentStatistics statistics, Runnable verifier) {
+    List<@Nullable MemorySegment> sections = new ArrayList<>();
+    IntStream.of(lengths).forEach(_ -> sections.add(null));
+    contents.forEach((part, content) -> {
+      long offset = 0;
+      for (int section : listSections(part.number)) {
+        sections.set(section, content.asSlice(offset, lengths[section]));
+        offset += SectionFormat.align(lengths[section]);
+      }
+    });
+    return Segment.openSections(null, () -> sections, statistics, verifier);
+  }
+
+  private Part getPart(int number) {
+    return new Part(
+        number,
+        IntStream.of(listSections(number))
+            .filter(section -> lengths[section] > 0)
+            .mapToObj(
+                section ->
+                    new ByteRange((int) offsets[section], (int) SectionFormat.align(lengths[section])))
+            .toList(),
+        checksums[number]);
+  }
+
+  private static int[] listSections(int part) {
+    int first = FIRST_COLUMN_SECTION + SECTIONS_PER_COLUMN * (part - FIRST_COLUMN_PART);
+    return switch (part) {
+      case TIME_PART -> TIME_SECTIONS;
+      case ID_PART -> ID_SECTIONS;
+      default -> IntStream.range(first, first + SECTIONS_PER_COLUMN).toArray();
+    };
+  }
+
+  private static int computeChecksum(List<MemorySegment> sections, int[] indexes) {
+    var crc = new CRC32C();
+    byte[] chunk = new byte[64 << 10];
+    for (int index : indexes) {
+      MemorySegment section = sections.get(index);
+      for (long offset = 0; offset < section.byteSize(); offset += chunk.length) {
+        int length = (int) Math.min(chunk.length, section.byteSize() - offset);
+        MemorySegment.copy(section, offset, MemorySegment.ofArray(chunk), 0, length);
+        crc.update(chunk, 0, length);
+      }
+      crc.update(new byte[(int) (SectionFormat.align(section.byteSize()) - section.byteSize())]);
+    }
+    return (int) crc.getValue();
+  }
+}

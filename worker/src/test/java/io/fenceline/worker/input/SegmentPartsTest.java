@@ -1,0 +1,158 @@
+package io.fenceline.worker.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ByteRange;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.DiskSpace;
+import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.engine.bars.block.BarBlockComputer;
+import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.BarBlockPlanner;
+import io.fenceline.engine.bars.block.SegmentUsage;
+import io.fenceline.flow.DatasetBinding;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.worker.memory.DiskCache;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentPartsTest {
+  private static final long HOUR = 3_600_000_000_000L;
+  private static final Schema SCHEMA =
+      new Schema(
+          IntStream.range(0, 6)
+              .mapToObj(index -> new Schema.Column("c" + index, ColumnType.FLOAT64))
+              .toList());
+  private static final int LARGE_ROW_COUNT = 50_000;
+
+  @TempDir Path directory;
+  private final Map<BlobRef, byte[]> blobs = new HashMap<>();
+  private final List<SegmentRef> segments = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private SegmentCache cache;
+
+  @BeforeEach
+  void openCache() {
+    var disk =
+        new DiskCache(
+            directory,
+            ContentHash.ZERO,
+            new DiskCache.Limit(1L << 30, 3),
+            () -> new DiskSpace(1L << 40, 1L << 39));
+    cache = new SegmentCache(blobs::get, this::readRanges, disk, 1 << 20);
+  }
+
+  @Test
+  void scanOfOneColumnDownloadsUnderThirtyPercent() {
+    addSegment(LARGE_ROW_COUNT, 1, 2);
+    addSegment(LARGE_ROW_COUNT, 2, 3);
+
+    assertScanEqualsThatOfWholeSegments();
+
+    assertThat(cache.getDownloadedByteCount())
+        .isLessThan(blobs.values().stream().mapToLong(bytes -> bytes.length).sum() * 3 / 10);
+  }
+
+  @Test
+  void mergesOverlappingSegments() {
+    addSegment(LARGE_ROW_COUNT, 1, 3);
+    addSegment(LARGE_ROW_COUNT, 2, 4);
+
+    assertScanEqualsThatOfWholeSegments();
+  }
+
+  @Test
+  void mergesSegmentThatCombinedSmallOnesEnclose() {
+    for (int hour = 1; hour < 22; hour++) {
+      addSegment(hour == 10 ? LARGE_ROW_COUNT : 20, hour, hour + 1);
+    }
+
+    assertScanEqualsThatOfWholeSegments();
+  }
+
+  @Test
+  void columnThatWasNotLoadedIsAnErrorAndNotNull() {
+    addSegment(LARGE_ROW_COUNT, 1, 2);
+    SegmentRef reference = segments.getFirst();
+
+    Segment segment =
+        cache.loadUsedParts(Map.of(reference, new SegmentUsage(Set.of("c1", "x"), false))).load(reference);
+
+    assertThat(segment.findColumn("x")).isNull();
+    assertThatThrownBy(() -> segment.findColumn("c0")).hasMessageContaining("not loaded");
+  }
+
+  private void assertScanEqualsThatOfWholeSegments() {
+    Plan plan =
+        FlowCompiler.compile(
+                FlowSource.of("flow f\ninput t\nbar 1d\noutput x = last(t.c3)"),
+                Map.of(),
+                _ -> Optional.of(new DatasetBinding(ContentHash.ZERO, SCHEMA)))
+            .plan();
+    BarBlockGroup group = BarBlockPlanner.planGroups(plan, Map.of("t", segments), 1, 1).getFirst();
+
+    BarBlock actual =
+        BarBlockComputer.computeBlocks(group, cache.loadUsedParts(SegmentUsage.listUsages(group))).getFirst();
+
+    BarBlock expected =
+        BarBlockComputer.computeBlocks(
+                group, segment -> Segment.open(blobs.get(segment.blob()), segment.statistics()))
+            .getFirst();
+    assertThat(actual.getMemory().mismatch(expected.getMemory())).isEqualTo(-1);
+  }
+
+  /** Offers a copy with a flipped bit first, as a damaged store would. */
+  private byte[] readRanges(BlobRef blob, List<ByteRange> ranges, Predicate<byte[]> verifier) {
+    var output = new ByteArrayOutputStream();
+    ranges.forEach(range -> output.write(blobs.get(blob), range.offset(), range.byteCount()));
+    byte[] damaged = output.toByteArray();
+    damaged[damaged.length / 2] ^= 1;
+    assertThat(verifier.test(damaged)).isFalse();
+    assertThat(verifier.test(output.toByteArray())).isTrue();
+    return output.toByteArray();
+  }
+
+  private void addSegment(int rowCount, int startHour, int endHour) {
+    var rows = new RecordBatchBuilder(SCHEMA);
+    for (int row = 0; row < rowCount; row++) {
+      long time = random.nextLong(startHour * HOUR, endHour * HOUR);
+      rows.addRow("K" + row % 10, time, 0, time, false);
+      IntStream.range(0, 6).forEach(column -> rows.setDouble(column, random.nextDouble()));
+    }
+    EncodedSegment encoded = SegmentWriter.write(rows.build());
+    var blob =
+        new BlobRef(
+            new BlobId(GroupId.CATALOG, "t", 1, blobs.size()),
+            ContentHash.of(encoded.bytes()),
+            encoded.bytes().length,
+            List.of());
+    blobs.put(blob, encoded.bytes());
+    segments.add(
+        new SegmentRef(blob, encoded.statistics().shiftOrdinals(1_000_000L * segments.size())));
+  }
+}
