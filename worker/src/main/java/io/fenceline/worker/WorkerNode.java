@@ -1,6 +1,6 @@
 package io.fenceline.worker;
 
-import io.fenceline.flow.kernel.series.KernelWarmUp;
+import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
@@ -28,6 +28,7 @@ import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.session.WorkerSession;
 import io.fenceline.worker.task.BatchThreads;
+import io.fenceline.worker.warmup.WorkerWarmUp;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -49,6 +50,7 @@ public final class WorkerNode implements AutoCloseable {
       Executors.newCachedThreadPool(BatchThreads.createFactory("task-"));
   private final ExecutorService streamThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
+  private final WorkerWarmUp warmUp;
   private final WorkerMemory memory;
   private final BlockService blockService;
   private final LiveInputs liveInputs;
@@ -56,6 +58,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerSession session;
 
   private WorkerNode(NodeContext context, WorkerOptions options) {
+    warmUp = new WorkerWarmUp(new ScratchMemory(context.getDataDirectory()));
     var plans = new PlanCache();
 
     memory = new WorkerMemory(context, options);
@@ -78,8 +81,10 @@ public final class WorkerNode implements AutoCloseable {
             new WorkerCapacity(
                 options.slotCount(), memory.getPool().getLimit(), Set.of(Plan.KERNEL_VERSION)),
             this::startAttempt);
-    context.getMetrics().registerGauge("downloaded_segment_bytes", inputs.segments()::getDownloadedByteCount);
-context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
+    context
+        .getMetrics()
+        .registerGauge("downloaded_segment_bytes", inputs.segments()::getDownloadedByteCount);
+    context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()
         .registerGauge(
@@ -87,11 +92,12 @@ context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
   }
 
   public static WorkerNode start(NodeContext context, WorkerOptions options) {
+    var worker = new WorkerNode(context, options);
     // With fewer processors, the warm-up would delay the first task by more than it saves.
     if (Runtime.getRuntime().availableProcessors() > 2) {
-      BatchThreads.createFactory("kernel-warm-up-").newThread(KernelWarmUp::runKernels).start();
+      BatchThreads.createFactory("warm-up-").newThread(worker.warmUp).start();
     }
-    return new WorkerNode(context, options);
+    return worker;
   }
 
   @Override
@@ -105,6 +111,7 @@ context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
   }
 
   private void startAttempt(TaskAttempt attempt) {
+    warmUp.stop();
     boolean isStream = attempt.getAssignment().run().isStream();
     (isStream ? streamThreads : taskThreads).execute(() -> runner.runAttempt(attempt));
   }

@@ -33,14 +33,16 @@ public record SectionFormat(String magic, int version) {
                 LongStream.of(reservedByteCounts))
             .toArray();
     long[] offsets = computeOffsets(lengths);
- byte[] bytes = new byte[Math.toIntExact(offsets[lengths.length])];
-ByteBuffer header = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    byte[] bytes = new byte[Math.toIntExact(offsets[lengths.length])];
+    ByteBuffer header = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     header.put(magic.getBytes(US_ASCII)).putInt(version).putInt(lengths.length);
     for (long length : lengths) {
       header.putInt((int) length);
     }
-    for (int index = 0; index < sections.size(); index++) { MemorySegment.ofArray(bytes).asSlice(offsets[index]).copyFrom(sections.get(index)); }
-return bytes;
+    for (int index = 0; index < sections.size(); index++) {
+      MemorySegment.ofArray(bytes).asSlice(offsets[index]).copyFrom(sections.get(index));
+    }
+    return bytes;
   }
 
   /** Inverts {@link #joinSections} without copying. */

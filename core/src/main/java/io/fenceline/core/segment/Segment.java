@@ -1,8 +1,5 @@
 package io.fenceline.core.segment;
 
-import java.util.function.Supplier;
-import java.util.function.IntFunction;
-import java.util.Objects;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -14,8 +11,10 @@ import io.fenceline.core.record.Schema;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,7 @@ public final class Segment {
     this.statistics = statistics;
     IntFunction<MemorySegment> section = index -> requirePart(sections.get(index));
     long[] header = section.apply(0).toArray(JAVA_LONG_UNALIGNED);
-if (header[0] != statistics.rowCount()) {
+    if (header[0] != statistics.rowCount()) {
       throw new FencelineException(
           ErrorCode.CORRUPT_DATA,
           "Segment has rowCount=%d, but its catalog entry has %d"
@@ -67,7 +66,10 @@ if (header[0] != statistics.rowCount()) {
     keys = new StringTable(section.apply(2));
     keyStarts = section.apply(3);
     eventTimes = new PackedLongs(section.apply(4));
-    recordIds = sections.get(5) == null ? null : new PackedLongs(section.apply(5), statistics.recordIdOffset());
+    recordIds =
+        sections.get(5) == null
+            ? null
+            : new PackedLongs(section.apply(5), statistics.recordIdOffset());
     deletedRows = new Bitmap(section.apply(6));
     MemorySegment delays = section.apply(7);
     knownDelays = delays.byteSize() == 0 ? null : new PackedLongs(delays);
@@ -76,7 +78,8 @@ if (header[0] != statistics.rowCount()) {
     maxUnindexedDelay = findMaxUnindexedDelay(statistics, knownDelays);
     ordinals = sections.get(9) == null ? null : new PackedLongs(section.apply(9));
     for (Schema.Column column : schema.columns()) {
-      int first = SegmentIndex.FIRST_COLUMN_SECTION + SegmentIndex.SECTIONS_PER_COLUMN * columns.size();
+      int first =
+          SegmentIndex.FIRST_COLUMN_SECTION + SegmentIndex.SECTIONS_PER_COLUMN * columns.size();
       columns.add(
           sections.get(first) == null
               ? null
@@ -284,7 +287,9 @@ if (header[0] != statistics.rowCount()) {
             new long[rowCount],
             new long[rowCount],
             deletedRows.toArray(fromRow, toRow),
-            columns.stream().map(column -> requirePart(column).readValues(fromRow, toRow)).toList());
+            columns.stream()
+                .map(column -> requirePart(column).readValues(fromRow, toRow))
+                .toList());
     eventTimes.read(fromRow, toRow, batch.eventTimes(), 0);
     getRecordIds().read(fromRow, toRow, batch.recordIds(), 0);
     readKnownTimes(fromRow, toRow, batch.eventTimes(), batch.knownTimes(), 0);
@@ -305,9 +310,10 @@ if (header[0] != statistics.rowCount()) {
   }
 
   private static <T> T requirePart(@Nullable T part) {
- return Objects.requireNonNull(part, "This part of the segment was not loaded"); }
+    return Objects.requireNonNull(part, "This part of the segment was not loaded");
+  }
 
- static Schema decodeSchema(StringTable namesAndTypes) {
+  static Schema decodeSchema(StringTable namesAndTypes) {
     List<Schema.Column> columns = new ArrayList<>();
     for (int index = 0; index < namesAndTypes.size(); index += 2) {
       ColumnType type = ColumnType.valueOf(namesAndTypes.getString(index + 1));

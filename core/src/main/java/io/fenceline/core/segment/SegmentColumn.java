@@ -1,12 +1,11 @@
 package io.fenceline.core.segment;
 
-import java.util.function.IntFunction;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
 import java.lang.foreign.MemorySegment;
-import java.util.Iterator;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One value column of a {@link Segment}. Immutable and thread-safe. */

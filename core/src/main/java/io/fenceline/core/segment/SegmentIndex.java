@@ -16,8 +16,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last section of a large segment, with which a reader fetches and verifies only some parts: the
- * rows' keys and times, their ids, and each value column. Immutable.
+ * The last section of a large segment, with which a reader fetches and verifies only some parts:
+ * the rows' keys and times, their ids, and each value column. Immutable.
  */
 public final class SegmentIndex {
   /** A smaller segment costs less to fetch whole. */
@@ -33,7 +33,9 @@ public final class SegmentIndex {
   private static final int ID_PART = 1;
   private static final int FIRST_COLUMN_PART = 2;
 
-  /** What the catalog records of an index, which is the last {@code byteCount} bytes of its blob. */
+  /**
+   * What the catalog records of an index, which is the last {@code byteCount} bytes of its blob.
+   */
   public record Reference(int byteCount, ContentHash contentHash) {}
 
   /** Some sections with their padding. {@code checksum} is the CRC-32C of their concatenation. */
@@ -112,9 +114,8 @@ public final class SegmentIndex {
         number,
         IntStream.of(listSections(number))
             .filter(section -> lengths[section] > 0)
-            .mapToObj(
-                section ->
-                    new ByteRange((int) offsets[section], (int) SectionFormat.align(lengths[section])))
+            .mapToObj(section ->
+                new ByteRange((int) offsets[section], (int) SectionFormat.align(lengths[section])))
             .toList(),
         checksums[number]);
   }

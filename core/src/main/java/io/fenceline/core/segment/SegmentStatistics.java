@@ -1,6 +1,7 @@
 package io.fenceline.core.segment;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * What the catalog records about a segment. All bounds are inclusive and attained by a row.
  *
@@ -19,7 +20,8 @@ public record SegmentStatistics(
     long maxKnownTime,
     long minOrdinal,
     long maxOrdinal,
-    long recordIdOffset, SegmentIndex.@Nullable Reference index) {
+    long recordIdOffset,
+    SegmentIndex.@Nullable Reference index) {
   /** The {@code recordIdOffset} of a feed batch whose commit must choose it. */
   public static final long UNSTAMPED = -1;
 
@@ -41,7 +43,9 @@ public record SegmentStatistics(
         minKnownTime,
         maxKnownTime,
         minOrdinal,
-        maxOrdinal, 0, null);
+        maxOrdinal,
+        0,
+        null);
   }
 
   public SegmentStatistics withRecordIdOffset(long offset) {
@@ -53,7 +57,9 @@ public record SegmentStatistics(
         minKnownTime,
         maxKnownTime,
         minOrdinal,
-        maxOrdinal, offset, index);
+        maxOrdinal,
+        offset,
+        index);
   }
 
   /** Adds {@code offset}, the dataset's row count before the commit, to every ordinal. */
@@ -67,7 +73,8 @@ public record SegmentStatistics(
         maxKnownTime,
         minOrdinal + offset,
         maxOrdinal + offset,
-        recordIdOffset, index);
+        recordIdOffset,
+        index);
   }
 
   /** Stamps every row of a feed batch with {@code knownTime}. */
@@ -81,7 +88,8 @@ public record SegmentStatistics(
         knownTime,
         minOrdinal,
         maxOrdinal,
-        recordIdOffset, index);
+        recordIdOffset,
+        index);
   }
 
   /** Tells whether a row can have an event time in (afterTime, throughTime]. */

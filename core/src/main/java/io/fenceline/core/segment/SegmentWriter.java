@@ -1,7 +1,6 @@
 package io.fenceline.core.segment;
 
 import io.fenceline.core.ContentHash;
-import org.jspecify.annotations.Nullable;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.ValueColumn;
 import java.lang.foreign.MemorySegment;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts and encodes a batch as a {@link Segment}. It needs about 12 bytes of working memory a row.
@@ -61,7 +61,7 @@ public final class SegmentWriter {
 
   private EncodedSegment encode(boolean hasKnownTimes) {
     LongRange ordinals = LongRange.of(batch.ordinals(), 0, batch.rowCount());
- long[] header = {batch.rowCount(), ordinals.min()};
+    long[] header = {batch.rowCount(), ordinals.min()};
     String[] schema =
         batch.schema().columns().stream()
             .flatMap(column -> Stream.of(column.name(), column.type().name()))
@@ -78,12 +78,13 @@ public final class SegmentWriter {
       sections.addAll(ColumnEncoder.encode(column, order.rows(), buffer));
     }
     SegmentStatistics statistics = computeStatistics(ordinals, hasKnownTimes ? addIndex() : null);
-return new EncodedSegment(
+    return new EncodedSegment(
         Segment.FORMAT.joinSections(sections), statistics, KeySketch.of(order.keys()));
   }
 
   private SegmentIndex.@Nullable Reference addIndex() {
-    if (sections.stream().mapToLong(MemorySegment::byteSize).sum() < SegmentIndex.MIN_SEGMENT_BYTE_COUNT) {
+    if (sections.stream().mapToLong(MemorySegment::byteSize).sum()
+        < SegmentIndex.MIN_SEGMENT_BYTE_COUNT) {
       return null;
     }
     byte[] index = SegmentIndex.encode(sections);
@@ -91,7 +92,8 @@ return new EncodedSegment(
     return new SegmentIndex.Reference(index.length, ContentHash.of(index));
   }
 
-  private SegmentStatistics computeStatistics(LongRange ordinals, SegmentIndex.@Nullable Reference index) {
+  private SegmentStatistics computeStatistics(
+      LongRange ordinals, SegmentIndex.@Nullable Reference index) {
     LongRange eventTimes = LongRange.of(batch.eventTimes(), 0, batch.rowCount());
     LongRange knownTimes = LongRange.of(batch.knownTimes(), 0, batch.rowCount());
     return new SegmentStatistics(
@@ -102,7 +104,9 @@ return new EncodedSegment(
         knownTimes.min(),
         knownTimes.max(),
         ordinals.min(),
-        ordinals.max(), 0, index);
+        ordinals.max(),
+        0,
+        index);
   }
 
   private void addVersions(boolean hasKnownTimes) {

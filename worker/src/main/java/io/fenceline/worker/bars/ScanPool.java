@@ -1,6 +1,5 @@
 package io.fenceline.worker.bars;
 
-import io.fenceline.engine.bars.block.SegmentUsage;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
@@ -9,6 +8,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.SegmentUsage;
 import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.memory.MemoryPool;
 import java.lang.management.ManagementFactory;

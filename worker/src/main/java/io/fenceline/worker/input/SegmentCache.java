@@ -1,6 +1,5 @@
 package io.fenceline.worker.input;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -17,6 +16,7 @@ import io.fenceline.engine.bars.block.SegmentUsage;
 import io.fenceline.worker.input.SegmentFiles.Content;
 import io.fenceline.worker.memory.DiskCache;
 import java.lang.foreign.MemorySegment;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,9 +74,8 @@ public final class SegmentCache implements SegmentLoader {
             Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(heapByteLimit / 8)
-                .weigher(
-                    (SegmentRef segment, SegmentIndex _) ->
-                        4 * requireNonNull(segment.statistics().index()).byteCount() + 512)
+                .weigher((SegmentRef segment, SegmentIndex _) ->
+                    4 * requireNonNull(segment.statistics().index()).byteCount() + 512)
                 .build(),
             this::downloadIndex);
   }
@@ -143,9 +142,8 @@ public final class SegmentCache implements SegmentLoader {
     }
     Runnable verifier =
         () ->
-            copies.forEach(
-                (part, copy) ->
-                    files.verifyCopy(new Content(segment.blob(), part), copy.resultNow()));
+            copies.forEach((part, copy) ->
+                files.verifyCopy(new Content(segment.blob(), part), copy.resultNow()));
     return CompletableFuture.allOf(copies.values().toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> {
           Map<SegmentIndex.Part, MemorySegment> contents = new HashMap<>();

@@ -121,7 +121,13 @@ class SegmentCacheTest {
   private SegmentCache createCache() {
     var disk =
         new DiskCache(directory, ContentHash.ZERO, new DiskCache.Limit(64 << 20, 3), () -> space);
-    return new SegmentCache(_ -> ENCODED.bytes().clone(), (_, _, _) -> { throw new AssertionError(); }, disk, 1 << 20);
+    return new SegmentCache(
+        _ -> ENCODED.bytes().clone(),
+        (_, _, _) -> {
+          throw new AssertionError();
+        },
+        disk,
+        1 << 20);
   }
 
   private static EncodedSegment encodeSegment() {

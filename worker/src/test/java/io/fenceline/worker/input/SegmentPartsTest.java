@@ -101,7 +101,9 @@ class SegmentPartsTest {
     SegmentRef reference = segments.getFirst();
 
     Segment segment =
-        cache.loadUsedParts(Map.of(reference, new SegmentUsage(Set.of("c1", "x"), false))).load(reference);
+        cache
+            .loadUsedParts(Map.of(reference, new SegmentUsage(Set.of("c1", "x"), false)))
+            .load(reference);
 
     assertThat(segment.findColumn("x")).isNull();
     assertThatThrownBy(() -> segment.findColumn("c0")).hasMessageContaining("not loaded");
@@ -117,7 +119,8 @@ class SegmentPartsTest {
     BarBlockGroup group = BarBlockPlanner.planGroups(plan, Map.of("t", segments), 1, 1).getFirst();
 
     BarBlock actual =
-        BarBlockComputer.computeBlocks(group, cache.loadUsedParts(SegmentUsage.listUsages(group))).getFirst();
+        BarBlockComputer.computeBlocks(group, cache.loadUsedParts(SegmentUsage.listUsages(group)))
+            .getFirst();
 
     BarBlock expected =
         BarBlockComputer.computeBlocks(

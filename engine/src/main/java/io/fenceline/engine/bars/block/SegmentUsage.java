@@ -47,6 +47,7 @@ public record SegmentUsage(Set<String> columnNames, boolean readsIds) {
             .toList();
     return SmallSegments.canCombine(sorted)
         || IntStream.range(1, sorted.size())
-            .anyMatch(index -> sorted.get(index).minEventTime() <= sorted.get(index - 1).maxEventTime());
+            .anyMatch(
+                index -> sorted.get(index).minEventTime() <= sorted.get(index - 1).maxEventTime());
   }
 }

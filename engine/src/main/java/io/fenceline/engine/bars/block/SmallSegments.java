@@ -68,11 +68,13 @@ final class SmallSegments {
 
   private static boolean isSmall(Segment segment) {
     SegmentStatistics statistics = segment.getStatistics();
-    return hasFewRows(statistics) && statistics.index() == null && segment.getMemory().byteSize()
+    return hasFewRows(statistics)
+        && statistics.index() == null
+        && segment.getMemory().byteSize()
             <= Math.max(ALWAYS_SMALL_BYTE_COUNT, MAX_SMALL_BYTES_PER_ROW * statistics.rowCount());
   }
 
-private static boolean hasFewRows(SegmentStatistics statistics) {
+  private static boolean hasFewRows(SegmentStatistics statistics) {
     return statistics.rowCount() <= MAX_SMALL_ROW_COUNT
         && statistics.rowCount() <= MAX_SMALL_ROWS_PER_KEY * statistics.keyCount();
   }
