@@ -73,7 +73,7 @@ class OperatorReferenceTest {
           "Time series\n\nThese read each key's last n bars, including the current bar, whose age is 0. The `ts_` operators skip bars in which an argument is null, and are null with fewer than `min_count` observations.\n\n`scope` needs a calendar. `\"session\"` treats the bars of earlier sessions as null. `\"time_of_day\"` counts age in sessions, and takes the bar with the same number from each.";
       case CROSS_SECTION ->
           operator.getTypingRule() == TypingRule.GLOBAL
-              ? "Cross-sectional statistics\n\nThese read one bar's members: the keys whose arguments are all non-null. Every key gets the value, which is null without members. With `by = g` they work within each value of the number or string g, and a key whose g is null gets null."
+              ? "Cross-sectional statistics\n\nThese read one bar's members: the keys whose arguments are all non-null. Every key gets the value, which is null without members. With `by = g` they work within each value of the number or string g, or with `by = [a, b]` within each combination, and a key whose g is null gets null."
               : "Cross-sectional transforms\n\nMembers and `by` are as above. A key that is not a member gets null.";
       case SPECIAL -> "Others";
     };

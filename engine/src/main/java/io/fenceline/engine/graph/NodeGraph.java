@@ -98,6 +98,8 @@ public final class NodeGraph {
       case Node.Text text -> new ScalarState(spec, _ -> context.source.internString(text.value()));
       case Node.BarIndex _ -> new ScalarState(spec, bar -> (double) bar);
       case Node.BarOfSession _ -> new ScalarState(spec, context.schedule::getBarOfSession);
+      case Node.BarDate date ->
+          new ScalarState(spec, bar -> date.field().computeValue(context.schedule, bar));
       case Node.AtKey atKey -> ScalarState.createAtKey(spec, atKey.key());
       case Node.Aggregate _, Node.Column _ -> new AggregateState(spec, sourceIndex);
       case Node.Elementwise call -> {

@@ -17,6 +17,7 @@ import java.util.Optional;
 /** The arguments of one call, matched with the operator's parameters and validated. */
 final class BoundCall {
   private static final int MAX_REGRESSOR_COUNT = 64;
+  private static final int MAX_GROUP_COUNT = 8;
 
   private final OperatorDefinition operator;
   private final Position position;
@@ -67,10 +68,15 @@ final class BoundCall {
   private void bindArgument(Parameter parameter, Argument argument) {
     String name = parameter.name();
     switch (parameter.kind()) {
-      case VALUE -> operands.add(argument.requireNumber());
+      case VALUE -> {
+        operands.add(argument.requireNumber());
+        if (!parameter.required()) {
+          options.put(name, 1.0);
+        }
+      }
       case ANY_VALUE -> bindAnyValue(argument);
       case VALUE_LIST, VARIADIC -> bindList(argument);
-      case GROUP -> argument.requireKeyBoundTerm(name);
+      case GROUP -> listGroups(argument).forEach(group -> group.requireKeyBoundTerm(name));
       case CONDITION -> argument.requireNumber();
       case INPUT ->
           argument.requireKind(
@@ -84,6 +90,20 @@ final class BoundCall {
       case TEXT -> options.put(name, argument.requireText(name));
       case SCOPE -> options.put(name, readScope(argument));
     }
+  }
+
+  /** Returns the elements of a {@code by} list, or the one expression. */
+  static List<Argument> listGroups(Argument by) {
+    if (!(by.value() instanceof Value.Elements(List<Argument> elements))) {
+      return List.of(by);
+    }
+    if (elements.isEmpty() || elements.size() > MAX_GROUP_COUNT) {
+      throw by.position()
+          .createError(
+              "The list has %s elements".formatted(elements.size()),
+              "'by' takes 1 to %s.".formatted(MAX_GROUP_COUNT));
+    }
+    return elements;
   }
 
   private void bindAnyValue(Argument argument) {

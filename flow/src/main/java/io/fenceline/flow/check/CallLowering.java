@@ -1,5 +1,6 @@
 package io.fenceline.flow.check;
 
+import io.fenceline.core.schedule.DateField;
 import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.operator.LanguageVersion;
@@ -119,7 +120,7 @@ final class CallLowering {
           "'%s' needs a key-bound argument".formatted(call.getOperator()),
           call.getOperands());
     }
-    Optional<Term> by = call.findArgument("by").map(Argument::requireTerm);
+    Optional<Term> by = call.findArgument("by").map(this::lowerGroups);
     if (by.isEmpty()) {
       return createTerm(
           call,
@@ -136,6 +137,18 @@ final class CallLowering {
                 ids.subList(0, values.size()),
                 OptionalInt.of(ids.getLast()),
                 call.getOptions()));
+  }
+
+  /** The code of a pair is typed as a string, so it never leaves its evaluator in a column. */
+  private Term lowerGroups(Argument by) {
+    return BoundCall.listGroups(by).stream()
+        .map(Argument::requireTerm)
+        .reduce((left, right) ->
+            builder.createTerm(
+                new Typing(ValueType.STRING, true, false),
+                List.of(left, right),
+                ids -> new Node.Elementwise(OperatorCatalog.GROUP_PAIR, ids)))
+        .orElseThrow();
   }
 
   private Term lowerSpecial(BoundCall call) {
@@ -157,6 +170,12 @@ final class CallLowering {
       case "bar_of_session" -> {
         requireCalendar(call.getPosition(), "bar_of_session");
         yield createTerm(call, _ -> new Node.BarOfSession());
+      }
+      case "month" -> createTerm(call, _ -> new Node.BarDate(DateField.MONTH));
+      case "day_of_week" -> createTerm(call, _ -> new Node.BarDate(DateField.DAY_OF_WEEK));
+      case "sessions_left_in_month" -> {
+        requireCalendar(call.getPosition(), "sessions_left_in_month");
+        yield createTerm(call, _ -> new Node.BarDate(DateField.SESSIONS_LEFT_IN_MONTH));
       }
       case "predict" -> lowerPrediction(call);
       default -> throw new IllegalStateException("No lowering for operator " + call.getOperator());

@@ -44,6 +44,7 @@ final class Declarations {
   private final Map<String, OperatorDefinition> operators = new HashMap<>();
   private final Map<Input, Position> inputPositions = new HashMap<>();
   private final Set<ContentHash> pluginIds = new HashSet<>();
+  private final Set<String> pluginOperatorNames = new HashSet<>();
 
   Declarations(List<Statement> statements, FlowEnvironment environment, LanguageVersion version) {
     this.environment = environment;
@@ -96,6 +97,10 @@ final class Declarations {
     return operators;
   }
 
+  boolean isReservedName(String name) {
+    return OperatorCatalog.isReservedName(name) || pluginOperatorNames.contains(name);
+  }
+
   Set<ContentHash> getPluginIds() {
     return pluginIds;
   }
@@ -114,7 +119,8 @@ final class Declarations {
       return;
     }
     for (OperatorDefinition operator : plugin.createDefinitions()) {
-      if (operators.put(operator.getName(), operator) != null) {
+      operators.put(operator.getName(), operator);
+      if (!pluginOperatorNames.add(operator.getName())) {
         throw name.position()
             .createError(
                 "An earlier plug-in also defines '%s'".formatted(operator),

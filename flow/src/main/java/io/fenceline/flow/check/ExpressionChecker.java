@@ -25,16 +25,18 @@ final class ExpressionChecker {
   private static final int MAX_DEPTH = 250;
   private static final int MAX_EXPRESSION_COUNT = 100_000;
 
-  /** {@code ordinal} is the number of earlier definitions. */
-  private record Definition<T>(int ordinal, T content) {}
+  /** {@code ordinal} is the number of earlier definitions, and {@code scope} is where it stands. */
+  private record Definition<T>(int ordinal, NameScope scope, T content) {}
 
   /** What an expression can see: the first {@code visibleCount} definitions, and the arguments. */
-  private record Frame(int visibleCount, Map<String, Argument> arguments) {}
+  private record Frame(int visibleCount, NameScope scope, Map<String, Argument> arguments) {}
 
   private final Declarations declarations;
   private final CallLowering lowering;
   private final Map<String, Definition<Value>> values = new HashMap<>();
   private final Map<String, Definition<Statement.FunctionDeclaration>> functions = new HashMap<>();
+  private final Set<String> namespaces = new HashSet<>();
+  private NameScope scope = NameScope.FLOW;
   private long expressionCount;
   private int depth;
 
@@ -43,13 +45,33 @@ final class ExpressionChecker {
     this.lowering = lowering;
   }
 
+  NameScope getScope() {
+    return scope;
+  }
+
+  /** Runs {@code action}, whose definitions and expressions stand in {@code innerScope}. */
+  void runInScope(NameScope innerScope, Position position, Runnable action) {
+    countExpressions(1, position);
+    NameScope outerScope = scope;
+    scope = innerScope;
+    action.run();
+    scope = outerScope;
+  }
+
   void defineValue(Token name, Value value) {
     addDefinition(values, name, value);
   }
 
+  void defineNamespace(Token name) {
+    if (declarations.getDatasets().containsKey(name.text())
+        || !namespaces.add(scope.qualifyName(name).text())) {
+      throw Declarations.createDuplicateError(name);
+    }
+  }
+
   void defineFunction(Statement.FunctionDeclaration function) {
     Token name = function.name();
-    if (declarations.getOperators().containsKey(name.text())) {
+    if (declarations.isReservedName(name.text())) {
       throw Declarations.createDuplicateError(name);
     }
     Set<String> parameterNames = new HashSet<>();
@@ -62,8 +84,10 @@ final class ExpressionChecker {
   }
 
   private <T> void addDefinition(Map<String, Definition<T>> definitions, Token name, T content) {
-    if (definitions.put(name.text(), new Definition<>(getDefinitionCount(), content)) != null) {
-      throw Declarations.createDuplicateError(name);
+    Token qualified = scope.qualifyName(name);
+    if (definitions.put(qualified.text(), new Definition<>(getDefinitionCount(), scope, content))
+        != null) {
+      throw Declarations.createDuplicateError(qualified);
     }
   }
 
@@ -72,7 +96,8 @@ final class ExpressionChecker {
   }
 
   Argument checkExpression(Expression expression) {
-    return checkExpression(expression, new Frame(getDefinitionCount(), Map.of()));
+    return checkExpression(
+        expression, new Frame(getDefinitionCount(), scope, scope.loopVariables()));
   }
 
   private Argument checkExpression(Expression expression, Frame frame) {
@@ -91,8 +116,7 @@ final class ExpressionChecker {
           case Expression.ListLiteral list ->
               new Value.Elements(checkExpressions(list.elements(), frame));
           case Expression.Name name -> resolveName(name, frame);
-          case Expression.ColumnReference reference ->
-              RecordLowering.lowerColumn(resolveInput(reference, frame), reference.column());
+          case Expression.ColumnReference reference -> resolveMember(reference, frame);
           case Expression.Call call -> checkCall(call, frame);
         };
     if (value instanceof Value.Bars bars
@@ -114,7 +138,11 @@ final class ExpressionChecker {
       case Expression.Name reference ->
           Optional.ofNullable(frame.arguments().get(reference.name()))
               .map(Argument::name)
-              .orElse(reference.name());
+              .orElseGet(() ->
+                  frame
+                      .scope()
+                      .qualifyName(reference.name(), reference.position())
+                      .substring(frame.scope().prefix().length()));
       case Expression.ColumnReference reference -> reference.column().text();
       case Expression.Call call
           when Character.isJavaIdentifierStart(call.name().charAt(0))
@@ -155,7 +183,7 @@ final class ExpressionChecker {
     String name = reference.name();
     return Optional.ofNullable(frame.arguments().get(name))
         .map(Argument::value)
-        .or(() -> findVisible(values, name, frame))
+        .or(() -> findVisible(values, frame.scope().qualifyName(name, reference.position()), frame))
         .or(() -> Optional.ofNullable(declarations.getDatasets().get(name)))
         .orElseThrow(() ->
             reference
@@ -176,6 +204,16 @@ final class ExpressionChecker {
         name,
         listVisible(values, frame, frame.arguments().keySet()),
         "Define it on an earlier line with 'let' or 'param'.");
+  }
+
+  /** Resolves a definition of a namespace, or a column. */
+  private Value resolveMember(Expression.ColumnReference reference, Frame frame) {
+    String namespace = frame.scope().prefix() + reference.input();
+    if (!namespaces.contains(namespace) || frame.arguments().containsKey(reference.input())) {
+      return RecordLowering.lowerColumn(resolveInput(reference, frame), reference.column());
+    }
+    String name = reference.input() + "." + reference.column().text();
+    return resolveName(new Expression.Name(reference.position(), name), frame);
   }
 
   private Value.Dataset resolveInput(Expression.ColumnReference reference, Frame frame) {
@@ -199,11 +237,13 @@ final class ExpressionChecker {
   private Value checkCall(Expression.Call call, Frame frame) {
     OperatorDefinition operator = declarations.getOperators().get(call.name());
     List<Expression> arguments = call.arguments().stream().map(Expression.Argument::value).toList();
-    if (operator != null) {
-      return lowering.lowerCall(new BoundCall(operator, call, checkExpressions(arguments, frame)));
-    }
-    Definition<Statement.FunctionDeclaration> function = functions.get(call.name());
+    Definition<Statement.FunctionDeclaration> function =
+        functions.get(frame.scope().qualifyName(call.name(), call.position()));
     if (function == null || function.ordinal() >= frame.visibleCount()) {
+      if (operator != null) {
+        return lowering.lowerCall(
+            new BoundCall(operator, call, checkExpressions(arguments, frame)));
+      }
       throw call.position()
           .createError(
               "Unknown operator '%s'".formatted(call.name()),
@@ -216,10 +256,10 @@ final class ExpressionChecker {
         function.content().parameters().stream()
             .map(name -> Parameter.of(name.text(), Parameter.Kind.ANY_VALUE))
             .toList();
-    var bodyFrame =
-        new Frame(
-            function.ordinal(),
-            ArgumentMatcher.matchArguments(parameters, call, checkExpressions(arguments, frame)));
+    Map<String, Argument> bodyArguments = new HashMap<>(function.scope().loopVariables());
+    bodyArguments.putAll(
+        ArgumentMatcher.matchArguments(parameters, call, checkExpressions(arguments, frame)));
+    var bodyFrame = new Frame(function.ordinal(), function.scope(), bodyArguments);
     try {
       return checkExpression(function.content().body(), bodyFrame).value();
     } catch (CompileException e) {
@@ -243,7 +283,10 @@ final class ExpressionChecker {
     return Stream.concat(
             otherNames.stream(),
             definitions.keySet().stream()
-                .filter(name -> findVisible(definitions, name, frame).isPresent()))
+                .filter(name ->
+                    name.startsWith(frame.scope().prefix())
+                        && findVisible(definitions, name, frame).isPresent())
+                .map(name -> name.substring(frame.scope().prefix().length())))
         .toList();
   }
 }

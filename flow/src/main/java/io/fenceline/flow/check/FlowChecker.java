@@ -88,7 +88,42 @@ public final class FlowChecker {
       case Statement.Assignment assignment -> checkAssignment(assignment);
       case Statement.FunctionDeclaration function -> expressions.defineFunction(function);
       case Statement.Filter filter -> checkFilter(filter);
+      case Statement.Loop loop -> checkLoop(loop);
+      case Statement.Namespace(Token name, List<Statement> definitions) -> {
+        expressions.defineNamespace(name);
+        checkStatements(definitions, expressions.getScope().enterNamespace(name), name);
+      }
       default -> {}
+    }
+  }
+
+  private void checkLoop(Statement.Loop loop) {
+    Value.Elements list =
+        expressions
+            .checkExpression(loop.elements())
+            .requireKind(Value.Elements.class, "a list", "for n in [5, 10, 20]");
+    for (Argument element : list.elements()) {
+      checkStatements(
+          loop.body(),
+          expressions.getScope().bindVariable(loop.variable(), element),
+          loop.variable());
+    }
+  }
+
+  private void checkStatements(List<Statement> statements, NameScope scope, Token opener) {
+    expressions.runInScope(
+        scope, opener.position(), () -> statements.forEach(this::checkStatement));
+  }
+
+  /** A library that adds an output must not change the results of the flows that include it. */
+  private void refuseInNamespace(Token keyword) {
+    if (!expressions.getScope().prefix().isEmpty()) {
+      throw keyword
+          .position()
+          .createError(
+              "A file that is included with 'as' cannot have the statement '%s'"
+                  .formatted(keyword.text()),
+              "Use 'let' in it, or include it without 'as'.");
     }
   }
 
@@ -96,13 +131,14 @@ public final class FlowChecker {
     Token name = assignment.name();
     Argument argument = expressions.checkExpression(assignment.value());
     if (argument.value() instanceof Value.Bars bars) {
-      builder.nameTerm(name.text(), bars.term());
+      builder.nameTerm(expressions.getScope().qualifyName(name).text(), bars.term());
     }
     switch (assignment.keyword().text()) {
       case "param" -> defineParameter(name, argument);
       case "let" -> expressions.defineValue(name, argument.value());
       default -> {
-        addOutput(name, argument);
+        refuseInNamespace(assignment.keyword());
+        addOutput(expressions.getScope().qualifyName(name), argument);
         // `output x = x` publishes an earlier definition under its own name.
         if (!(assignment.value() instanceof Expression.Name reference
             && reference.name().equals(name.text()))) {
@@ -113,16 +149,18 @@ public final class FlowChecker {
   }
 
   private void defineParameter(Token name, Argument defaultValue) {
+    String qualifiedName = expressions.getScope().qualifyName(name).text();
     double number =
-        overrides.getOrDefault(name.text(), defaultValue.requireConstant("param " + name.text()))
+        overrides.getOrDefault(
+                qualifiedName, defaultValue.requireConstant("param " + qualifiedName))
             + 0.0;
     if (!Double.isFinite(number)) {
       throw name.position()
           .createError(
-              "The run overrides %s with %s".formatted(name.text(), number),
+              "The run overrides %s with %s".formatted(qualifiedName, number),
               "Pass a finite number.");
     }
-    parameters.put(name.text(), number);
+    parameters.put(qualifiedName, number);
     expressions.defineValue(name, lowering.lowerNumber(number));
   }
 
@@ -137,6 +175,7 @@ public final class FlowChecker {
   }
 
   private void checkFilter(Statement.Filter filter) {
+    refuseInNamespace(filter.keyword());
     if (filterKeyword != null) {
       throw filter
           .keyword()

@@ -5,6 +5,7 @@ import io.fenceline.flow.kernel.CrossSectionKernels;
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.RankKernel;
 import io.fenceline.flow.kernel.TopKernel;
+import io.fenceline.flow.kernel.WeightedRegressions;
 import java.util.List;
 
 /** Defines the operators that read all keys of one bar. */
@@ -37,9 +38,12 @@ final class CrossSectionOperators {
               .since(LanguageVersion.V2)
               .kernel(_ -> CrossSectionKernels.createMomentStatistic(MomentStatistic.CORRELATION)),
           defineStatistic("cs_slope", "Slope i, from 1, of the regression of y on the x.", "y")
-              .kernel(CrossSectionKernels::createSlope)
+              .kernel(options ->
+                  options.contains("weight")
+                      ? WeightedRegressions.createSlope(options)
+                      : CrossSectionKernels.createSlope(options))
               .parameters(Parameter.REGRESSORS, Parameter.of("i", Parameter.Kind.LIST_POSITION))
-              .parameters(Parameter.INTERCEPT, Parameter.RIDGE),
+              .parameters(Parameter.INTERCEPT, Parameter.RIDGE, Parameter.WEIGHT),
           defineTransform("cs_demean", "x - mean.", "x")
               .kernel(_ -> CrossSectionKernels.createCentering(false)),
           defineTransform("cs_zscore", "(x - mean) / standard deviation.", "x")
@@ -54,8 +58,12 @@ final class CrossSectionOperators {
               .kernel(options -> new TopKernel(options.getInt("n")))
               .parameters(Parameter.integer("n", 0, Integer.MAX_VALUE)),
           defineTransform("cs_residual", "The residual of the regression of y on the x.", "y")
-              .kernel(CrossSectionKernels::createResidual)
-              .parameters(Parameter.REGRESSORS, Parameter.INTERCEPT, Parameter.RIDGE));
+              .kernel(options ->
+                  options.contains("weight")
+                      ? WeightedRegressions.createResidual(options)
+                      : CrossSectionKernels.createResidual(options))
+              .parameters(
+                  Parameter.REGRESSORS, Parameter.INTERCEPT, Parameter.RIDGE, Parameter.WEIGHT));
 
   private CrossSectionOperators() {}
 

@@ -3,6 +3,7 @@ package io.fenceline.flow.operator;
 import io.fenceline.flow.kernel.ArithmeticKernels;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.ExponentialKernels;
+import io.fenceline.flow.kernel.InverseNormalKernel;
 import io.fenceline.flow.kernel.LogarithmKernel;
 import io.fenceline.flow.kernel.LogicKernels;
 import java.util.List;
@@ -57,6 +58,11 @@ final class ElementwiseOperators {
               .kernel(_ -> (ElementwiseKernel) new ExponentialKernels()::computeExp),
           defineUnary("tanh", "The hyperbolic tangent.")
               .kernel(_ -> (ElementwiseKernel) new ExponentialKernels()::computeTanh),
+          defineUnary(
+                  "inverse_normal",
+                  "The quantile x of the standard normal distribution; null unless 0 < x < 1.")
+              .since(LanguageVersion.V2)
+              .kernel(_ -> new InverseNormalKernel()),
           defineBinary("pow", "x to the power y.")
               .kernel(_ -> (ElementwiseKernel) new ExponentialKernels()::computePower),
           defineBinary("least", "The smaller of x and y.")

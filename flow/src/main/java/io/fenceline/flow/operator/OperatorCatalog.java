@@ -1,5 +1,6 @@
 package io.fenceline.flow.operator;
 
+import io.fenceline.flow.kernel.GroupPairKernel;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +29,24 @@ public final class OperatorCatalog {
       DEFINITIONS.stream()
           .collect(Collectors.toUnmodifiableMap(OperatorDefinition::getName, Function.identity()));
 
+  /** Combines two elements of a {@code by} list. A flow cannot name it. */
+  public static final OperatorDefinition GROUP_PAIR =
+      OperatorDefinition.define(Family.ELEMENTWISE, "#pair", "A code for x and y.")
+          .anyValues("x", "y")
+          .kernel(_ -> new GroupPairKernel())
+          .build();
+
   private OperatorCatalog() {}
+
+  /**
+   * Tells whether no function or plug-in may have {@code name}. They may hide an operator that was
+   * added later, so that a new operator breaks no flow.
+   */
+  public static boolean isReservedName(String name) {
+    return ALL_VERSIONS.stream()
+        .anyMatch(operator ->
+            operator.getSince() == LanguageVersion.V1 && operator.getName().equals(name));
+  }
 
   /** Returns the newest definition of each operator that exists in {@code version}. */
   public static List<OperatorDefinition> listDefinitions(LanguageVersion version) {

@@ -39,6 +39,9 @@ public record Parameter(
   public static final Parameter INTERCEPT = integer("intercept", 0, 1).withDefault("1");
   public static final Parameter RIDGE = number("ridge", 0, Double.MAX_VALUE).withDefault("0");
 
+  /** If it is passed, it is the last argument, and the options contain its name. */
+  public static final Parameter WEIGHT = of("weight", Kind.VALUE).withDefault(null);
+
   /** What an argument must be. */
   public enum Kind {
     /** A numeric expression. */
@@ -49,7 +52,7 @@ public record Parameter(
     VALUE_LIST,
     /** All remaining positional arguments, as numeric expressions. */
     VARIADIC,
-    /** The key-bound expression that groups a cross-section. */
+    /** The key-bound expression that groups a cross-section, or a list of them. */
     GROUP,
     /** The record expression that selects an aggregate's records. */
     CONDITION,

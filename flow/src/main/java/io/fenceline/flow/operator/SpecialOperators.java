@@ -26,6 +26,17 @@ final class SpecialOperators {
               .typing(TypingRule.GLOBAL),
           define("bar_of_session", "The bar's number in its session, from 0. Needs a calendar.")
               .typing(TypingRule.GLOBAL),
+          define("month", "The month of the bar's [date](language.md#dates), from 1 to 12.")
+              .since(LanguageVersion.V2)
+              .typing(TypingRule.GLOBAL),
+          define("day_of_week", "The day of the bar's date, from 1 for Monday to 7.")
+              .since(LanguageVersion.V2)
+              .typing(TypingRule.GLOBAL),
+          define(
+                  "sessions_left_in_month",
+                  "The number of later sessions in the month of the bar's date; null if the calendar ends before the month does. Needs a calendar.")
+              .since(LanguageVersion.V2)
+              .typing(TypingRule.GLOBAL),
           define(
                   "predict",
                   "The prediction of the version of an XGBoost or LightGBM model that is known at the as-of time. A null feature is a missing value; the result is null if all key-bound features are, or if no version is known.")

@@ -10,6 +10,7 @@ import io.fenceline.flow.kernel.series.LinearDecayKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.MomentKernel;
 import io.fenceline.flow.kernel.series.QuantileKernel;
+import io.fenceline.flow.kernel.series.ShapeKernel;
 import io.fenceline.flow.kernel.series.SimpleReduction;
 import io.fenceline.flow.kernel.series.WindowKernels;
 import java.util.List;
@@ -38,6 +39,18 @@ final class TimeSeriesOperators {
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.VARIANCE)),
           defineRolling("ts_std", "The square root of `ts_var`.", "x")
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.DEVIATION)),
+          defineRolling(
+                  "ts_skew",
+                  "The sample skewness, corrected for bias; null below 3 observations, or if x is constant.",
+                  "x")
+              .since(LanguageVersion.V2)
+              .kernel(options -> new ShapeKernel(Lookback.of(options), false)),
+          defineRolling(
+                  "ts_kurtosis",
+                  "The sample excess kurtosis, corrected for bias; null below 4 observations, or if x is constant.",
+                  "x")
+              .since(LanguageVersion.V2)
+              .kernel(options -> new ShapeKernel(Lookback.of(options), true)),
           defineRolling(
                   "ts_cov",
                   "The sample covariance; null below 2 observations, exactly 0 if x or y is constant.",

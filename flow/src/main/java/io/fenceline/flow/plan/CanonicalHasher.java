@@ -98,6 +98,7 @@ final class CanonicalHasher {
       case Node.Text text -> addText("text").addText(text.value());
       case Node.BarIndex _ -> addText("bar_index");
       case Node.BarOfSession _ -> addText("bar_of_session");
+      case Node.BarDate date -> addText("bar_date").addText(date.field().name());
       case Node.Aggregate aggregate -> addText("aggregate").addHash(aggregate.contentId());
       case Node.Elementwise call -> addCall(call.operator(), Options.NONE);
       case Node.TimeSeries call -> addCall(call.operator(), call.options());

@@ -1,6 +1,7 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.DateField;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
@@ -38,6 +39,9 @@ public sealed interface Node {
 
   /** The number of the bar in its session. */
   record BarOfSession() implements Node {}
+
+  /** A property of the bar's date. */
+  record BarDate(DateField field) implements Node {}
 
   /**
    * Folds the records of one input into a value per key and bar.

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
@@ -96,10 +95,8 @@ public final class PluginJar {
   }
 
   private void addOperator(PluginOperator operator) {
-    if (Stream.concat(
-            OperatorCatalog.getDefinitions().stream().map(OperatorDefinition::getName),
-            operators.stream().map(PluginOperator::name))
-        .anyMatch(operator.name()::equals)) {
+    if (OperatorCatalog.isReservedName(operator.name())
+        || operators.stream().map(PluginOperator::name).anyMatch(operator.name()::equals)) {
       throw createRejection("the operator name '%s' is already in use".formatted(operator.name()));
     }
     operators.add(operator);

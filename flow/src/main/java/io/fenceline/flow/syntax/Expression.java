@@ -22,7 +22,7 @@ public sealed interface Expression {
   /** A reference to a definition, a function's parameter or an input. */
   record Name(Position position, String name) implements Expression {}
 
-  /** {@code input.column}. */
+  /** {@code input.column}, or a definition of a namespace. */
   record ColumnReference(Position position, String input, Token column) implements Expression {}
 
   /** A call of an operator or of a function that the flow defines. */

@@ -108,10 +108,12 @@ final class ExpressionParser {
           name.position(), name.text(), tokens.readElements(")", this::parseArgument));
     }
     if (tokens.skipIf(".")) {
-      return new Expression.ColumnReference(
-          name.position(),
-          name.text(),
-          tokens.requireQuotableName("Write a column as ticks.price or ticks.\"Trade Price\"."));
+      Token member =
+          tokens.requireQuotableName("Write a column as ticks.price or ticks.\"Trade Price\".");
+      return tokens.peek().isSymbol("(")
+          ? parseReference(
+              new Token(Token.Kind.NAME, name.text() + "." + member.text(), name.position()))
+          : new Expression.ColumnReference(name.position(), name.text(), member);
     }
     return new Expression.Name(name.position(), name.text());
   }

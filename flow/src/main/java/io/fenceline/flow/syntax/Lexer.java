@@ -16,7 +16,11 @@ final class Lexer {
   private static final int MAX_TOKEN_LENGTH = 256;
   private static final Set<String> RESERVED_WORDS = Set.of("and", "or", "not", "null");
   private static final Pattern IGNORED = Pattern.compile("[ \\t\\r\\f\\uFEFF]++|#[^\\n]*+");
-  private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\w]*+");
+
+  /** A name can contain loop variables in braces. */
+  private static final Pattern NAME =
+      Pattern.compile("[\\p{L}_][\\p{L}\\w]*+(?:\\{[\\p{L}\\w]++}[\\p{L}\\w]*+){0,8}+");
+
   private static final Pattern DURATION = Pattern.compile("\\d++(?:ms|[smhd])(?![\\w.])");
   private static final Pattern NUMBER =
       Pattern.compile("(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?+(?![\\w.])");
@@ -133,6 +137,8 @@ final class Lexer {
       case '%' -> "Write x - y * floor(x / y) for a remainder.";
       case '?', ':' -> "Write if(c, a, b) for a conditional value.";
       case '\'', '`' -> "Strings and quoted names use double quotes.";
+      case '{', '}' ->
+          "Braces only insert a loop variable into a name, as in mean_{n}. Close a loop with 'end'.";
       case ';' -> "Write each statement on its own line.";
       default -> "Remove it. Comments start with #.";
     };

@@ -2,6 +2,7 @@ package io.fenceline.flow.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Parses the statements of one file. Keywords are reserved only at the start of a statement. */
 public final class Parser {
@@ -18,10 +19,14 @@ public final class Parser {
           "param",
           "let",
           "output",
+          "for",
           "filter");
+
+  private static final int MAX_LOOP_DEPTH = 8;
 
   private final TokenCursor tokens;
   private final ExpressionParser expressions;
+  private int loopDepth;
 
   private Parser(TokenCursor tokens) {
     this.tokens = tokens;
@@ -34,7 +39,7 @@ public final class Parser {
 
   private List<Statement> parseStatements() {
     List<Statement> statements = new ArrayList<>();
-    while (tokens.hasNext()) {
+    while (tokens.hasNext() && !(loopDepth > 0 && tokens.peek().text().equals("end"))) {
       if (tokens.peek().kind() != Token.Kind.END_OF_STATEMENT) {
         statements.add(parseStatement());
       }
@@ -54,13 +59,19 @@ public final class Parser {
         tokens.requireKind(
             Token.Kind.NAME,
             "A statement continues on the next line only while a bracket is open.");
+    if (loopDepth > 0 && !Set.of("let", "output", "for").contains(keyword.text())) {
+      throw keyword
+          .position()
+          .createError(
+              "'%s' cannot stand in a loop".formatted(keyword.text()),
+              "A loop holds let, output and for statements. Close it with 'end'.");
+    }
     return switch (keyword.text()) {
       case "flow", "calendar", "plugin" ->
           new Statement.Directive(
               keyword, tokens.requireQuotableName("Write '%s NAME'.".formatted(keyword.text())));
-      case "include" ->
-          new Statement.Directive(
-              keyword, tokens.requireKind(Token.Kind.STRING, "Write include \"FILE\"."));
+      case "include" -> parseInclude();
+      case "for" -> parseLoop(keyword);
       case "bar", "window", "delay" ->
           new Statement.Timing(
               keyword,
@@ -80,6 +91,34 @@ public final class Parser {
                       ? "Write 'let' or 'output' before the name."
                       : Suggestions.suggestOneOf(keyword.text(), KEYWORDS, "statements"));
     };
+  }
+
+  private Statement parseInclude() {
+    String usage = "Write include \"FILE\", optionally followed by 'as NAME'.";
+    Token path = tokens.requireKind(Token.Kind.STRING, usage);
+    return new Statement.Include(
+        path, tokens.skipIf("as") ? tokens.requireKind(Token.Kind.NAME, usage) : null);
+  }
+
+  private Statement parseLoop(Token keyword) {
+    String usage = "Write 'for NAME in [5, 10]', then each statement on its own line, then 'end'.";
+    if (++loopDepth > MAX_LOOP_DEPTH) {
+      throw keyword
+          .position()
+          .createError(
+              "Loops are nested more than %s levels deep".formatted(MAX_LOOP_DEPTH),
+              "Close the outer loops with 'end'.");
+    }
+    Token variable = tokens.requireKind(Token.Kind.NAME, usage);
+    tokens.requireSymbol("in", usage);
+    Expression elements = expressions.parseExpression();
+    tokens.requireKind(Token.Kind.END_OF_STATEMENT, usage);
+    List<Statement> body = parseStatements();
+    if (!tokens.skipIf("end")) {
+      throw keyword.position().createError("The loop is never closed", "Add a line with 'end'.");
+    }
+    loopDepth--;
+    return new Statement.Loop(variable, elements, body);
   }
 
   private Statement parseInput() {

@@ -9,7 +9,8 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Parses a flow, and replaces the first {@code include} of each file with the file's statements.
+ * Parses a flow, and replaces the first {@code include} of each file in each namespace with the
+ * file's statements. Declarations belong to no namespace, and are taken from each file once.
  */
 public final class SourceExpander {
   /** The limit on the characters of a flow and all its included files. */
@@ -17,11 +18,19 @@ public final class SourceExpander {
 
   private static final int MAX_INCLUDE_COUNT = 64;
 
+  /** The statements of the flow or of a namespace, and the files that they come from. */
+  private record Target(List<Statement> statements, Set<String> paths) {
+    Target() {
+      this(new ArrayList<>(), new HashSet<>());
+    }
+  }
+
   private final Function<String, Optional<String>> fileReader;
-  private final List<Statement> statements = new ArrayList<>();
+  private final Target flow = new Target();
   private final Set<String> includedPaths = new HashSet<>();
   private final Set<String> openPaths = new HashSet<>();
   private long sourceLength;
+  private int includeCount;
 
   private SourceExpander(Function<String, Optional<String>> fileReader) {
     this.fileReader = fileReader;
@@ -31,11 +40,11 @@ public final class SourceExpander {
   public static List<Statement> parseWithIncludes(
       String fileName, String text, Function<String, Optional<String>> fileReader) {
     var expander = new SourceExpander(fileReader);
-    expander.addFile(fileName, "", text);
-    return expander.statements;
+    expander.addFile(fileName, "", text, expander.flow);
+    return expander.flow.statements();
   }
 
-  private void addFile(String fileName, String path, String text) {
+  private void addFile(String fileName, String path, String text, Target target) {
     sourceLength += text.length();
     if (sourceLength > MAX_SOURCE_LENGTH) {
       throw new Position(fileName, text, 0)
@@ -43,17 +52,23 @@ public final class SourceExpander {
               "The flow and its included files exceed %s characters".formatted(MAX_SOURCE_LENGTH),
               "Split it into several flows.");
     }
+    boolean isFirstInclusion = includedPaths.add(path);
     for (Statement statement : Parser.parseFile(fileName, text)) {
-      if (statement instanceof Statement.Directive(Token keyword, Token name)
-          && keyword.text().equals("include")) {
-        includeFile(path, name);
-      } else {
-        statements.add(statement);
+      if (statement instanceof Statement.Include(Token name, Token namespace)) {
+        Target included = namespace == null ? target : new Target();
+        includeFile(path, name, included);
+        if (namespace != null) {
+          target.statements().add(new Statement.Namespace(namespace, included.statements()));
+        }
+      } else if (!statement.isDeclaration()) {
+        target.statements().add(statement);
+      } else if (isFirstInclusion) {
+        flow.statements().add(statement);
       }
     }
   }
 
-  private void includeFile(String includingPath, Token name) {
+  private void includeFile(String includingPath, Token name, Target target) {
     // The suffix keeps a flow from another author from uploading arbitrary local files.
     if (!name.text().matches("(?!/)[^\\\\:\\p{Cc}\\p{Cs}]*\\.flow")) {
       throw name.position()
@@ -71,8 +86,8 @@ public final class SourceExpander {
       throw name.position()
           .createError("'%s' includes itself".formatted(path), "Remove one include of the cycle.");
     }
-    if (includedPaths.add(path)) {
-      if (includedPaths.size() > MAX_INCLUDE_COUNT) {
+    if (target.paths().add(path)) {
+      if (++includeCount > MAX_INCLUDE_COUNT) {
         throw name.position()
             .createError(
                 "The flow includes more than %s files".formatted(MAX_INCLUDE_COUNT),
@@ -86,7 +101,7 @@ public final class SourceExpander {
                       .createError(
                           "The included file '%s' is missing".formatted(path),
                           "The path is relative to the including file."));
-      addFile(path, path, text);
+      addFile(path, path, text, target);
     }
     openPaths.remove(path);
   }

@@ -5,7 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement as written. */
 public sealed interface Statement {
-  /** {@code flow}, {@code calendar}, {@code plugin} or {@code include}, and the name after it. */
+  /** Tells whether the statement applies to the whole flow, wherever it stands. */
+  default boolean isDeclaration() {
+    return this instanceof Directive || this instanceof Timing || this instanceof InputDeclaration;
+  }
+
+  /** {@code flow}, {@code calendar} or {@code plugin}, and the name after it. */
   record Directive(Token keyword, Token name) implements Statement {}
 
   /** {@code bar}, {@code window} or {@code delay}, and the duration after it. */
@@ -21,6 +26,15 @@ public sealed interface Statement {
   /** {@code let name(parameters) = body}. */
   record FunctionDeclaration(Token name, List<Token> parameters, Expression body)
       implements Statement {}
+
+  /** {@code include path as namespace}. */
+  record Include(Token path, @Nullable Token namespace) implements Statement {}
+
+  /** The definitions of a file that is included as {@code name}. */
+  record Namespace(Token name, List<Statement> definitions) implements Statement {}
+
+  /** {@code for variable in elements}, and the statements before its {@code end}. */
+  record Loop(Token variable, Expression elements, List<Statement> body) implements Statement {}
 
   /** {@code filter condition}. */
   record Filter(Token keyword, Expression condition) implements Statement {}

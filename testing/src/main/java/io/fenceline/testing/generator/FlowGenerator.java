@@ -197,7 +197,7 @@ public final class FlowGenerator {
       case 4 -> "cs_max(%s)".formatted(name);
       case 5 ->
           hasCalendar
-              ? choose("bar_of_session()", "(bar_index() / 8)")
+              ? choose("bar_of_session()", "(bar_index() / 8)", "day_of_week()")
               : "(bar_index() - 7 * floor(bar_index() / 7))";
       case 6 ->
           quantizeValue(
@@ -274,7 +274,7 @@ public final class FlowGenerator {
       case GROUP ->
           choose(
               generateString(),
-              generateString(),
+              "[%s, sign(%s - 1)]".formatted(generateString(), chooseName()),
               "sign(%s - 1)".formatted(chooseName()),
               "0 * " + chooseName());
       case INTEGER -> {

@@ -64,7 +64,8 @@ final class ReferenceCrossSection {
       }
       case "residual" -> {
         ReferenceRegression fit = ReferenceRegression.fitRows(members, options);
-        yield row -> row[0] - fit.predictValue(row);
+        yield row ->
+            ReferenceElementwise.isComplete(row) ? row[0] - fit.predictValue(row) : Double.NaN;
       }
       default -> {
         double value =

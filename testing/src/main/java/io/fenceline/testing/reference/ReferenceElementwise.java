@@ -55,12 +55,37 @@ final class ReferenceElementwise {
       case "log" -> StrictMath.log(x);
       case "exp" -> StrictMath.exp(x);
       case "tanh" -> StrictMath.tanh(x);
+      case "inverse_normal" -> x > 0 && x < 1 ? findNormalQuantile(x) : Double.NaN;
       case "pow" -> StrictMath.pow(x, y);
       case "least" -> Math.min(x, y);
       case "greatest" -> Math.max(x, y);
       case "clip" -> Math.min(Math.max(x, arguments[1]), y);
       default -> evaluateCondition(name, x, y) ? 1 : 0;
     };
+  }
+
+  private static double findNormalQuantile(double p) {
+    double low = 0;
+    double high = 40;
+    for (int step = 0; step < 60; step++) {
+      double middle = (low + high) / 2;
+      if (computeNormalTail(middle) > Math.min(p, 1 - p)) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return p < 0.5 ? -low : low;
+  }
+
+  /** Returns P(Z > z) for z >= 0, by a power series near 0 and a continued fraction beyond. */
+  private static double computeNormalTail(double z) {
+    double density = StrictMath.exp(-z * z / 2) / Math.sqrt(2 * Math.PI);
+    double sum = z;
+    for (int degree = 100; degree > 0; degree--) {
+      sum = z < 2 ? z + sum * z * z / (2 * degree + 1) : z + degree / sum;
+    }
+    return z < 2 ? 0.5 - density * sum : density / sum;
   }
 
   private static boolean evaluateCondition(String name, double x, double y) {

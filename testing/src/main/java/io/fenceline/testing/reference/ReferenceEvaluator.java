@@ -3,6 +3,7 @@ package io.fenceline.testing.reference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.plan.Node;
@@ -112,6 +113,9 @@ public final class ReferenceEvaluator {
         case Node.BarOfSession _ -> mapKeys(_ -> schedule.getBarOfSession(bar));
         case Node.Aggregate aggregate ->
             mapKeys(key -> view.evaluateAggregate(aggregate, keys.get(key), bar));
+        case Node.BarDate date -> mapKeys(_ -> date.field().computeValue(schedule, bar));
+        case Node.Elementwise call when call.operator().equals(OperatorCatalog.GROUP_PAIR) ->
+            mapKeys(key -> encodePair(getArguments(node, key, bar)));
         case Node.Elementwise call ->
             mapKeys(key ->
                 ReferenceElementwise.evaluateCall(
@@ -179,6 +183,12 @@ public final class ReferenceEvaluator {
             : -1;
       }
     };
+  }
+
+  private double encodePair(double[] values) {
+    return ReferenceElementwise.isComplete(values)
+        ? records.encodeString(values[0] + " " + values[1])
+        : Double.NaN;
   }
 
   private double[] mapKeys(IntToDoubleFunction valueOfKey) {

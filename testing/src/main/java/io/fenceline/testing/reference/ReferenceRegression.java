@@ -3,6 +3,7 @@ package io.fenceline.testing.reference;
 import io.fenceline.flow.operator.Options;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,21 +14,29 @@ record ReferenceRegression(double intercept, double[] slopes) {
 
   private static final double MIN_PIVOT_RATIO = 1e-10;
 
-  static ReferenceRegression fitRows(List<double[]> rows, Options options) {
+  /** With the option {@code weight}, each row ends with its weight. */
+  static ReferenceRegression fitRows(List<double[]> allRows, Options options) {
+    boolean isWeighted = options.contains("weight");
+    List<double[]> rows =
+        allRows.stream().filter(row -> !isWeighted || row[row.length - 1] > 0).toList();
+    if (rows.isEmpty()) {
+      return UNDEFINED;
+    }
+    double[] weights =
+        rows.stream().mapToDouble(row -> isWeighted ? row[row.length - 1] : 1).toArray();
     boolean hasIntercept = options.getInt("intercept") != 0;
-    int size = rows.getFirst().length - 1;
+    int size = rows.getFirst().length - (isWeighted ? 2 : 1);
     double[][] columns =
         IntStream.rangeClosed(0, size)
             .mapToObj(index -> ReferenceStatistics.getColumn(rows, index))
-            .map(column -> hasIntercept ? ReferenceStatistics.centerValues(column) : column)
+            .map(column -> hasIntercept ? centerValues(column, weights) : column)
             .toArray(double[][]::new);
     double[][] equations = new double[size][size + 1];
     for (int row = 0; row < size; row++) {
       for (int column = 0; column <= size; column++) {
-        equations[row][column] =
-            ReferenceStatistics.computeDotProduct(
-                    columns[row + 1], columns[column == size ? 0 : column + 1])
-                / rows.size();
+        double[] x = columns[row + 1];
+        double[] y = columns[column == size ? 0 : column + 1];
+        equations[row][column] = computeMean(index -> x[index] * y[index], weights);
       }
       equations[row][row] += options.getDouble("ridge");
     }
@@ -37,11 +46,22 @@ record ReferenceRegression(double intercept, double[] slopes) {
     }
     var throughOrigin = new ReferenceRegression(0, slopes);
     double meanResidual =
-        rows.stream()
-            .mapToDouble(row -> row[0] - throughOrigin.predictValue(row))
-            .average()
-            .orElseThrow();
+        computeMean(
+            index -> rows.get(index)[0] - throughOrigin.predictValue(rows.get(index)), weights);
     return hasIntercept ? new ReferenceRegression(meanResidual, slopes) : throughOrigin;
+  }
+
+  private static double computeMean(IntToDoubleFunction values, double[] weights) {
+    return IntStream.range(0, weights.length)
+            .mapToDouble(index -> weights[index] * values.applyAsDouble(index))
+            .sum()
+        / Arrays.stream(weights).sum();
+  }
+
+  /** The first value is subtracted first, so a constant sample gives zeros. */
+  private static double[] centerValues(double[] x, double[] weights) {
+    double offset = computeMean(index -> x[index] - x[0], weights);
+    return Arrays.stream(x).map(value -> value - x[0] - offset).toArray();
   }
 
   /** Gauss-Jordan elimination without row exchanges, whose pivots are the Cholesky pivots. */

@@ -43,9 +43,26 @@ final class ReferenceStatistics {
       case "count" -> x.length;
       case "var" -> computeCovariance(x, x);
       case "std" -> Math.sqrt(computeCovariance(x, x));
+      case "skew" -> {
+        double n = x.length;
+        yield n < 3 ? Double.NaN : computeStandardMoment(x, 3) * Math.sqrt(n * (n - 1)) / (n - 2);
+      }
+      case "kurtosis" -> {
+        double n = x.length;
+        yield n < 4
+            ? Double.NaN
+            : ((n + 1) * (computeStandardMoment(x, 4) - 3) + 6) * (n - 1) / ((n - 2) * (n - 3));
+      }
       case "median" -> computeQuantile(x, 0.5);
       default -> throw new UnsupportedOperationException(name + " has no reference");
     };
+  }
+
+  private static double computeStandardMoment(double[] x, int degree) {
+    double[] centered = centerValues(x);
+    double deviation = Math.sqrt(computeDotProduct(centered, centered) / x.length);
+    return computeMean(
+        Arrays.stream(centered).map(value -> StrictMath.pow(value / deviation, degree)).toArray());
   }
 
   static double computeMean(double[] x) {

@@ -1,0 +1,59 @@
+package io.fenceline.core.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.Times;
+import java.time.LocalDate;
+import java.time.YearMonth;
+
+/**
+ * A property of a bar's date. With a calendar, that is the UTC date of the middle of its session,
+ * which is the exchange's own date even where a session crosses midnight in UTC. Without one, it is
+ * the UTC date of the instant before the bar's end.
+ */
+public enum DateField {
+  /** From 1 to 12. */
+  MONTH,
+  /** From 1 for Monday to 7. */
+  DAY_OF_WEEK,
+  /** Needs a calendar, and is NaN if that ends before the month does. */
+  SESSIONS_LEFT_IN_MONTH;
+
+  public double computeValue(Schedule schedule, long bar) {
+    Calendar calendar = schedule.getCalendar();
+    LocalDate date =
+        calendar == null
+            ? toDate(schedule.getBarEnd(bar) - 1)
+            : getDate(calendar, schedule.getSession(bar));
+    return switch (this) {
+      case MONTH -> date.getMonthValue();
+      case DAY_OF_WEEK -> date.getDayOfWeek().getValue();
+      case SESSIONS_LEFT_IN_MONTH ->
+          countSessionsThrough(
+              requireNonNull(calendar),
+              schedule.getSession(bar),
+              YearMonth.from(date).atEndOfMonth());
+    };
+  }
+
+  private static double countSessionsThrough(Calendar calendar, int session, LocalDate lastDate) {
+    int sessionCount = calendar.getSessionCount();
+    if (getDate(calendar, sessionCount - 1).isBefore(lastDate)) {
+      return Double.NaN;
+    }
+    int end = session + 1;
+    while (end < sessionCount && !getDate(calendar, end).isAfter(lastDate)) {
+      end++;
+    }
+    return end - session - 1;
+  }
+
+  private static LocalDate getDate(Calendar calendar, int session) {
+    long open = calendar.opens()[session];
+    return toDate(open + (calendar.closes()[session] - open) / 2);
+  }
+
+  private static LocalDate toDate(long time) {
+    return LocalDate.ofEpochDay(Math.floorDiv(time, Times.DAY));
+  }
+}
