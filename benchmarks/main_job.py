@@ -146,16 +146,19 @@ class FlowBenchmark:
         run_id = self.cluster.run_flow(text, query.lookback, bounds)
         self.last_runs[query.lookback] = (run_id, prefix)
 
-    def run_new_expression(self, query: Any, durations: list[float]) -> None:
+    def run_new_expression(self, query: Any, timings: Timings) -> None:
         """Add a condition that every record meets, so that the answer stays comparable."""
         text, prefix, bounds = self.create_run(query)
         condition = f"where = ticks.size > -{next(self.run_numbers)}"
         flow_path = self.output_directory / "new.flow"
         flow_path.write_text(text.replace(TURNOVER, f"{TURNOVER}, {condition}"))
         range_options = [f"--{name}={value}" for name, value in bounds.items()]
-        with record_duration(durations):
+        with record_duration(timings[f"{self.flow_name} new expression"]):
             output = self.cluster.run_cli("run", flow_path, "--json", *range_options)
-        self.last_runs[query.lookback] = (check_run(json.loads(output)), prefix)
+        run = json.loads(output)
+        self.last_runs[query.lookback] = (check_run(run), prefix)
+        start, end = (datetime.fromisoformat(run[name]) for name in ("submit_time", "finish_time"))
+        timings[f"{self.flow_name} of which running"].append((end - start).total_seconds())
 
     def run_round(self, query: Any, other_query: Any, timings: Timings) -> None:
         with record_duration(timings[f"{self.flow_name} polars"]):
@@ -190,9 +193,9 @@ class FlowBenchmark:
         with record_duration(timings[f"{self.flow_name} cold"]):
             self.run_fenceline(query)
         os.sync()
-        self.run_new_expression(query, [])
+        self.run_new_expression(query, defaultdict(list))
         for _ in range(self.options.rounds):
-            self.run_new_expression(query, timings[f"{self.flow_name} new expression"])
+            self.run_new_expression(query, timings)
         self.check_answer(query)
         for _ in range(self.options.warm_ups):
             self.run_round(query, other_query, defaultdict(list))

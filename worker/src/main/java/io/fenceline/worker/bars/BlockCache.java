@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;
 import io.fenceline.worker.memory.DiskCache;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -41,17 +43,15 @@ final class BlockCache implements AutoCloseable {
 
   private record Load(int index, LoadKey key, List<Pins> readers, CompletableFuture<Entry> entry) {}
 
+  private final ExecutorService releaser =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().daemon().name("block-releaser").factory());
   private final BlockMemory memory;
   private final BlockFiles files;
   private final Map<LoadKey, Load> pendingLoads = new HashMap<>();
 
   BlockCache(long maxByteCount, DiskCache disk, Duration writeDelay) {
-    memory =
-        new BlockMemory(
-            maxByteCount,
-            MAX_MEMORY_WAIT,
-            Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().daemon().name("block-releaser").factory()));
+    memory = new BlockMemory(maxByteCount, MAX_MEMORY_WAIT, releaser);
     files = new BlockFiles(disk, memory, writeDelay);
   }
 
@@ -117,9 +117,11 @@ final class BlockCache implements AutoCloseable {
         .toList();
   }
 
+  /** Returns once the memory of the unpinned blocks is free. */
   void clear() {
     memory.clear();
     files.clear();
+    Futures.await(releaser.submit(() -> {}));
   }
 
   @Override
