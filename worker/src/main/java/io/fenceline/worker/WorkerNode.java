@@ -28,10 +28,9 @@ import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.session.WorkerSession;
 import io.fenceline.worker.task.BatchThreads;
+import io.fenceline.worker.task.TaskThreads;
 import io.fenceline.worker.warmup.WorkerWarmUp;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /**
@@ -46,11 +45,8 @@ public final class WorkerNode implements AutoCloseable {
   /** The most that live aggregators, and separately replays, keep outside the heap. */
   private static final long VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 2;
 
-  private final ExecutorService taskThreads =
-      Executors.newCachedThreadPool(BatchThreads.createFactory("task-"));
-  private final ExecutorService streamThreads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
   private final WorkerWarmUp warmUp;
+  private final TaskThreads taskThreads = new TaskThreads();
   private final WorkerMemory memory;
   private final BlockService blockService;
   private final LiveInputs liveInputs;
@@ -103,8 +99,7 @@ public final class WorkerNode implements AutoCloseable {
   @Override
   public void close() {
     session.close();
-    taskThreads.shutdown();
-    streamThreads.shutdown();
+    taskThreads.close();
     liveInputs.close();
     blockService.close();
     memory.close();
@@ -112,8 +107,9 @@ public final class WorkerNode implements AutoCloseable {
 
   private void startAttempt(TaskAttempt attempt) {
     warmUp.stop();
-    boolean isStream = attempt.getAssignment().run().isStream();
-    (isStream ? streamThreads : taskThreads).execute(() -> runner.runAttempt(attempt));
+    taskThreads
+        .getExecutor(attempt.getAssignment().run())
+        .execute(() -> runner.runAttempt(attempt));
   }
 
   private static InputServices createInputServices(NodeContext context, DiskCache disk) {
