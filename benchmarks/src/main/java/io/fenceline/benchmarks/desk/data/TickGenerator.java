@@ -50,10 +50,25 @@ public final class TickGenerator {
   }
 
   /**
-   * Returns the versions of the records of (fromTime, toTime] that are known at {@code endTime}.
+   * Returns the versions with event times in (fromTime, toTime] that are known at {@code endTime}.
    */
   RecordBatch generateHistory(long fromTime, long toTime, long endTime) {
-    return generateVersions(fromTime, toTime, 1, (time, _) -> time, endTime);
+    RecordBatch versions =
+        generateVersions(
+            fromTime, Math.min(toTime + MAX_FEED_LATENCY, endTime), 1, (time, _) -> time, endTime);
+    var builder = new RecordBatchBuilder(table.getSchema(), versions.rowCount());
+    int fromRow = 0;
+    for (int row = 0; row <= versions.rowCount(); row++) {
+      if (row == versions.rowCount()
+          || versions.eventTimes()[row] <= fromTime
+          || versions.eventTimes()[row] > toTime) {
+        if (row > fromRow) {
+          builder.addRows(versions, fromRow, row);
+        }
+        fromRow = row + 1;
+      }
+    }
+    return builder.build();
   }
 
   /** {@code recordTimes} maps a slot's time and a delay to the time of the irregular record. */
