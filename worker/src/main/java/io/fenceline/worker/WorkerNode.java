@@ -63,7 +63,8 @@ public final class WorkerNode implements AutoCloseable {
     blockService = new BlockService(context, plans, inputs, memory);
     var barLoader =
         new BarLoader(blockService, inputs, memory.getBlockByteLimit() / 2 / options.slotCount());
-    liveInputs = new LiveInputs(context, inputs, plans, new ViewMemory(VIEW_BYTE_COUNT));
+    liveInputs =
+        new LiveInputs(context, inputs, plans, new ViewMemory(VIEW_BYTE_COUNT), memory.getPool());
     var batchDriver = new BatchDriver(barLoader);
     runner =
         new TaskRunner(

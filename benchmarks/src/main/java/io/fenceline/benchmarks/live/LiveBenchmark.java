@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "LiveBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class LiveBenchmark implements Runnable {
+  private static final int JOIN_COUNT = 5;
   private static final int BURST_FACTOR = 10;
   private static final int BURST_SECONDS = 10;
   private static final int RECOVERY_SECONDS = 15;
@@ -37,6 +38,7 @@ public final class LiveBenchmark implements Runnable {
 
   private enum Phase {
     STEADY,
+    JOIN,
     KILL,
     PAUSE,
     BURST
@@ -69,6 +71,9 @@ public final class LiveBenchmark implements Runnable {
   @Option(names = "--keys-per-stream", description = "The instruments of a narrow stream.")
   private int narrowKeyCount = 300;
 
+  @Option(names = "--watchlist", description = "Run the desk's watchlist with this many bars.")
+  private int watchlistBars;
+
   @Option(names = "--replays", description = "The replays at the end. Only the first downloads.")
   private int replayCount = 1;
 
@@ -80,8 +85,7 @@ public final class LiveBenchmark implements Runnable {
 
   @Option(
       names = "--config",
-      description =
-          "Use this running cluster, which has no market datasets; KILL and PAUSE are skipped.")
+      description = "Use this running cluster, which has no feed; KILL and PAUSE are skipped.")
   private @Nullable Path configFile;
 
   @Option(names = "--seed", description = "The seed of the market and of the streams' keys.")
@@ -115,6 +119,7 @@ public final class LiveBenchmark implements Runnable {
   private void runBenchmark(ClientConfig config, @Nullable TestCluster cluster) {
     var client = new FencelineClient(config);
     var market = new MarketOptions(seed, instrumentCount, eventRate, 0.5, getTime(), Times.HOUR);
+    long importedRowCount = countRecordedRows(client);
     var feed =
         new MarketFeed(client, market, Set.of(MarketDataset.values()), appendLatencies::addSample);
     try (feed) {
@@ -125,18 +130,61 @@ public final class LiveBenchmark implements Runnable {
               config,
               market,
               lags,
+              getFlow(),
+              0,
               fullStreamCount + narrowStreamCount,
               index -> index < fullStreamCount ? 0 : narrowKeyCount));
+      System.out.printf(
+          "First window of the first stream: %.2f s%n", streams.getFirst().awaitFirstWindow());
       measurePhase("WARM-UP", () -> Futures.sleep(Duration.ofSeconds(warmUpSeconds)));
       for (Phase phase : phases) {
-        runPhase(phase, feed, cluster);
+        if (phase == Phase.JOIN) {
+          measurePhase(phase.name(), () -> joinStreams(config, market));
+        } else {
+          runPhase(phase, feed, cluster);
+        }
       }
       long endTime = getTime();
       streams.forEach(stream -> stream.stopAfter(endTime));
     } finally {
       reports.forEach(Runnable::run);
     }
-    verifyResults(client, feed.getGeneratedRowCount());
+    verifyResults(client, importedRowCount + feed.getGeneratedRowCount());
+  }
+
+  private String getFlow() {
+    return watchlistBars > 0
+        ? MeasuredStream.formatWatchlist(watchlistBars)
+        : MeasuredStream.SIGNALS_FLOW;
+  }
+
+  /** Starts narrow streams one by one. The last has an aggregate that no other stream reads. */
+  private void joinStreams(ClientConfig config, MarketOptions market) {
+    StringBuilder report = new StringBuilder("JOIN: seconds to the first window:");
+    for (int count = 1; count <= JOIN_COUNT; count++) {
+      String flow =
+          count < JOIN_COUNT
+              ? getFlow()
+              : getFlow()
+                  + "output own = ts_sum(sum(quotes.bid * %d), 30)\n".formatted(streams.size());
+      streams.addAll(
+          MeasuredStream.startStreams(
+              config, market, new LatencyLog(), flow, streams.size(), 1, _ -> narrowKeyCount));
+      report.append(" %.2f".formatted(streams.getLast().awaitFirstWindow()));
+    }
+    reports.add(() -> System.out.println(report));
+  }
+
+  private static long countRecordedRows(FencelineClient client) {
+    List<String> names = listDatasetNames();
+    return client.listDatasets().stream()
+        .filter(dataset -> names.contains(dataset.name()))
+        .mapToLong(dataset -> dataset.rowCount())
+        .sum();
+  }
+
+  private static List<String> listDatasetNames() {
+    return Stream.of(MarketDataset.values()).map(MarketDataset::getDatasetName).toList();
   }
 
   private void runPhase(Phase phase, MarketFeed feed, @Nullable TestCluster cluster) {
@@ -209,10 +257,8 @@ public final class LiveBenchmark implements Runnable {
   }
 
   private void verifyResults(FencelineClient client, long sentRowCount) {
-    List<String> names =
-        Stream.of(MarketDataset.values()).map(MarketDataset::getDatasetName).toList();
-    long recordedRowCount =
-        names.stream().mapToLong(name -> client.getDataset(name).rowCount()).sum();
+    List<String> names = listDatasetNames();
+    long recordedRowCount = countRecordedRows(client);
     if (recordedRowCount != sentRowCount) {
       throw new IllegalStateException(
           "Sent %d rows, but %s hold %d".formatted(sentRowCount, names, recordedRowCount));

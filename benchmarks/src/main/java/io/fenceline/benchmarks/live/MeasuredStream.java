@@ -24,7 +24,7 @@ import java.util.function.IntUnaryOperator;
 
 /** A live run of one-second windows, and a subscriber that times and keeps every window's hash. */
 public final class MeasuredStream {
-  private static final String FLOW =
+  static final String SIGNALS_FLOW =
       """
       flow live_signals
       input trades <KEYS>
@@ -49,15 +49,35 @@ public final class MeasuredStream {
   private final NavigableMap<Instant, ContentHash> hashes = new ConcurrentSkipListMap<>();
   private final CompletableFuture<?> subscriber;
 
+  private final CompletableFuture<Long> firstWindowNanos = new CompletableFuture<>();
+  private final long startNanos = System.nanoTime();
+
   /** Starts a distinct flow for each {@code index}, over {@code keys}, or all if there are none. */
-  MeasuredStream(FencelineClient client, int index, List<String> keys, LatencyLog lags) {
+  MeasuredStream(
+      FencelineClient client, String template, int index, List<String> keys, LatencyLog lags) {
     this.client = client;
     flow =
-        FLOW.replace("<KEYS>", keys.isEmpty() ? "" : "keys " + Codec.toJson(keys))
+        template
+            .replace("<KEYS>", keys.isEmpty() ? "" : "keys " + Codec.toJson(keys))
             .replace("<INDEX>", Integer.toString(index));
     runId = client.submitRun(RunRequest.builder(flow).setMode(Run.Mode.LIVE).build()).runId();
     subscriber =
         CompletableFuture.runAsync(() -> receiveWindows(lags), Thread.ofPlatform().daemon()::start);
+  }
+
+  /** Returns the desk's watchlist, whose records reach back 8 hours. */
+  static String formatWatchlist(int lookback) {
+    return """
+    input quotes <KEYS>
+    input trades <KEYS>
+    bar 1s
+    let mid      = (quotes.bid + quotes.ask) / 2
+    let total(x) = ts_sum(x, %d, min_count = 1)
+    output mid_<INDEX> = latest(mid, 8h)
+    output variance = total(sum(pow(log(mid / previous(mid, 8h)), 2)))
+    output spread   = total(sum(trades.size * abs(trades.price - asof(mid, 8h)))) / total(sum(trades.size))
+    """
+        .formatted(lookback);
   }
 
   /**
@@ -68,11 +88,13 @@ public final class MeasuredStream {
       ClientConfig config,
       MarketOptions market,
       LatencyLog lags,
+      String template,
+      int firstIndex,
       int streamCount,
       IntUnaryOperator keyCounts) {
-    var random = new SplittableRandom(market.seed());
+    var random = new SplittableRandom(market.seed() + firstIndex);
     List<MeasuredStream> streams = new ArrayList<>();
-    for (int index = 0; index < streamCount; index++) {
+    for (int index = firstIndex; index < firstIndex + streamCount; index++) {
       List<String> keys =
           random
               .ints(0, market.instrumentCount())
@@ -80,9 +102,15 @@ public final class MeasuredStream {
               .limit(Math.min(keyCounts.applyAsInt(index), market.instrumentCount()))
               .mapToObj(MarketOptions::getSymbol)
               .toList();
-      streams.add(new MeasuredStream(new FencelineClient(config), index, keys, lags));
+      streams.add(new MeasuredStream(new FencelineClient(config), template, index, keys, lags));
     }
     return streams;
+  }
+
+  /** Waits for the first window, and returns its seconds since the submission. */
+  double awaitFirstWindow() {
+    Futures.await(CompletableFuture.anyOf(firstWindowNanos, subscriber));
+    return (firstWindowNanos.resultNow() - startNanos) / 1e9;
   }
 
   String findOwner() {
@@ -120,9 +148,9 @@ public final class MeasuredStream {
             .setFrom(hashes.firstKey().minusSeconds(1))
             .setTo(hashes.lastKey())
             .build();
-    long startNanos = System.nanoTime();
+    long runStartNanos = System.nanoTime();
     Run run = client.runFlow(request).checkNotFailed();
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    double seconds = (System.nanoTime() - runStartNanos) / 1e9;
     if (run.computedWindowCount() < hashes.size()
         || !client.readHashes(run.runId()).equals(hashes)) {
       throw new IllegalStateException(
@@ -135,6 +163,7 @@ public final class MeasuredStream {
     try (Subscription subscription = client.subscribeResults(runId, null)) {
       while (subscription.hasNext()) {
         ResultWindow window = subscription.next();
+        firstWindowNanos.complete(System.nanoTime());
         long asOfTime = Times.toNanos(window.asOf());
         lags.addSample(asOfTime, TimeSource.SYSTEM.getWallNanos() - asOfTime);
         if (!hashes.isEmpty() && !window.windowEnd().equals(hashes.lastKey().plusSeconds(1))) {

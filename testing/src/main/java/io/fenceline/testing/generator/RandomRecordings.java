@@ -32,6 +32,7 @@ public record RandomRecordings(TestSegments segments, SplittableRandom random) {
         segments,
         Arena.ofAuto(),
         tasks -> tasks.parallelStream().forEach(Runnable::run),
+        random.nextInt(1, 4),
         retention);
   }
 

@@ -3,6 +3,7 @@ package io.fenceline.testing.language;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
+import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.PrivateAggregator;
@@ -69,6 +70,26 @@ enum Driver {
           ::evaluateWindow;
     }
     var feed = new SimulatedFeed(recordings, plan.getSchedule().getAsOfTime(joinWindow) - 1);
-    return feed.addStream(plan, firstWindow).evaluator()::evaluateWindow;
+    if (recordings.random().nextBoolean()) {
+      return feed.addStream(plan, firstWindow).evaluator()::evaluateWindow;
+    }
+    return startAfterHistory(plan, recordings, firstWindow);
+  }
+
+  /** Takes the first window's bars from blocks or from a private aggregator. */
+  private static LongFunction<WindowResult> startAfterHistory(
+      Plan plan, RandomRecordings recordings, long window) {
+    TestSegments segments = recordings.segments();
+    long asOfTime = plan.getSchedule().getAsOfTime(window);
+    var aggregator =
+        new PrivateAggregator(
+            plan, window, recordings.drawContext(KeyPartition.ALL), recordings.drawRecordings());
+    aggregator.getAggregator().advanceTo(asOfTime);
+    BarSource history =
+        recordings.random().nextBoolean()
+            ? aggregator.getSource()
+            : BlockBarSource.compute(plan, segments.getManifests(), segments, window, window);
+    return new SimulatedFeed(recordings, asOfTime).addStream(plan, window, history).evaluator()
+        ::evaluateWindow;
   }
 }

@@ -3,6 +3,7 @@ package io.fenceline.testing.language;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.engine.bars.live.BarUpdate;
@@ -48,16 +49,8 @@ final class SimulatedFeed {
 
   /** Its evaluator advances the feed if it must. */
   LiveStream addStream(Plan plan, long firstWindow) {
-    Schedule schedule = plan.getSchedule();
-    long windowBar = schedule.getLastBarOfWindow(firstWindow);
-    var source = new LiveBarSource(plan);
-    var evaluator =
-        new StepEvaluator(
-            plan,
-            source,
-            windowBar,
-            (step, _) -> advanceTo(schedule.getBarEnd(step) + schedule.getDelay()));
-    var stream = new LiveStream(plan, source, evaluator);
+    long windowBar = plan.getSchedule().getLastBarOfWindow(firstWindow);
+    LiveStream stream = createStream(plan, new LiveBarSource(plan), windowBar);
     Map<Series, Demand> demands = mergeDemands(List.of(stream));
     for (int index = 0; index < partitionCount; index++) {
       AggregatorContext context = recordings.drawContext(new KeyPartition(index, partitionCount));
@@ -72,6 +65,14 @@ final class SimulatedFeed {
     streams.add(stream);
     restartPartitions();
     return stream;
+  }
+
+  /** {@code history} has the bars of {@code firstWindow}, whose as-of time is the feed's. */
+  LiveStream addStream(Plan plan, long firstWindow, BarSource history) {
+    long windowBar = plan.getSchedule().getLastBarOfWindow(firstWindow);
+    streams.add(createStream(plan, new LiveBarSource(plan, history, windowBar), windowBar + 1));
+    restartPartitions();
+    return streams.getLast();
   }
 
   void removeStream(LiveStream stream) {
@@ -97,6 +98,13 @@ final class SimulatedFeed {
       aggregator.advanceTo(time);
       aggregator.trimMemory();
     }
+  }
+
+  private LiveStream createStream(Plan plan, LiveBarSource source, long nextStep) {
+    Schedule schedule = plan.getSchedule();
+    StepEvaluator.StepProvider provider =
+        (step, _) -> advanceTo(schedule.getBarEnd(step) + schedule.getDelay());
+    return new LiveStream(plan, source, new StepEvaluator(plan, source, nextStep, provider));
   }
 
   private void restartPartitions() {

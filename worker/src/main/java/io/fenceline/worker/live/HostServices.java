@@ -34,9 +34,17 @@ record HostServices(
               "fenceline.live.retentionSeconds",
               AggregatorContext.DEFAULT_REVISION_RETENTION / Times.SECOND);
 
+  private static final int SHARD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
   AggregatorContext createContext(AggregatorKeys keys, SegmentAllocator allocator, Executor pool) {
     return new AggregatorContext(
-        keys, inputs.segments(), allocator, tasks -> runTasks(tasks, pool), REVISION_RETENTION);
+        keys,
+        inputs.segments(),
+        allocator,
+        tasks -> runTasks(tasks, pool),
+        SHARD_COUNT,
+        REVISION_RETENTION);
   }
 
   /** Runs the first task on the calling thread. Even after a failure it waits for all. */

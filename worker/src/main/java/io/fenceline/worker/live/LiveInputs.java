@@ -9,11 +9,13 @@ import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.catalog.Snapshot;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.InputState;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.live.MirroredSeries.Reader;
+import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.task.TaskContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,10 +48,18 @@ public final class LiveInputs implements AutoCloseable {
   private final Peers peers;
   private final HostServices services;
   private final PartitionService partitions;
+  private final MemoryPool.Reservation reservation;
+  private final PeriodicTask reserver;
+  private long reservedByteCount;
   private final Map<ContentHash, FeedMirror> mirrors = new HashMap<>();
   private final Map<FeedMirror, Integer> streamCounts = new HashMap<>();
 
-  public LiveInputs(NodeContext context, InputServices inputs, PlanCache plans, ViewMemory memory) {
+  public LiveInputs(
+      NodeContext context,
+      InputServices inputs,
+      PlanCache plans,
+      ViewMemory memory,
+      MemoryPool pool) {
     peers =
         new Peers(
             context.getNodeInfo(),
@@ -67,6 +77,8 @@ public final class LiveInputs implements AutoCloseable {
     context.getMetrics().registerGauge("live_partition_count", partitions::getPartitionCount);
     context.getMetrics().registerGauge("live_record_bytes", memory::getUsedByteCount);
     context.getMetrics().registerGauge("live_bar_bytes", this::getByteCount);
+    reservation = pool.openReservation(MemoryPool.Use.LIVE, "The live feed");
+    reserver = PeriodicTask.start("live-memory", Duration.ofSeconds(1), this::reserveMemory);
   }
 
   public static long findFrontier(Collection<Manifest> manifests) {
@@ -118,6 +130,7 @@ public final class LiveInputs implements AutoCloseable {
   public synchronized void close() {
     mirrors.values().forEach(FeedMirror::close);
     partitions.close();
+    reserver.close();
   }
 
   private synchronized void unsubscribe(
@@ -127,6 +140,16 @@ public final class LiveInputs implements AutoCloseable {
     if (streamCounts.remove(mirror, 0)) {
       mirrors.remove(feedId);
       mirror.close();
+    }
+  }
+
+  /** Keeps research from the heap that the logs of steps take. They are bounded by themselves. */
+  private void reserveMemory() {
+    long byteCount = getByteCount();
+    if (byteCount > reservedByteCount || byteCount < reservedByteCount / 2) {
+      reservedByteCount = byteCount + byteCount / 8;
+      reservation.close();
+      var _ = reservation.requestGrowth(reservedByteCount);
     }
   }
 

@@ -17,7 +17,6 @@ import io.fenceline.worker.live.PartitionProtocol.Reply;
 import io.fenceline.worker.live.PartitionProtocol.StepRange;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,19 +87,23 @@ final class PartitionClient {
         candidates -> {
           long asOfTime = series.series.getAsOfTime(range.firstStep());
           boolean isLost = true;
+          HostLink computer = null;
           for (HostLink link : candidates) {
             Reply reply = requestSteps(link, series, range, FetchMode.RETAINED);
             if (!reply.steps().isEmpty()) {
               return reply;
             }
             isLost &= reply.time() >= asOfTime;
+            computer = computer == null && reply.time() >= asOfTime ? link : computer;
           }
           if (isLost && !mayCompute) {
             throw new FencelineException(
                 ErrorCode.OVERLOADED, "The hosts no longer have step " + range.firstStep());
           }
           FetchMode mode = mayCompute ? FetchMode.COMPUTE : FetchMode.PROBE;
-          Reply reply = requestSteps(candidates.getFirst(), series, range, mode);
+          Reply reply =
+              requestSteps(
+                  computer == null ? candidates.getFirst() : computer, series, range, mode);
           return reply.steps().isEmpty() ? null : reply;
         });
     series.getLog(partition.keys().index()).pinEntries();
@@ -112,22 +115,22 @@ final class PartitionClient {
             isCancelled,
             candidates -> {
               var range = new StepRange(0, 0, 0, 0);
-              Reply reply = requestSteps(candidates.getFirst(), series, range, FetchMode.PROBE);
-              return reply.time() == Long.MIN_VALUE ? null : reply;
+              return candidates.stream()
+                  .map(link -> requestSteps(link, series, range, FetchMode.PROBE))
+                  .filter(reply -> reply.time() > Long.MIN_VALUE)
+                  .findFirst()
+                  .orElse(null);
             })
         .time();
   }
 
-  /** Calls {@code attempt} with the working hosts, current ones first, until it returns a reply. */
+  /** Calls {@code attempt} with the working hosts in order until it returns a reply. */
   private Reply repeatRequests(
       BooleanSupplier isCancelled, Function<List<HostLink>, @Nullable Reply> attempt) {
     int failureCount = 0;
     while (!isCancelled.getAsBoolean()) {
-      List<HostLink> candidates =
-          links.stream()
-              .filter(link -> link.failure == null)
-              .sorted(Comparator.comparing(link -> !link.isCurrent))
-              .toList();
+      List<HostLink> candidates = links.stream().filter(link -> link.failure == null).toList();
+
       try {
         Reply reply = candidates.isEmpty() ? null : attempt.apply(candidates);
         if (reply != null) {
@@ -220,6 +223,7 @@ final class PartitionClient {
     int index = partition.keys().index();
     while (!link.isClosed) {
       List<MirroredSeries.Request> series = mirror.listRequests();
+      boolean isCurrent = false;
       try {
         Reply reply =
             link.requestSteps(
@@ -227,8 +231,9 @@ final class PartitionClient {
                 mirror.getFlow(),
                 interest -> new PollSteps(interest, mirror.getTime(index)));
         link.failure = null;
+
         mirror.advancePartition(index, reply.time());
-        link.isCurrent =
+        isCurrent =
             reply.time() > Schedule.subtractSaturating(mirror.getTime(index), MAX_CURRENT_LAG);
         for (Failure failure : reply.failures()) {
           mirror.failSeries(
@@ -243,10 +248,10 @@ final class PartitionClient {
               "Cannot follow a live partition on {}: {}", link.node.nodeId(), e.getMessage());
         }
         link.failure = FencelineException.from(e);
-        link.isCurrent = false;
+
         Futures.sleep(RETRY_INTERVAL);
       }
-      if (!link.isCurrent) {
+      if (!isCurrent) {
         link.lastBehindNanos = System.nanoTime();
       }
     }

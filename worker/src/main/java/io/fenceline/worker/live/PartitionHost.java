@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
@@ -39,6 +40,9 @@ final class PartitionHost implements RunningAggregator.Listener {
   /** A failure after this long is not a repeated one. */
   private static final long HEALTHY_AGE_NANOS = 10 * Times.SECOND;
 
+  /** An aggregator resumes at the previous one's time, unless that is further behind. */
+  private static final long MAX_RESUMED_NANOS = Times.MINUTE;
+
   private static final long BACKOFF_NANOS = 250 * Times.MILLISECOND;
   private static final int MAX_BACKOFF_COUNT = 8;
 
@@ -51,6 +55,8 @@ final class PartitionHost implements RunningAggregator.Listener {
   /** In the order of their start. The last one has the newest demands. */
   private final List<RunningAggregator> aggregators = new ArrayList<>();
 
+  private Map<Series, Demand> loadingDemands = Map.of();
+  private long loadingTime;
   private long time = Long.MIN_VALUE;
   private long newestTime = Long.MIN_VALUE;
   private long lastStartNanos;
@@ -70,7 +76,7 @@ final class PartitionHost implements RunningAggregator.Listener {
     for (RecordingLoader loader = awaitWork(); loader != null; loader = awaitWork()) {
       try {
         long startNanos = System.nanoTime();
-        var aggregator = new RunningAggregator(loader, keys, this::getTime, this);
+        var aggregator = new RunningAggregator(loader, keys, this);
         LOGGER.info(
             "Loaded {} series of partition {} in {} ms",
             loader.demands().size(),
@@ -98,6 +104,12 @@ final class PartitionHost implements RunningAggregator.Listener {
     }
     Demand computed = aggregators.getLast().getDemands().get(series);
     return computed != null && computed.covers(demand) ? newestTime : Long.MIN_VALUE;
+  }
+
+  /** Returns the start time of an aggregator for {@code demand} that is loading, or the minimum. */
+  synchronized long findLoadingTime(Series series, Demand demand) {
+    Demand loading = loadingDemands.get(series);
+    return loading != null && loading.covers(demand) ? loadingTime : Long.MIN_VALUE;
   }
 
   /** Throws if callers should use another host. */
@@ -129,6 +141,15 @@ final class PartitionHost implements RunningAggregator.Listener {
       throw Futures.toCancellation(e);
     }
     return remainingNanos > 0;
+  }
+
+  @Override
+  public synchronized long chooseStartTime(Map<Series, Demand> demands, long frontier) {
+    boolean resumes = time >= Schedule.subtractSaturating(frontier, MAX_RESUMED_NANOS);
+    loadingTime = resumes ? Math.min(time, frontier) : frontier;
+    loadingDemands = demands;
+    notifyAll();
+    return loadingTime;
   }
 
   @Override
@@ -210,6 +231,7 @@ final class PartitionHost implements RunningAggregator.Listener {
 
   private synchronized void addAggregator(RunningAggregator aggregator) {
     aggregators.add(aggregator);
+    loadingDemands = Map.of();
     newestTime = aggregator.getStartTime();
     lastStartNanos = System.nanoTime();
     aggregator.start();
@@ -240,6 +262,7 @@ final class PartitionHost implements RunningAggregator.Listener {
     registry
         .getInputs()
         .forEach(input -> services.recordings().invalidateManifest(input.datasetId()));
+    loadingDemands = Map.of();
     failureCount++;
     if (failureCount > 1 && cause.getErrorCode().getCategory() == ErrorCode.Category.USER) {
       failSeries(List.copyOf(registry.getDemands().keySet()), cause);

@@ -6,7 +6,6 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.AggregatorKeys;
@@ -30,7 +29,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,13 +39,12 @@ final class RunningAggregator {
   private static final int MAX_QUEUED_ADVANCE_COUNT = 4;
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
 
-  /** It resumes at an earlier aggregator's time unless that is further behind. */
-  private static final long MAX_RESUMED_NANOS = Times.MINUTE;
-
   record Update(Series series, BarUpdate update) {}
 
-  /** Is called on the aggregator's thread. */
   interface Listener {
+    /** Returns the time from which an aggregator for {@code demands} will compute. */
+    long chooseStartTime(Map<Series, Demand> demands, long frontier);
+
     void publishSteps(RunningAggregator source, List<Update> updates, long time, InputState inputs);
 
     void failSeries(List<Series> group, FencelineException cause);
@@ -75,17 +72,13 @@ final class RunningAggregator {
           Thread.ofPlatform().daemon().name("live-aggregator").factory());
   private volatile @Nullable FencelineException failure;
 
-  /** Loads it on the calling thread. {@code resumeTime} returns the time of the previous one. */
-  RunningAggregator(
-      RecordingLoader loader, AggregatorKeys keys, LongSupplier resumeTime, Listener listener) {
+  /** Loads it on the calling thread. */
+  RunningAggregator(RecordingLoader loader, AggregatorKeys keys, Listener listener) {
     this.loader = loader;
     this.listener = listener;
     RecordingLoader.Loaded loaded = loader.loadRecordings(Long.MAX_VALUE);
     loaded.manifests().forEach(manifest -> lastAdvances.put(manifest.dataset().name(), manifest));
-    long frontier = loaded.getFrontier();
-    long previousTime = Math.min(frontier, resumeTime.getAsLong());
-    boolean resumes = previousTime >= Schedule.subtractSaturating(frontier, MAX_RESUMED_NANOS);
-    startTime = resumes ? previousTime : frontier;
+    startTime = listener.chooseStartTime(loader.demands(), loaded.getFrontier());
     HostServices services = loader.services();
     allocator = services.memory().openAllocator();
     try {
@@ -183,7 +176,9 @@ final class RunningAggregator {
     InputState inputs = LiveInputs.describeInputs(lastAdvances.values());
     do {
       long asOfTime = findNextAsOfTime(aggregator.getTime());
+
       aggregator.advanceTo(Math.min(frontier, asOfTime));
+
       listener.publishSteps(this, List.copyOf(updates), aggregator.getTime(), inputs);
       updates.clear();
       long nextAsOfTime = findNextAsOfTime(aggregator.getTime());

@@ -34,7 +34,12 @@ record StepServer(PartitionHost host, Interest interest) {
   private static final int MAX_REPLY_STEP_COUNT = 8192;
 
   /** Past steps start this much earlier, for the streams that join a little behind. */
-  private static final int MARGIN_STEP_COUNT = 4;
+  private static final int MARGIN_STEP_COUNT = 12;
+
+  /**
+   * Past steps cover all of a horizon up to this, because other streams are about to ask for it.
+   */
+  private static final int MAX_EXTENDED_HORIZON = 512;
 
   /** Registers the interest, and then calls {@code handler} while it holds the host's monitor. */
   Reply serveRequest(Function<List<Registration>, Reply> handler) {
@@ -100,7 +105,10 @@ record StepServer(PartitionHost host, Interest interest) {
       if (isAnswered || !steps.isEmpty() || hosted.failure != null) {
         return createReply(coveredTime, steps, listFailures(List.of(registration)));
       }
-      if (mode == FetchMode.COMPUTE && isPast) {
+      // A loading aggregator continues from its start, so the steps before it need not wait.
+      long startTime = host.findLoadingTime(hosted.series, registration.demand());
+      if (mode == FetchMode.COMPUTE
+          && (isPast || startTime >= hosted.series.getAsOfTime(range.firstStep()))) {
         if (hosted.pastSteps.isCompletedExceptionally()) {
           return reportComputationFailure(hosted);
         }
@@ -151,7 +159,7 @@ record StepServer(PartitionHost host, Interest interest) {
   private CompletableFuture<?> startComputation(HostedSeries hosted, StepRange range) {
     Map<Series, Demand> allDemands = host.registry.getDemands();
     long windowBar = Math.max(range.firstStep(), range.windowBar());
-    long firstBar = windowBar - new Demand(null, range.lookback()).roundHorizon().horizon();
+    int maxHorizon = Math.max(range.lookback(), MAX_EXTENDED_HORIZON);
     Map<Series, Demand> demands = new HashMap<>();
     Map<Series, Long> firstBars = new HashMap<>();
     List<HostedSeries> group = new ArrayList<>();
@@ -160,8 +168,8 @@ record StepServer(PartitionHost host, Interest interest) {
         HostedSeries member = requireNonNull(host.registry.findSeries(series));
         Demand demand = requireNonNull(allDemands.get(series));
         if (member.pastSteps.isDone()) {
-          long oldestBar = Math.max(firstBar, windowBar - demand.horizon());
-          firstBars.put(series, oldestBar - MARGIN_STEP_COUNT);
+          int horizon = demand.horizon() <= maxHorizon ? demand.horizon() : range.lookback();
+          firstBars.put(series, windowBar - horizon - MARGIN_STEP_COUNT);
           demands.put(series, new Demand(demand.keys(), 0));
           group.add(member);
         }

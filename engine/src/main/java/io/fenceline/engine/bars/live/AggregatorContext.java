@@ -12,6 +12,7 @@ import java.util.function.Consumer;
  * @param loader is called from the threads of {@code taskRunner} too
  * @param allocator provides the memory of records, a few megabytes at a time
  * @param taskRunner runs independent tasks, possibly in parallel, and returns when all have ended
+ * @param shardCount the tasks among which a scan of all keys divides them
  * @param revisionRetention how long records stay in memory after their bar's as-of time, in
  *     nanoseconds. A later revision is folded from segments
  */
@@ -20,6 +21,7 @@ public record AggregatorContext(
     SegmentLoader loader,
     SegmentAllocator allocator,
     Consumer<List<Runnable>> taskRunner,
+    int shardCount,
     long revisionRetention) {
   /** Chosen by measurement: journal/live-partitions.md. */
   public static final long DEFAULT_REVISION_RETENTION = 10 * Times.SECOND;
@@ -32,6 +34,7 @@ public record AggregatorContext(
         loader,
         allocator,
         tasks -> tasks.forEach(Runnable::run),
+        1,
         DEFAULT_REVISION_RETENTION);
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentStatistics;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ final class ArchivedSegment {
     idleCount = count + 1;
     if (count >= maxIdleCount) {
       content = null;
+      MemorySegment memory = loaded.segment.getMemory();
+      if (memory.isMapped()) {
+        // The worker's cache keeps it mapped, and its pages would count as the process's memory.
+        memory.unload();
+      }
       return 0;
     }
     return loaded.segment.getMemory().byteSize();

@@ -77,6 +77,11 @@ public final class BarUpdate {
     return CELL_BYTE_COUNT * slots.size() + (CELL_BYTE_COUNT + Integer.BYTES) * revisedSlots.size();
   }
 
+  /** Returns a checksum of the new bar's numbers that does not depend on their slots. */
+  public long sumValueBits() {
+    return values.doubleStream().mapToLong(Double::doubleToRawLongBits).sum();
+  }
+
   /** Adds a cell of the new bar, unless it is null. */
   void addCell(int slot, double value) {
     if (!Double.isNaN(value)) {

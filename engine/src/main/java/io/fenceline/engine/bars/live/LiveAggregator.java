@@ -9,6 +9,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -67,12 +68,16 @@ public final class LiveAggregator {
     time = startTime;
     views = AggregatorViews.loadViews(context, demands, this::findOldestBar, recordings, startTime);
     for (List<Series> group : Series.groupByScan(demands)) {
-      var scan = new LiveScan(group, demands, startTime, views);
-      scans.add(scan);
-      group
-          .getFirst()
-          .findReaches()
-          .forEach((input, reach) -> views.getDataset(input).addScan(scan, reach));
+      boolean isAllKeys = requireNonNull(demands.get(group.getFirst())).keys() == null;
+      int shardCount = isAllKeys ? context.shardCount() : 1;
+      for (int index = 0; index < shardCount; index++) {
+        var scan = new LiveScan(group, demands, index, shardCount, startTime, views);
+        scans.add(scan);
+        group
+            .getFirst()
+            .findReaches()
+            .forEach((input, reach) -> views.getDataset(input).addScan(scan, reach));
+      }
     }
     // The datasets of a scan both mark its changes, so they cannot be prepared in parallel.
     views.datasets().values().forEach(LiveDataset::prepareScans);
@@ -168,11 +173,20 @@ public final class LiveAggregator {
     } finally {
       views.endReads();
     }
-    failures.forEach(this::stopScan);
-    updates.forEach((scan, list) -> {
-      for (int index = 0; index < list.size(); index++) {
-        listener.addUpdate(scan.getGroup().get(index), list.get(index));
+    failures.forEach((scan, cause) -> stopScans(scan.getGroup(), cause));
+    Map<Series, BarUpdate> merged = new LinkedHashMap<>();
+    for (LiveScan scan : scans) {
+      List<BarUpdate> shardUpdates = updates.getOrDefault(scan, List.of());
+      for (int index = 0; index < shardUpdates.size(); index++) {
+        BarUpdate first = merged.putIfAbsent(scan.getGroup().get(index), shardUpdates.get(index));
+        if (first != null) {
+          first.addCells(shardUpdates.get(index));
+        }
       }
+    }
+    merged.forEach((series, update) -> {
+      update.finish(series, views.strings());
+      listener.addUpdate(series, update);
     });
   }
 
@@ -188,10 +202,12 @@ public final class LiveAggregator {
     }
   }
 
-  private void stopScan(LiveScan scan, FencelineException cause) {
-    scans.remove(scan);
-    views.datasets().values().forEach(dataset -> dataset.removeScan(scan));
-    listener.failSeries(scan.getGroup(), cause);
+  private void stopScans(List<Series> group, FencelineException cause) {
+    for (LiveScan scan : scans.stream().filter(each -> each.getGroup().equals(group)).toList()) {
+      scans.remove(scan);
+      views.datasets().values().forEach(dataset -> dataset.removeScan(scan));
+    }
+    listener.failSeries(group, cause);
   }
 
   private void enqueueSegment(

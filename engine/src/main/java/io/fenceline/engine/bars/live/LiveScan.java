@@ -29,6 +29,8 @@ final class LiveScan {
   private final int maxHorizon;
   private final AggregatorViews views;
   private final KeySelection selection;
+  private final int shardIndex;
+  private final int shardCount;
   private final List<CellRow> newCells;
   private final KeyAggregator aggregator;
   private final CellReviser reviser;
@@ -37,14 +39,30 @@ final class LiveScan {
   private final BitSet foldedSlots = new BitSet();
 
   private final BitSet staleSlots = new BitSet();
+
+  /** The slots that changed just before the last as-of time, which are not worth folding ahead. */
+  private final BitSet busySlots = new BitSet();
+
+  private boolean isFoldedAhead;
   private long nextStep;
   private long releasedTime;
 
   /** The time that was left until the as-of time when the revisions were last folded. */
   private long remainingNanos;
 
-  /** Starts at the first step after {@code time}. The group's demands have the same keys. */
-  LiveScan(List<Series> group, Map<Series, Demand> demands, long time, AggregatorViews views) {
+  /**
+   * Starts at the first step after {@code time}, for the slots whose remainder by {@code
+   * shardCount} is {@code shardIndex}. The group's demands have the same keys.
+   */
+  LiveScan(
+      List<Series> group,
+      Map<Series, Demand> demands,
+      int shardIndex,
+      int shardCount,
+      long time,
+      AggregatorViews views) {
+    this.shardIndex = shardIndex;
+    this.shardCount = shardCount;
     this.group = group;
     this.views = views;
     first = group.getFirst();
@@ -88,12 +106,14 @@ final class LiveScan {
 
   /** Returns the greatest event time at which a changed record can affect a folded cell. */
   long getFoldedTime() {
-    return foldedSlots.isEmpty() ? releasedTime : first.schedule().getBarEnd(nextStep);
+    return isFoldedAhead ? first.schedule().getBarEnd(nextStep) : releasedTime;
   }
 
   /** Notes a change before the view applies it. */
   void markChanged(int slot, long eventTime) {
-    if (selection.contains(slot) && reviser.canReachLookback(slot, eventTime)) {
+    if (slot % shardCount == shardIndex
+        && selection.contains(slot)
+        && reviser.canReachLookback(slot, eventTime)) {
       staleSlots.set(slot);
       if (eventTime <= releasedTime && maxHorizon > 0) {
         reviser.markChanged(slot, eventTime);
@@ -112,13 +132,22 @@ final class LiveScan {
     remainingNanos = getNextAsOfTime() - time;
     reviser.reviseChangedCells();
     if (isNewBarDue(time)) {
-      foldNewBar();
+      staleSlots.clear();
+      foldNewBar(busySlots);
+      isFoldedAhead = true;
     }
   }
 
-  /** Computes the next step, at whose as-of time the views must be. One update a series. */
+  /**
+   * Computes the next step, at whose as-of time the views must be. One unfinished update a series.
+   */
   List<BarUpdate> computeStep() {
-    foldNewBar();
+    busySlots.clear();
+    if (isFoldedAhead) {
+      busySlots.or(staleSlots);
+    }
+    foldNewBar(new BitSet());
+    isFoldedAhead = false;
     reviser.reviseChangedCells();
     List<BarUpdate> updates = new ArrayList<>();
     for (int index = 0; index < horizons.length; index++) {
@@ -128,9 +157,7 @@ final class LiveScan {
       updates.add(update);
     }
     reviser.moveRevisionsTo(updates);
-    for (int index = 0; index < horizons.length; index++) {
-      updates.get(index).finish(group.get(index), views.strings());
-    }
+
     foldedSlots.clear();
     moveToStep(nextStep + 1);
     return updates;
@@ -142,12 +169,18 @@ final class LiveScan {
         Math.min(
             schedule.getBarDuration() / MIN_BARS_PER_LEAD,
             Math.max(NEW_BAR_LEAD, schedule.getDelay() / 2));
-    return foldedSlots.isEmpty() && getNextAsOfTime() - time <= lead;
+    return !isFoldedAhead && getNextAsOfTime() - time <= lead;
   }
 
-  private void foldNewBar() {
+  private void foldNewBar(BitSet skippedSlots) {
     BitSet unfoldedSlots = selection.listSlots(views.context().keys());
+    for (int slot = unfoldedSlots.nextSetBit(0);
+        slot >= 0;
+        slot = unfoldedSlots.nextSetBit(slot + 1)) {
+      unfoldedSlots.set(slot, slot % shardCount == shardIndex);
+    }
     unfoldedSlots.andNot(foldedSlots);
+    unfoldedSlots.andNot(skippedSlots);
     staleSlots.and(foldedSlots);
     for (CellRow cells : newCells) {
       staleSlots.stream().forEach(cells::takeValue);
