@@ -37,3 +37,15 @@ A first idea was to skip a repeated revision if an equal deferred one is stored.
 Staging a preview's output and never committing it would have reused the commit path, but writes three copies of bytes that nobody keeps. Workers send them to the reader's gateway instead, and the gate only checks the lease.
 
 Tying a preview to one HTTP request would have needed a new streaming endpoint, with its own resumption, in every client. So a preview is a stored description, and the ordinary result endpoints compute the range that each request asks for. A subscriber that loses its gateway resumes after its last window, as it always does. The cost is that reading a preview twice computes it twice.
+
+## Measurements
+
+`benchmarks/pipelines.py`, on a local cluster of 2 workers, while other work kept the 32-core machine at a load of about 50. There is one run of each.
+
+| measure, 2,000 keys | median | worst |
+|---|---|---|
+| publish 485 daily windows and download them, 8 trials | 0.239 s | 0.639 s |
+| preview the same, alternating with it | 0.265 s | 0.480 s |
+| lag of live levels 1, 2, 3 and 4 at a Python subscriber | 22, 39, 55 and 72 ms | 83, 95, 106 and 125 ms |
+
+A level adds about 17 ms. The preview was not faster: it saves the three copies, but needs a second submission, and the difference is within this machine's noise.

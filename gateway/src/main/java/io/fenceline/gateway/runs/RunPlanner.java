@@ -8,30 +8,16 @@ import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
-import io.fenceline.flow.FlowCompiler;
-import io.fenceline.flow.FlowDefinition;
-import io.fenceline.flow.UpstreamBinding;
-import io.fenceline.flow.fragment.Fragment;
-import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.FlowBinder;
-import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.Arguments;
-import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogQuery;
 import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.Snapshot;
-import io.fenceline.rpc.gate.ColumnChoice;
-import io.fenceline.rpc.gate.CostEstimate;
-import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.RunStatus;
 import io.fenceline.rpc.gate.Supervision;
 import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayList;
@@ -174,86 +160,6 @@ final class RunPlanner {
             RunMetadata.of(flow, requestHash, checker.getNotes(), links, sharedNodeIds)),
         null,
         request.onSeal() ? Supervision.HELD : links.getSupervision(mode));
-  }
-
-  /** Plans a batch run that recomputes those of {@code windows} that {@code run} has finished. */
-  RunSpec planVerification(
-      String owner, RunStatus run, WindowRange windows, String idempotencyKey) {
-    RunSpec original = cluster.gate().getRunSpec(run.runId());
-    ContentHash snapshotId = original.snapshotId();
-    StoredFlows.StoredFlow flow = binder.getStoredFlows().getFlow(run.runId().text());
-    if (snapshotId == null) {
-      snapshotId = sealLiveInputs(flow.definition()).snapshotId();
-    }
-    RunId runId =
-        cluster
-            .gate()
-            .createRunId(
-                run.flowId(),
-                owner,
-                String.join("/", idempotencyKey, run.runId().text(), windows.toString()));
-    WindowRange finishedWindows =
-        new WindowRange(run.windows().start(), run.cursor()).intersect(windows);
-    var links =
-        new RunLinks(
-            List.of(),
-            RunLinks.listUpstreams(flow.plan(), finishedWindows, RunMode.BATCH),
-            true,
-            null,
-            null);
-    return new RunSpec(
-        runId,
-        owner,
-        describeVerification(original.flow()),
-        snapshotId,
-        RunMode.BATCH,
-        finishedWindows,
-        true,
-        0,
-        VersionedRecords.encode(RunMetadata.decode(original.metadata()).withLinks(links)),
-        null,
-        links.getSupervision(RunMode.BATCH));
-  }
-
-  /** A verification shares no columns, so it can need more memory than the run did. */
-  private static FlowDescriptor describeVerification(FlowDescriptor flow) {
-    if (flow.columns() == null) {
-      return flow;
-    }
-    long keyCount = flow.columns().keyCount();
-    Fragment fragment =
-        FragmentPlanner.planIsolatedFlow(
-            FlowCompiler.compile(FlowDefinition.decode(flow.definition())), keyCount, "");
-    var cost =
-        new CostEstimate(
-            flow.cost().setupNanos(),
-            Math.max(flow.cost().windowNanos(), fragment.estimateWindowCost()),
-            fragment.estimateMemoryBytes());
-    return new FlowDescriptor(
-        flow.flowId(),
-        flow.definition(),
-        flow.kernelVersion(),
-        flow.inputKey(),
-        cost,
-        new ColumnChoice(keyCount, List.of()));
-  }
-
-  /** Seals the datasets of a live run without moving a frontier. */
-  private Snapshot sealLiveInputs(FlowDefinition definition) {
-    for (UpstreamBinding.SourceDataset source : definition.listSourceDatasets()) {
-      DatasetInfo current = cluster.catalog().call(new CatalogQuery.GetDataset(source.name()));
-      if (!current.datasetId().equals(source.datasetId())) {
-        throw new FencelineException(
-            ErrorCode.INVALID_STATE,
-            "A backfill or restore has replaced the generation of dataset '%s' that the live run read"
-                .formatted(source.name()));
-      }
-    }
-    return cluster
-        .catalog()
-        .call(
-            new CatalogCommand.SealSnapshot(
-                List.copyOf(definition.listSourceNames()), DatasetInfo.NO_FRONTIER));
   }
 
   private static void checkOptions(RunRequest request) {

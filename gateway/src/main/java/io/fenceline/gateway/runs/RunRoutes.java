@@ -51,6 +51,7 @@ public final class RunRoutes implements RouteGroup {
   private final FlowRegistry flowRegistry;
   private final DatasetGuard guard;
   private final RunPlanner planner;
+  private final VerificationPlanner verifications;
   private final RunSubmitter submitter;
   private final RunSupervisor supervisor;
 
@@ -70,6 +71,7 @@ public final class RunRoutes implements RouteGroup {
     var admission = new OutputAdmission(cluster, usage);
     supervisor = new RunSupervisor(cluster, binder.getStoredFlows(), admission);
     planner = new RunPlanner(cluster, binder, inputTimes, supervisor.getHolds());
+    verifications = new VerificationPlanner(cluster, binder);
     submitter = new RunSubmitter(gate, admission);
   }
 
@@ -182,7 +184,7 @@ public final class RunRoutes implements RouteGroup {
     WindowRange windows =
         WindowResolver.selectWindows(getSchedule(run), request.from(), request.to());
     RunSpec spec =
-        planner.planVerification(
+        verifications.planVerification(
             user.name(), run, windows, IdempotencyKeys.getOrGenerate(request.idempotencyKey()));
     submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
     return submitRun(spec);
