@@ -186,7 +186,6 @@
             <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
             <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
             <fenceline.root>${maven.multiModuleProjectDirectory}</fenceline.root>
-            <fenceline.shared>${maven.multiModuleProjectDirectory}/../shared</fenceline.shared>
           </systemPropertyVariables>
         </configuration>
       </plugin>

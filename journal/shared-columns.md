@@ -27,8 +27,9 @@ aggregate, and a column's block is a bar block. So the cache, the owners, the tr
 
 | change | commit | case | before | after |
 |---|---|---|---|---|
-| Masks alone | 7554a19 | the five example signals, 5 years, in the first runs that share nothing | 2.0 to 4.9 s | 1.0 to 1.8 s, and 3.9 for `persistence` |
-| Shared columns with masks | 7554a19 | the same, after six runs | 2.0 to 4.9 s | 0.27 to 0.49 s |
+| Masks alone (`--cuts none` against `unshared`) | 7554a19, measured at 3e21356 | mean of 50 generated interactive runs of 1 and 5 years, side by side | 1.88 s | 1.21 s |
+| Sharing (`unshared` against `all`) | the same | the same, with the purchases of columns | 1.21 s | 0.45 s |
+| Both | 7554a19 | the five example signals over 5 years, after six runs | 2.0 to 4.9 s | 0.27 to 0.56 s |
 | Splitting | 7554a19 | `seasonal.flow`, 20 sessions, nothing cached | refused | 48 s |
 | 16 buckets instead of 64, and a window's revisions in one pass | df2dee8 | generated minute flows with cached bars | not measured alone | 2.5 s for 5 sessions, 15 to 36 s for 20 |
 | Revisions under `time_of_day` wait until a window reads them, with the vector kernels | bc14e42 | the same at 2,000 keys, times four | | 1.2 to 1.6 s for 5 sessions, 8 to 30 s for 20 |

@@ -1,16 +1,20 @@
 """Compares examples/factors.flow with pandas, on real daily prices."""
 
+import os
+from pathlib import Path
+
 import numpy as np
 import pandas as pd
 import pytest
 from factor_reference import compute_factors
 from local_cluster import ROOT
 
-PRICE_FILES = sorted((ROOT.parent / "shared/data/daily").glob("*.csv"))
+PUBLIC_DATA = os.environ.get("FENCELINE_PUBLIC_DATA")
+PRICE_FILES = sorted(Path(PUBLIC_DATA, "daily").glob("*.csv")) if PUBLIC_DATA else []
 CALENDAR_START = "2015-01-01"
 
 
-@pytest.mark.skipif(not PRICE_FILES, reason="needs the price files in ../shared/data/daily")
+@pytest.mark.skipif(not PRICE_FILES, reason="needs daily prices in FENCELINE_PUBLIC_DATA")
 def test_factor_library_agrees_with_pandas(client):
     client.import_files(
         "daily",

@@ -2,7 +2,6 @@ package io.fenceline.ingest.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ReadOptions;
@@ -17,19 +16,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Imports third-party files unedited. They are not in the repository; without them tests skip. */
+@EnabledIfEnvironmentVariable(named = "FENCELINE_PUBLIC_DATA", matches = ".+")
 class RealDataImportTest {
-  private static final Path DATA = Path.of(System.getProperty("fenceline.shared", ""), "data");
-
-  @BeforeAll
-  static void requireData() {
-    assumeTrue(Files.isDirectory(DATA));
-  }
+  private static final Path DATA = Path.of(System.getenv("FENCELINE_PUBLIC_DATA"));
 
   @Test
   void importsAlfredVintages() {

@@ -2,7 +2,6 @@ package io.fenceline.testing.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fenceline.core.Times;
 import io.fenceline.testing.cluster.TestCluster;
@@ -18,12 +17,13 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 
 /** Runs real revised and tick data through the command line, against values read from the files. */
 @Timeout(180)
+@EnabledIfEnvironmentVariable(named = "FENCELINE_PUBLIC_DATA", matches = ".+")
 class RealInputIT {
-  private static final Path DATA_DIRECTORY =
-      Path.of(System.getProperty("fenceline.shared"), "data");
+  private static final Path DATA_DIRECTORY = Path.of(System.getenv("FENCELINE_PUBLIC_DATA"));
   private static final long MINUTE_MICROS = 60_000_000;
 
   @AutoClose private static TestCluster cluster;
@@ -36,7 +36,7 @@ class RealInputIT {
 
   @BeforeAll
   static void startCluster() {
-    assumeTrue(Files.isDirectory(DATA_DIRECTORY));
+
     cluster = TestCluster.builder().start();
   }
 
