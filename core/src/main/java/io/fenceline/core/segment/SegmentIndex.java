@@ -26,12 +26,14 @@ public final class SegmentIndex {
   private static final SectionFormat FORMAT = new SectionFormat("FLSI", 1);
   private static final int SCHEMA_SECTION = 1;
   private static final int[] TIME_SECTIONS = {0, 1, 2, 3, 4, 6, 7, 8};
+  private static final int[] KEY_SECTIONS = {2};
   private static final int[] ID_SECTIONS = {5, 9};
   static final int FIRST_COLUMN_SECTION = 10;
   static final int SECTIONS_PER_COLUMN = 4;
   private static final int TIME_PART = 0;
   private static final int ID_PART = 1;
-  private static final int FIRST_COLUMN_PART = 2;
+  private static final int KEY_PART = 2;
+  private static final int FIRST_COLUMN_PART = 3;
 
   /**
    * What the catalog records of an index, which is the last {@code byteCount} bytes of its blob.
@@ -94,6 +96,11 @@ public final class SegmentIndex {
         .toList();
   }
 
+  /** Returns the part that is only the segment's table of keys. */
+  public Part getKeyPart() {
+    return getPart(KEY_PART);
+  }
+
   /** Opens a segment that throws when a reader needs a part that {@code contents} lack. */
   public Segment openParts(
       Map<Part, MemorySegment> contents, SegmentStatistics statistics, Runnable verifier) {
@@ -125,6 +132,7 @@ public final class SegmentIndex {
     return switch (part) {
       case TIME_PART -> TIME_SECTIONS;
       case ID_PART -> ID_SECTIONS;
+      case KEY_PART -> KEY_SECTIONS;
       default -> IntStream.range(first, first + SECTIONS_PER_COLUMN).toArray();
     };
   }

@@ -14,6 +14,7 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.core.segment.StringTable;
 import io.fenceline.testing.reference.TestCatalog;
 import io.fenceline.testing.reference.TestDataset;
 import java.util.ArrayList;
@@ -69,6 +70,11 @@ public final class TestSegments implements SegmentLoader {
   /** Returns the segments by dataset name. */
   public Map<String, List<SegmentRef>> getManifests() {
     return manifests;
+  }
+
+  @Override
+  public StringTable loadKeys(SegmentRef segment) {
+    return load(segment).getKeys();
   }
 
   @Override

@@ -97,7 +97,14 @@ class LiveAggregatorTest {
       }
       segments.addSegment("trades", SegmentWriter.write(rows.build()));
     }
-    KeyTails tails = KeyTails.NONE.addSegments(listSegments(segments), segments);
+    var loadCount = new AtomicInteger();
+    KeyTails tails =
+        KeyTails.NONE.addSegments(
+            listSegments(segments),
+            segments.withLoad(segment -> {
+              loadCount.incrementAndGet();
+              return segments.load(segment);
+            }));
     SegmentLoader recentLoader =
         segment -> {
           assertThat(segment.statistics().maxEventTime()).isGreaterThan(800 * SECOND);
@@ -113,6 +120,7 @@ class LiveAggregatorTest {
             Map.of("trades", new Recording(listSegments(segments), 1000 * SECOND, tails)));
     aggregator.getAggregator().advanceTo(1001 * SECOND);
 
+    assertThat(loadCount).hasValueLessThan(30);
     assertThat(new BarFollower(plan, aggregator.getSource()).readStep(1001))
         .hasSize(10)
         .containsEntry(new Cell("quiet", 998), 1.0)

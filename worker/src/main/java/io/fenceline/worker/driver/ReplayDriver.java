@@ -3,7 +3,6 @@ package io.fenceline.worker.driver;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.Demand;
@@ -27,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Feeds recorded versions in known-time order through a live aggregator of the task's own, flat out
@@ -165,15 +163,10 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
     if (segments.size() <= KeyTails.MAX_SEARCHED_SEGMENT_COUNT) {
       return KeyTails.NONE;
     }
-    var loadCount = new LongAdder();
-    SegmentLoader loader =
-        segment -> {
-          loadCount.increment();
-          return inputs.segments().load(segment);
-        };
     return task.awaitWork(
         CompletableFuture.supplyAsync(
-            () -> KeyTails.computeLastTails(segments, loader), Thread::startVirtualThread),
-        loadCount::sum);
+            () -> KeyTails.computeLastTails(segments, inputs.segments()),
+            Thread::startVirtualThread),
+        inputs.segments()::getDownloadCount);
   }
 }

@@ -12,6 +12,7 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.block.SegmentUsage;
 import io.fenceline.worker.input.SegmentFiles.Content;
 import io.fenceline.worker.memory.DiskCache;
@@ -25,6 +26,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps verified copies of segments: small ones on the heap, and large ones or their parts in the
@@ -83,6 +85,16 @@ public final class SegmentCache implements SegmentLoader {
   @Override
   public Segment load(SegmentRef segment) {
     return Futures.await(loadAsync(segment));
+  }
+
+  /** Caches nothing, because each segment's keys are read once. */
+  @Override
+  public @Nullable StringTable loadKeys(SegmentRef segment) {
+    if (segment.statistics().index() == null || files.hasFile(new Content(segment.blob(), null))) {
+      return null;
+    }
+    var content = new Content(segment.blob(), downloadIndex(segment).getKeyPart());
+    return new StringTable(MemorySegment.ofArray(downloadContent(content)));
   }
 
   /** Downloads {@code segments} concurrently, and returns a loader that holds all of them. */

@@ -127,9 +127,12 @@ final class PartitionClient {
   /** Calls {@code attempt} with the working hosts in order until it returns a reply. */
   private Reply repeatRequests(
       BooleanSupplier isCancelled, Function<List<HostLink>, @Nullable Reply> attempt) {
-    int failureCount = 0;
+    List<HostLink> failedLinks = new ArrayList<>();
     while (!isCancelled.getAsBoolean()) {
       List<HostLink> candidates = links.stream().filter(link -> link.failure == null).toList();
+      if (!failedLinks.containsAll(candidates)) {
+        candidates = candidates.stream().filter(link -> !failedLinks.contains(link)).toList();
+      }
 
       try {
         Reply reply = candidates.isEmpty() ? null : attempt.apply(candidates);
@@ -138,7 +141,8 @@ final class PartitionClient {
         }
         Futures.sleep(Duration.ofMillis(candidates.isEmpty() ? 20 : 1));
       } catch (HostFailure e) {
-        if (++failureCount == MAX_FETCH_FAILURE_COUNT) {
+        failedLinks.add(e.link);
+        if (failedLinks.size() == MAX_FETCH_FAILURE_COUNT) {
           throw e.cause;
         }
         Futures.sleep(CHECK_INTERVAL);
@@ -150,10 +154,12 @@ final class PartitionClient {
   /** A failure of a request that another host, or a later attempt, may not have. */
   private static final class HostFailure extends RuntimeException {
     private static final long serialVersionUID = 1;
+    final transient HostLink link;
     final FencelineException cause;
 
-    HostFailure(FencelineException cause) {
+    HostFailure(HostLink link, FencelineException cause) {
       super(cause);
+      this.link = link;
       this.cause = cause;
     }
   }
@@ -168,8 +174,7 @@ final class PartitionClient {
               mirror.getFlow(),
               interest -> new FetchSteps(interest, range, mode));
     } catch (FencelineException e) {
-      link.failure = e;
-      throw new HostFailure(e);
+      throw new HostFailure(link, e);
     }
     if (reply.steps().isEmpty() && !reply.failures().isEmpty()) {
       throw toException(reply.failures().getFirst());

@@ -122,10 +122,13 @@ final class RecordingCache {
       dataset.tails =
           dataset.tails.addSegments(
               segments,
-              segment ->
-                  segment.statistics().maxEventTime() > cachedAfterTime
-                      ? inputs.segments().load(segment)
-                      : Segment.open(inputs.blobs().read(segment.blob()), segment.statistics()));
+              inputs
+                  .segments()
+                  .withLoad(segment ->
+                      segment.statistics().maxEventTime() > cachedAfterTime
+                          ? inputs.segments().load(segment)
+                          : Segment.open(
+                              inputs.blobs().read(segment.blob()), segment.statistics())));
     } finally {
       dataset.tailLock.unlock();
     }

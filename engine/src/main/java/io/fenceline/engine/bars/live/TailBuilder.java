@@ -7,18 +7,25 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentSlice;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.core.segment.SliceDecoder;
+import io.fenceline.core.segment.StringTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Collects the last versions of each key of some segments. Not thread-safe. */
+/**
+ * Collects the last versions of each key of some segments. Only {@link #loadIfNeeded} is
+ * thread-safe.
+ */
 final class TailBuilder {
   /** Twice what a fold reads at first, because some versions are superseded. */
   private static final int ROWS_PER_KEY = 8;
@@ -28,11 +35,22 @@ final class TailBuilder {
 
   private static final int MAX_ROW_COUNT = 1 << 21;
 
-  private final Map<String, Long> completeAfterTimes = new HashMap<>();
+  private final Map<String, Long> completeAfterTimes = new ConcurrentHashMap<>();
   private final Map<String, ColumnType> columnTypes = new LinkedHashMap<>();
   private final List<RecordBatch> batches = new ArrayList<>();
   private long rowCount;
   private long reducedRowCount;
+
+  /** Loads a segment, unless its keys show that each of them has enough later rows. */
+  Optional<Segment> loadIfNeeded(SegmentRef segment, SegmentLoader loader) {
+    StringTable keys = completeAfterTimes.isEmpty() ? null : loader.loadKeys(segment);
+    long lastTime = segment.statistics().maxEventTime();
+    boolean isNeeded =
+        keys == null
+            || Arrays.stream(keys.toArray())
+                .anyMatch(key -> completeAfterTimes.getOrDefault(key, Long.MIN_VALUE) < lastTime);
+    return isNeeded ? Optional.of(loader.load(segment)) : Optional.empty();
+  }
 
   /** Returns false if the keys are too many. */
   boolean tryAddSegment(Segment segment) {

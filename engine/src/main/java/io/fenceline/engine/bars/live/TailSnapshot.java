@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // It is sent between workers, and never compared.
 public record TailSnapshot(
     long endTime, long[] segmentIds, @Nullable EncodedSegment rows, long[] completeAfterTimes) {
-  private static final int MAX_DOWNLOAD_COUNT = 8;
+  private static final int MAX_DOWNLOAD_COUNT = 12;
+
+  /** These many are read one by one, so that the others need not be downloaded in vain. */
+  private static final int FIRST_SEGMENT_COUNT = 3;
 
   /** Combines {@code candidates} with those of {@code segments} that end by {@code endTime}. */
   static TailSnapshot merge(
@@ -52,12 +57,15 @@ public record TailSnapshot(
             .filter(segment -> bases.stream().noneMatch(base -> base.includesSegment(segment)))
             .sorted(Comparator.comparingLong(segment -> segment.statistics().maxEventTime()))
             .toList();
-    // With the newest segments first, few rows of the others need decoding.
+    // With the newest segments first, most of the others have no row to add.
     var builder = new TailBuilder();
     boolean isComplete =
-        missing.reversed().stream()
-                .gather(Gatherers.mapConcurrent(MAX_DOWNLOAD_COUNT, loader::load))
-                .allMatch(builder::tryAddSegment)
+        tryAddSegments(builder, missing.reversed().stream().limit(FIRST_SEGMENT_COUNT), 1, loader)
+            && tryAddSegments(
+                builder,
+                missing.reversed().stream().skip(FIRST_SEGMENT_COUNT),
+                MAX_DOWNLOAD_COUNT,
+                loader)
             && bases.stream().allMatch(builder::tryAddSnapshot);
     long[] ids =
         LongStream.concat(
@@ -69,6 +77,14 @@ public record TailSnapshot(
     return isComplete
         ? builder.buildSnapshot(endTime, ids)
         : new TailSnapshot(endTime, ids, null, new long[0]);
+  }
+
+  private static boolean tryAddSegments(
+      TailBuilder builder, Stream<SegmentRef> segments, int downloadCount, SegmentLoader loader) {
+    return segments
+        .gather(Gatherers.mapConcurrent(downloadCount, each -> builder.loadIfNeeded(each, loader)))
+        .flatMap(Optional::stream)
+        .allMatch(builder::tryAddSegment);
   }
 
   boolean includesSegment(SegmentRef segment) {
