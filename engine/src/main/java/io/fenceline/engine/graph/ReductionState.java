@@ -37,7 +37,7 @@ class ReductionState extends DerivedState {
     firstCachedComponent = kernel.needsCounts(lookback) ? 0 : 1;
     minBlockLevel = lookback.getMinBlockLevel();
     state = new double[kernel.getComponentCount(arguments.length)][];
-    parts = new Parts(arguments.length, state.length, selection);
+    parts = new Parts(arguments.length, state.length);
     blocks = new BlockCache(lookback, maxMergedAge, state.length - firstCachedComponent, selection);
   }
 
@@ -77,7 +77,7 @@ class ReductionState extends DerivedState {
       listParts(findFirstBarInScope(bar, lookback), bar + 1, Integer.SIZE);
     }
     Arrays.setAll(state, _ -> selection.allocateRow());
-    kernel.mergeParts(parts, lookback.skipsNulls(), state, selection.getCount());
+    parts.mergeInto(state, kernel, lookback.skipsNulls(), selection.getCount());
     double[] values = kernel.computeValues(state, getHistory(bar, Scope.ALL), selection);
     applyMinCount(values, state[0], lookback.minCount(), result, selection.getCount());
   }
@@ -111,7 +111,7 @@ class ReductionState extends DerivedState {
       int cached = component - firstCachedComponent;
       state[component] = isInPlace && cached >= 0 ? block.rows[cached] : selection.allocateRow();
     }
-    kernel.mergeParts(parts, lookback.skipsNulls(), state, selection.getCount());
+    parts.mergeInto(state, kernel, lookback.skipsNulls(), selection.getCount());
     for (int cached = 0; cached < block.rows.length && !isInPlace; cached++) {
       selection.scatterRow(state[firstCachedComponent + cached], block.rows[cached]);
     }

@@ -34,12 +34,12 @@ public final class ExponentialDecayKernel implements ReductionKernel {
   }
 
   @Override
-  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count) {
+  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
     VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
     DoubleVector barDecays = DoubleVector.broadcast(SPECIES, barDecay);
-    for (int index = 0; index < count; index += SPECIES.length()) {
+    for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = zero;
       DoubleVector sums = zero;
       DoubleVector weights = zero;

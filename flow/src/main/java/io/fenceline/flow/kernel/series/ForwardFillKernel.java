@@ -18,8 +18,8 @@ public final class ForwardFillKernel implements ReductionKernel {
   }
 
   @Override
-  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count) {
-    for (int index = 0; index < count; index += SPECIES.length()) {
+  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
+    for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector values = DoubleVector.broadcast(SPECIES, Double.NaN);
       for (int part = 0; part < parts.getPartCount(); part++) {
         DoubleVector x =

@@ -22,7 +22,7 @@ public final class KernelWarmUp {
   private static final int ROUND_COUNT = 2_500;
 
   private static final int WIDTH = 2 * Lanes.MAX_COUNT;
-  private static final int MAX_COMPONENT_COUNT = new Moments(2).getComponentCount();
+  private static final int MAX_COMPONENT_COUNT = new Moments(3).getComponentCount();
 
   private KernelWarmUp() {}
 
@@ -34,7 +34,7 @@ public final class KernelWarmUp {
     double[][] arguments = {row, row, row};
     double[][] state = new double[MAX_COMPONENT_COUNT][WIDTH];
 
-    List<Parts> partsByArity = List.of(createParts(1, row), createParts(2, row));
+    List<Parts> partsByArity = List.of(createParts(1, row), createParts(2, row), createParts(3, row));
     List<ReductionKernel> kernels =
         List.of(
             new ForwardFillKernel(),
@@ -51,12 +51,12 @@ public final class KernelWarmUp {
     for (int round = 0; round < ROUND_COUNT; round++) {
       boolean skipsNulls = round % 4 < 2;
       SimpleReduction simple = simpleKernels.get(round % simpleKernels.size());
-      simple.mergeParts(partsByArity.getFirst(), skipsNulls, state, WIDTH);
+      simple.mergeParts(partsByArity.getFirst(), skipsNulls, state, 0, WIDTH);
 
       network.sortColumns(ordinals);
       kernels.forEach(
-          kernel -> kernel.mergeParts(partsByArity.getFirst(), skipsNulls, state, WIDTH));
-      partsByArity.forEach(parts -> MomentMerger.mergeParts(parts, skipsNulls, state, WIDTH));
+          kernel -> kernel.mergeParts(partsByArity.getFirst(), skipsNulls, state, 0, WIDTH));
+      partsByArity.forEach(parts -> MomentMerger.mergeParts(parts, skipsNulls, state, 0, WIDTH));
       for (int count = WIDTH - 3; count <= WIDTH; count++) {
         SimpleReduction.nullifyEmptySums(state[1], WIDTH);
         Rows.canonicalizeValues(new double[count]);
@@ -72,7 +72,7 @@ public final class KernelWarmUp {
   }
 
   private static Parts createParts(int argumentCount, double[] row) {
-    var parts = new Parts(argumentCount, MAX_COMPONENT_COUNT, Workspace.createScalar());
+    var parts = new Parts(argumentCount, MAX_COMPONENT_COUNT);
     for (int barCount : new int[] {1, 8, 1, 1, 8, 1}) {
       int part = parts.addPart(barCount);
       for (int index = 0; index < MAX_COMPONENT_COUNT; index++) {

@@ -37,7 +37,7 @@ public abstract class MomentKernel implements ReductionKernel {
   }
 
   @Override
-  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count) {
-    MomentMerger.mergeParts(parts, skipsNulls, state, count);
+  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
+    MomentMerger.mergeParts(parts, skipsNulls, state, start, end);
   }
 }

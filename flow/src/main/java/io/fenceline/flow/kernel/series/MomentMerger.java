@@ -10,63 +10,35 @@ import jdk.incubator.vector.VectorOperators;
 
 /**
  * Merges parts into a state of {@link Moments}. A part's sums are shifted to the pivots of the
- * first part that has an observation. More than two variables are merged pair by pair.
+ * first part that has an observation. The state of one or two variables fits the registers.
  */
 final class MomentMerger {
-  /** The pairs read the same rows, which for this many keys stay in the level 2 cache. */
-  private static final int TILE_LENGTH = 256;
 
-  private MomentMerger() {}
+  // The components of a pair, in which y is the first argument and x the second.
+private static final Moments PAIR = new Moments(2);
+private static final int Y_PIVOT = Moments.getPivotIndex(0);
+private static final int X_PIVOT = Moments.getPivotIndex(1);
+private static final int Y_SUM = PAIR.getSumIndex(0);
+private static final int X_SUM = PAIR.getSumIndex(1);
+private static final int Y_SQUARE = PAIR.getProductIndex(0, 0);
+private static final int X_SQUARE = PAIR.getProductIndex(1, 1);
+private static final int PRODUCT = PAIR.getProductIndex(1, 0);
 
-  static void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count) {
-    int variableCount = parts.getArgumentCount();
-    if (variableCount == 1) {
-      mergeVariable(parts, skipsNulls, state, count);
-      return;
-    }
-    if (variableCount > 2) {
-      addNullRows(parts, parts.getWorkspace());
-    }
-    int tileLength = variableCount > 2 ? TILE_LENGTH : count;
-    for (int start = 0; start < count; start += tileLength) {
-      for (int first = 1; first < variableCount; first++) {
-        for (int second = 0; second < first; second++) {
-          mergePair(
-              parts,
-              skipsNulls,
-              Pair.of(new Moments(variableCount), first, second),
-              state,
-              start,
-              Math.min(count, start + tileLength));
-        }
-      }
-    }
-  }
+private MomentMerger() {}
 
-  /** Gives each single bar one more row, which is null where any argument is. */
-  private static void addNullRows(Parts parts, Workspace workspace) {
-    for (int part = 0; part < parts.getPartCount(); part++) {
-      if (parts.isBar(part)) {
-        double[] nulls = workspace.allocateFilledRow(0);
-        for (int argument = 0; argument < parts.getArgumentCount(); argument++) {
-          propagateNulls(parts.getRow(part, argument), nulls, workspace.getCount());
-        }
-        parts.setRow(part, parts.getArgumentCount(), nulls);
-      }
-    }
-  }
+  static void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
+switch (parts.getArgumentCount()) {
+case 1 -> mergeVariable(parts, skipsNulls, state, start, end);
+case 2 -> mergePair(parts, skipsNulls, state, start, end);
+default -> new MatrixMerger(parts, skipsNulls).mergeParts(state, start, end);
+}
+}
 
-  private static void propagateNulls(double[] source, double[] target, int count) {
-    for (int index = 0; index < count; index++) {
-      target[index] += source[index] * 0.0;
-    }
-  }
-
-  private static void mergeVariable(Parts parts, boolean skipsNulls, double[][] state, int count) {
+  private static void mergeVariable(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
     VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
-    for (int index = 0; index < count; index += SPECIES.length()) {
+    for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = zero;
       DoubleVector pivots = zero;
       DoubleVector sums = zero;
@@ -101,33 +73,11 @@ final class MomentMerger {
     }
   }
 
-  /** A variable's index among the arguments, and those of its components in a state. */
-  private record Variable(int argument, int pivot, int sum, int square) {
-    static Variable of(Moments moments, int argument) {
-      return new Variable(
-          argument,
-          Moments.getPivotIndex(argument),
-          moments.getSumIndex(argument),
-          moments.getProductIndex(argument, argument));
-    }
-  }
-
-  private record Pair(Variable x, Variable y, int product) {
-    static Pair of(Moments moments, int first, int second) {
-      return new Pair(
-          Variable.of(moments, first),
-          Variable.of(moments, second),
-          moments.getProductIndex(first, second));
-    }
-  }
-
   private static void mergePair(
-      Parts parts, boolean skipsNulls, Pair pair, double[][] state, int start, int end) {
+      Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
     VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
-    // With two arguments, any row of the pair can stand for the row of nulls.
-    int nullRow = parts.getArgumentCount() > 2 ? parts.getArgumentCount() : 0;
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = zero;
       DoubleVector xPivots = zero;
@@ -141,15 +91,15 @@ final class MomentMerger {
         VectorMask<Double> isEmpty = counts.eq(zero);
         if (parts.isBar(part)) {
           DoubleVector x =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.argument), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index);
           DoubleVector y =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.argument), index);
-          DoubleVector other = DoubleVector.fromArray(SPECIES, parts.getRow(part, nullRow), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+          
           VectorMask<Double> isXNull = x.compare(VectorOperators.NE, x).and(skipped);
-          DoubleVector weight =
-              one.blend(zero, other.compare(VectorOperators.NE, other).and(skipped).or(isXNull));
+          VectorMask<Double> isYNull = y.compare(VectorOperators.NE, y).and(skipped);
+DoubleVector weight = one.blend(zero, isXNull.or(isYNull));
           x = x.blend(zero, isXNull);
-          y = y.blend(zero, y.compare(VectorOperators.NE, y).and(skipped));
+          y = y.blend(zero, isYNull);
           xPivots = xPivots.blend(x, isEmpty);
           yPivots = yPivots.blend(y, isEmpty);
           x = x.sub(xPivots).mul(weight);
@@ -162,18 +112,18 @@ final class MomentMerger {
           counts = counts.add(weight);
         } else {
           DoubleVector newerCounts = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
-          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.pivot), index);
-          DoubleVector y = DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.pivot), index);
+          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, X_PIVOT), index);
+          DoubleVector y = DoubleVector.fromArray(SPECIES, parts.getRow(part, Y_PIVOT), index);
           DoubleVector xSum =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.sum), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, X_SUM), index);
           DoubleVector ySum =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.sum), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, Y_SUM), index);
           DoubleVector xSquare =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.square), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, X_SQUARE), index);
           DoubleVector ySquare =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.square), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, Y_SQUARE), index);
           DoubleVector product =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.product), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, PRODUCT), index);
           xPivots = xPivots.blend(x, isEmpty);
           yPivots = yPivots.blend(y, isEmpty);
           DoubleVector xShift = x.sub(xPivots);
@@ -189,13 +139,13 @@ final class MomentMerger {
         }
       }
       counts.intoArray(state[0], index);
-      xPivots.intoArray(state[pair.x.pivot], index);
-      yPivots.intoArray(state[pair.y.pivot], index);
-      xSums.intoArray(state[pair.x.sum], index);
-      ySums.intoArray(state[pair.y.sum], index);
-      xSquares.intoArray(state[pair.x.square], index);
-      ySquares.intoArray(state[pair.y.square], index);
-      products.intoArray(state[pair.product], index);
+      xPivots.intoArray(state[X_PIVOT], index);
+      yPivots.intoArray(state[Y_PIVOT], index);
+      xSums.intoArray(state[X_SUM], index);
+      ySums.intoArray(state[Y_SUM], index);
+      xSquares.intoArray(state[X_SQUARE], index);
+      ySquares.intoArray(state[Y_SQUARE], index);
+      products.intoArray(state[PRODUCT], index);
     }
   }
 }

@@ -21,11 +21,11 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel {
   }
 
   /**
-   * Merges {@code parts} from the first to the last into the padded rows of {@code state}.
+   * Merges {@code parts} from the first to the last into the elements [start, end) of {@code state}. It may round {@code end} up to a whole vector.
    *
    * @param skipsNulls if false, a null counts as an observation and makes the state null
    */
-  void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int count);
+  void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end);
 
   /**
    * Returns the operator's values from a result of {@link #mergeParts}, whose counts it must keep.
