@@ -77,7 +77,7 @@ class ReductionState extends DerivedState {
       listParts(findFirstBarInScope(bar, lookback), bar + 1, Integer.SIZE);
     }
     Arrays.setAll(state, _ -> selection.allocateRow());
-    parts.mergeInto(state, kernel, lookback.skipsNulls(), selection.getCount());
+    parts.mergeInto(state, kernel, lookback.skipsNulls(), selection);
     double[] values = kernel.computeValues(state, getHistory(bar, Scope.ALL), selection);
     applyMinCount(values, state[0], lookback.minCount(), result, selection.getCount());
   }
@@ -111,7 +111,7 @@ class ReductionState extends DerivedState {
       int cached = component - firstCachedComponent;
       state[component] = isInPlace && cached >= 0 ? block.rows[cached] : selection.allocateRow();
     }
-    parts.mergeInto(state, kernel, lookback.skipsNulls(), selection.getCount());
+    parts.mergeInto(state, kernel, lookback.skipsNulls(), selection);
     for (int cached = 0; cached < block.rows.length && !isInPlace; cached++) {
       selection.scatterRow(state[firstCachedComponent + cached], block.rows[cached]);
     }

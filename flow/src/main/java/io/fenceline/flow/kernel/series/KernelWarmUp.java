@@ -6,7 +6,6 @@ import io.fenceline.flow.kernel.LogicKernels;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.PresenceBits;
 import io.fenceline.flow.kernel.Rows;
-import io.fenceline.flow.kernel.Workspace;
 import io.fenceline.flow.kernel.panel.BarMoments;
 import io.fenceline.flow.kernel.panel.BucketSummarizer;
 import java.util.List;
@@ -34,7 +33,8 @@ public final class KernelWarmUp {
     double[][] arguments = {row, row, row};
     double[][] state = new double[MAX_COMPONENT_COUNT][WIDTH];
 
-    List<Parts> partsByArity = List.of(createParts(1, row), createParts(2, row), createParts(3, row));
+    List<Parts> partsByArity =
+        List.of(createParts(1, row), createParts(2, row), createParts(3, row));
     List<ReductionKernel> kernels =
         List.of(
             new ForwardFillKernel(),

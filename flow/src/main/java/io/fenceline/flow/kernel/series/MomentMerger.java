@@ -3,38 +3,39 @@ package io.fenceline.flow.kernel.series;
 import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
 import io.fenceline.flow.kernel.Moments;
-import io.fenceline.flow.kernel.Workspace;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
 /**
  * Merges parts into a state of {@link Moments}. A part's sums are shifted to the pivots of the
- * first part that has an observation. The state of one or two variables fits the registers.
+ * first part that has an observation. More than two variables are merged pair by pair.
  */
 final class MomentMerger {
 
-  // The components of a pair, in which y is the first argument and x the second.
-private static final Moments PAIR = new Moments(2);
-private static final int Y_PIVOT = Moments.getPivotIndex(0);
-private static final int X_PIVOT = Moments.getPivotIndex(1);
-private static final int Y_SUM = PAIR.getSumIndex(0);
-private static final int X_SUM = PAIR.getSumIndex(1);
-private static final int Y_SQUARE = PAIR.getProductIndex(0, 0);
-private static final int X_SQUARE = PAIR.getProductIndex(1, 1);
-private static final int PRODUCT = PAIR.getProductIndex(1, 0);
-
-private MomentMerger() {}
+  private MomentMerger() {}
 
   static void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
-switch (parts.getArgumentCount()) {
-case 1 -> mergeVariable(parts, skipsNulls, state, start, end);
-case 2 -> mergePair(parts, skipsNulls, state, start, end);
-default -> new MatrixMerger(parts, skipsNulls).mergeParts(state, start, end);
-}
-}
+    int variableCount = parts.getArgumentCount();
+    if (variableCount == 1) {
+      mergeVariable(parts, skipsNulls, state, start, end);
+      return;
+    }
+    for (int first = 1; first < variableCount; first++) {
+      for (int second = 0; second < first; second++) {
+        mergePair(
+            parts,
+            skipsNulls,
+            Pair.of(new Moments(variableCount), first, second),
+            state,
+            start,
+            end);
+      }
+    }
+  }
 
-  private static void mergeVariable(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
+  private static void mergeVariable(
+      Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
     VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
@@ -73,11 +74,33 @@ default -> new MatrixMerger(parts, skipsNulls).mergeParts(state, start, end);
     }
   }
 
+  /** A variable's index among the arguments, and those of its components in a state. */
+  private record Variable(int argument, int pivot, int sum, int square) {
+    static Variable of(Moments moments, int argument) {
+      return new Variable(
+          argument,
+          Moments.getPivotIndex(argument),
+          moments.getSumIndex(argument),
+          moments.getProductIndex(argument, argument));
+    }
+  }
+
+  private record Pair(Variable x, Variable y, int product) {
+    static Pair of(Moments moments, int first, int second) {
+      return new Pair(
+          Variable.of(moments, first),
+          Variable.of(moments, second),
+          moments.getProductIndex(first, second));
+    }
+  }
+
   private static void mergePair(
-      Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
+      Parts parts, boolean skipsNulls, Pair pair, double[][] state, int start, int end) {
     VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+    // With two arguments, any row of the pair can stand for the row of nulls.
+    int nullRow = parts.getArgumentCount() > 2 ? parts.getArgumentCount() : 0;
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = zero;
       DoubleVector xPivots = zero;
@@ -91,15 +114,15 @@ default -> new MatrixMerger(parts, skipsNulls).mergeParts(state, start, end);
         VectorMask<Double> isEmpty = counts.eq(zero);
         if (parts.isBar(part)) {
           DoubleVector x =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.argument), index);
           DoubleVector y =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
-          
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.argument), index);
+          DoubleVector other = DoubleVector.fromArray(SPECIES, parts.getRow(part, nullRow), index);
           VectorMask<Double> isXNull = x.compare(VectorOperators.NE, x).and(skipped);
-          VectorMask<Double> isYNull = y.compare(VectorOperators.NE, y).and(skipped);
-DoubleVector weight = one.blend(zero, isXNull.or(isYNull));
+          DoubleVector weight =
+              one.blend(zero, other.compare(VectorOperators.NE, other).and(skipped).or(isXNull));
           x = x.blend(zero, isXNull);
-          y = y.blend(zero, isYNull);
+          y = y.blend(zero, y.compare(VectorOperators.NE, y).and(skipped));
           xPivots = xPivots.blend(x, isEmpty);
           yPivots = yPivots.blend(y, isEmpty);
           x = x.sub(xPivots).mul(weight);
@@ -112,18 +135,18 @@ DoubleVector weight = one.blend(zero, isXNull.or(isYNull));
           counts = counts.add(weight);
         } else {
           DoubleVector newerCounts = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
-          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, X_PIVOT), index);
-          DoubleVector y = DoubleVector.fromArray(SPECIES, parts.getRow(part, Y_PIVOT), index);
+          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.pivot), index);
+          DoubleVector y = DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.pivot), index);
           DoubleVector xSum =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, X_SUM), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.sum), index);
           DoubleVector ySum =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, Y_SUM), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.sum), index);
           DoubleVector xSquare =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, X_SQUARE), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.square), index);
           DoubleVector ySquare =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, Y_SQUARE), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.square), index);
           DoubleVector product =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, PRODUCT), index);
+              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.product), index);
           xPivots = xPivots.blend(x, isEmpty);
           yPivots = yPivots.blend(y, isEmpty);
           DoubleVector xShift = x.sub(xPivots);
@@ -139,13 +162,13 @@ DoubleVector weight = one.blend(zero, isXNull.or(isYNull));
         }
       }
       counts.intoArray(state[0], index);
-      xPivots.intoArray(state[X_PIVOT], index);
-      yPivots.intoArray(state[Y_PIVOT], index);
-      xSums.intoArray(state[X_SUM], index);
-      ySums.intoArray(state[Y_SUM], index);
-      xSquares.intoArray(state[X_SQUARE], index);
-      ySquares.intoArray(state[Y_SQUARE], index);
-      products.intoArray(state[PRODUCT], index);
+      xPivots.intoArray(state[pair.x.pivot], index);
+      yPivots.intoArray(state[pair.y.pivot], index);
+      xSums.intoArray(state[pair.x.sum], index);
+      ySums.intoArray(state[pair.y.sum], index);
+      xSquares.intoArray(state[pair.x.square], index);
+      ySquares.intoArray(state[pair.y.square], index);
+      products.intoArray(state[pair.product], index);
     }
   }
 }

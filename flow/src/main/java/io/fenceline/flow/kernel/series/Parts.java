@@ -1,6 +1,6 @@
 package io.fenceline.flow.kernel.series;
 
-
+import io.fenceline.flow.kernel.Workspace;
 import java.util.Arrays;
 
 /**
@@ -11,24 +11,24 @@ import java.util.Arrays;
 public final class Parts {
   private static final int VALUES_PER_CACHE_LINE = 8;
 
-/** The processor prefetches about this many rows that a loop reads side by side. */
-private static final int MAX_STREAM_COUNT = 24;
+  /** The processor prefetches about this many rows that a loop reads side by side. */
+  private static final int MAX_STREAM_COUNT = 24;
 
-/** Shorter rows are usually still in a cache. */
-private static final int MIN_PREFETCHED_LENGTH = 2048;
+  /** Shorter rows are usually still in a cache. */
+  private static final int MIN_PREFETCHED_LENGTH = 2048;
 
-private static final int TILE_LENGTH = 512;
+  private static final int TILE_LENGTH = 512;
 
-private final int argumentCount;
+  private final int argumentCount;
   private final int stride;
-  
+
   private int[] barCounts = {};
   private double[][] rows = {};
   private int partCount;
-private int rowCount;
+  private int rowCount;
 
-@SuppressWarnings("UnusedVariable") // Keeps the JIT from removing the loads.
-private long prefetchedBits;
+  @SuppressWarnings("UnusedVariable") // Keeps the JIT from removing the loads.
+  private long prefetchedBits;
 
   public Parts(int argumentCount, int componentCount) {
     this.argumentCount = argumentCount;
@@ -36,7 +36,8 @@ private long prefetchedBits;
   }
 
   public void clear() {
-    partCount = 0; rowCount = 0;
+    partCount = 0;
+    rowCount = 0;
   }
 
   /** Adds a part, and returns its index. The caller then sets its rows. */
@@ -46,7 +47,7 @@ private long prefetchedBits;
       rows = Arrays.copyOf(rows, barCounts.length * stride);
     }
     barCounts[partCount] = barCount;
-rowCount += barCount == 1 ? argumentCount : stride;
+    rowCount += barCount == 1 ? argumentCount : stride;
     return partCount++;
   }
 
@@ -54,33 +55,59 @@ rowCount += barCount == 1 ? argumentCount : stride;
     rows[part * stride + index] = row;
   }
 
-  
+  /** Merges the parts of the workspace's keys into the padded rows of {@code state}. */
+  public void mergeInto(
+      double[][] state, ReductionKernel kernel, boolean skipsNulls, Workspace workspace) {
+    int count = workspace.getCount();
+    if (argumentCount > 2) {
+      addNullRows(workspace);
+    }
 
-/** Merges the parts of {@code count} keys into the padded rows of {@code state}. */
-public void mergeInto(double[][] state, ReductionKernel kernel, boolean skipsNulls, int count) {
+    if (rowCount <= MAX_STREAM_COUNT || count < MIN_PREFETCHED_LENGTH) {
+      kernel.mergeParts(this, skipsNulls, state, 0, count);
+      return;
+    }
+    for (int start = 0; start < count; start += TILE_LENGTH) {
+      int end = Math.min(count, start + TILE_LENGTH);
+      prefetchRows(start, end);
+      kernel.mergeParts(this, skipsNulls, state, start, end);
+    }
+  }
 
+  /** Loads a tile of one row after another, which is 1.6 times as fast as all side by side. */
+  private void prefetchRows(int start, int end) {
+    long bits = 0;
+    for (int part = 0; part < partCount; part++) {
+      for (int row = 0; row < (isBar(part) ? argumentCount : stride); row++) {
+        double[] values = getRow(part, row);
+        for (int index = start; index < end; index += VALUES_PER_CACHE_LINE) {
+          bits ^= Double.doubleToRawLongBits(values[index]);
+        }
+      }
+    }
+    prefetchedBits = bits;
+  }
 
-if (rowCount <= MAX_STREAM_COUNT || count < MIN_PREFETCHED_LENGTH) { kernel.mergeParts(this, skipsNulls, state, 0, count); return; }
-for (int start = 0; start < count; start += TILE_LENGTH) {
-int end = Math.min(count, start + TILE_LENGTH);
-prefetchRows(start, end);
-kernel.mergeParts(this, skipsNulls, state, start, end);
-}
-}
+  /** Gives each single bar one more row, which is null where any argument is. */
+  private void addNullRows(Workspace workspace) {
+    for (int part = 0; part < partCount; part++) {
+      if (isBar(part)) {
+        double[] nulls = workspace.allocateFilledRow(0);
+        for (int argument = 0; argument < argumentCount; argument++) {
+          propagateNulls(getRow(part, argument), nulls, workspace.getCount());
+        }
+        setRow(part, argumentCount, nulls);
+      }
+    }
+  }
 
-/** Loads a tile of one row after another, which is 1.6 times as fast as all side by side. */
-private void prefetchRows(int start, int end) {
-long bits = 0;
-for (int part = 0; part < partCount; part++) {
-for (int row = 0; row < (isBar(part) ? argumentCount : stride); row++) {
-double[] values = getRow(part, row);
-for (int index = start; index < end; index += VALUES_PER_CACHE_LINE) { bits ^= Double.doubleToRawLongBits(values[index]); }
-}
-}
-prefetchedBits = bits;
-}
+  private static void propagateNulls(double[] source, double[] target, int count) {
+    for (int index = 0; index < count; index++) {
+      target[index] += source[index] * 0.0;
+    }
+  }
 
-int getArgumentCount() {
+  int getArgumentCount() {
     return argumentCount;
   }
 

@@ -21,7 +21,8 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel {
   }
 
   /**
-   * Merges {@code parts} from the first to the last into the elements [start, end) of {@code state}. It may round {@code end} up to a whole vector.
+   * Merges {@code parts} from the first to the last into the elements [start, end) of {@code
+   * state}. It may round {@code end} up to a whole vector.
    *
    * @param skipsNulls if false, a null counts as an observation and makes the state null
    */
