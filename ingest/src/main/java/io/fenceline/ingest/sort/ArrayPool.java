@@ -1,22 +1,25 @@
 package io.fenceline.ingest.sort;
 
+import java.lang.ref.SoftReference;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Reuses the columns of partitions, whose allocation would take a garbage collection every few
- * partitions. It never holds more arrays than were in use at once. Thread-safe.
+ * partitions. Free arrays are held softly, because each import has a pool, and no task permit
+ * accounts for them. Thread-safe.
  */
 final class ArrayPool {
-  private final Queue<long[]> freeArrays = new ConcurrentLinkedQueue<>();
+  private final Queue<SoftReference<long[]>> freeArrays = new ConcurrentLinkedQueue<>();
 
   /** Returns an array with arbitrary content. */
   long[] takeArray(int minLength) {
-    long[] array = freeArrays.poll();
+    SoftReference<long[]> reference = freeArrays.poll();
+    long[] array = reference == null ? null : reference.get();
     return array != null && array.length >= minLength ? array : new long[minLength + minLength / 8];
   }
 
   void releaseArray(long[] array) {
-    freeArrays.add(array);
+    freeArrays.add(new SoftReference<>(array));
   }
 }
