@@ -1,38 +1,71 @@
 package io.fenceline.engine;
 
 import io.fenceline.core.result.WindowResult;
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.graph.NodeGraph;
+import io.fenceline.engine.state.Checkpoint;
+import io.fenceline.engine.state.ResumedSource;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 
 /**
  * Stage 2: turns a source's versioned bars into window results. Batch, replay and live runs differ
  * only in their {@link BarSource}.
  *
- * <p>Invariant: a result does not depend on the windows that were evaluated before it. After an
- * exception the evaluator must be discarded. Not thread-safe.
+ * <p>Invariant: a result does not depend on which windows this evaluator has evaluated before it.
+ * After an exception the evaluator must be discarded. Not thread-safe.
  */
 public final class Evaluator implements AutoCloseable {
-  private final Schedule schedule;
+  private final Plan plan;
+  private final BarSource source;
+  private final StateCursor cursor;
   private final NodeGraph graph;
   private final ResultAssembler assembler;
 
+  /** The last window whose states are known. */
+  private long stateWindow;
+
+  /** Creates an evaluator whose states, if the plan has any, begin at the flow's start. */
   public Evaluator(Plan plan, BarSource source) {
-    schedule = plan.getSchedule();
-    graph = new NodeGraph(plan, source);
-    assembler = new ResultAssembler(plan, graph, source);
+    this(plan, source, new StateCursor());
   }
 
-  /** Evaluates {@code window}, which must be later than the previous call's. */
+  /** Creates an evaluator that continues the states of {@code cursor}, and moves it. */
+  public Evaluator(Plan plan, BarSource source, StateCursor cursor) {
+    this.plan = plan;
+    this.cursor = cursor;
+    Checkpoint checkpoint = plan.hasStates() ? cursor.getCheckpoint(plan) : null;
+    this.source = checkpoint == null ? source : new ResumedSource(source, checkpoint.keys());
+    stateWindow = checkpoint == null ? 0 : checkpoint.window();
+    graph = new NodeGraph(plan, this.source, checkpoint);
+    assembler = new ResultAssembler(plan, graph, this.source);
+  }
+
+  /**
+   * Evaluates {@code window}, which must be later than the previous call's. With states, it must be
+   * the cursor's window or the next.
+   */
   public WindowResult evaluateWindow(long window) {
-    graph.advanceTo(schedule.getLastBarOfWindow(window));
+    boolean movesCursor = plan.hasStates() && window != stateWindow;
+    if (movesCursor) {
+      if (window != stateWindow + 1) {
+        throw new IllegalStateException(
+            "window=%s does not follow the states of window=%s".formatted(window, stateWindow));
+      }
+      cursor.setNewerStates(null);
+    }
+    graph.advanceTo(plan.getSchedule().getLastBarOfWindow(window));
+    if (movesCursor) {
+      stateWindow = window;
+      cursor.setNewerStates(() -> StateCopier.copyStates(plan, graph, source, window));
+    }
     return assembler.assembleResult(window);
   }
 
   /** Lets later evaluators reuse this one's memory. It is optional, and results stay valid. */
   @Override
   public void close() {
+    cursor.saveStates();
     graph.releaseRows();
   }
 }

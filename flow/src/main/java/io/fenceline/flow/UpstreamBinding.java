@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param windowByteCount an estimate of the uncompressed values of one window
  * @param level 1 for a flow that reads only datasets, else one more than its highest input
  * @param datasets those that it reads, directly or through other flows
+ * @param startTime the time after which its windows end, or null if it has no states
  */
 public record UpstreamBinding(
     String reference,
@@ -31,7 +32,8 @@ public record UpstreamBinding(
     boolean isSummary,
     long windowByteCount,
     int level,
-    List<SourceDataset> datasets) {
+    List<SourceDataset> datasets,
+    @Nullable Long startTime) {
 
   /** One generation of a dataset. */
   public record SourceDataset(String name, ContentHash datasetId) {}

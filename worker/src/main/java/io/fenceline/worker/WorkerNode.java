@@ -16,6 +16,7 @@ import io.fenceline.worker.driver.ChainDriver;
 import io.fenceline.worker.driver.Driver;
 import io.fenceline.worker.driver.LiveDriver;
 import io.fenceline.worker.driver.ReplayDriver;
+import io.fenceline.worker.driver.StateDriver;
 import io.fenceline.worker.input.FlowSegments;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.input.ManifestCache;
@@ -131,10 +132,13 @@ public final class WorkerNode implements AutoCloseable {
     var liveDriver =
         new ChainDriver(replayDriver, flows, new LiveDriver(liveInputs, batchDriver, replayDriver));
     return mode ->
-        switch (mode) {
-          case BATCH -> batchDriver;
-          case REPLAY -> replayDriver;
-          case LIVE -> liveDriver;
-        };
+        new StateDriver(
+            flows,
+            inputs.blobs(),
+            switch (mode) {
+              case BATCH -> batchDriver;
+              case REPLAY -> replayDriver;
+              case LIVE -> liveDriver;
+            });
   }
 }

@@ -36,6 +36,11 @@ public final class FlowClient {
     return groupClient.call(new GateQuery.GetFlowState(findShard(flowId), flowId, windows));
   }
 
+  /** Lists a flow's checkpoints in window order. */
+  public List<StoredCheckpoint> listCheckpoints(ContentHash flowId) {
+    return groupClient.call(new GateQuery.ListCheckpoints(findShard(flowId), flowId));
+  }
+
   public Optional<RunStatus> findRun(RunId runId) {
     try {
       return Optional.of(groupClient.call(new GateQuery.GetRun(runId, 0)));

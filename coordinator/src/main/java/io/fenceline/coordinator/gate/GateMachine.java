@@ -44,6 +44,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
   private final AttemptCommands attemptCommands;
   private final RollUpCommands rollUpCommands;
   private final CommitCommands commitCommands;
+  private final CheckpointCommands checkpointCommands;
 
   /** Not replicated: it only decides when to propose a tick. */
   private long lastEntryNanos;
@@ -55,6 +56,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
     runCommands = new RunCommands(state, transitions);
     attemptCommands = new AttemptCommands(state, transitions, runCommands);
     rollUpCommands = new RollUpCommands(state, transitions);
+    checkpointCommands = new CheckpointCommands(state, transitions);
     commitCommands = new CommitCommands(state, transitions, runCommands, rollUpCommands);
   }
 
@@ -132,6 +134,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
           commitCommands.commitOutput(commit, /* isVerified= */ false, time);
       case ConfirmWindows confirmation -> commitCommands.confirmWindows(confirmation, time);
       case ConfirmCaughtUp(Lease lease) -> attemptCommands.confirmCaughtUp(lease, time);
+      case GateCommand.CommitCheckpoint commit -> checkpointCommands.commitCheckpoint(commit, time);
       case FailAttempt failure -> attemptCommands.failAttempt(failure, time);
       case CommitRollUps commit -> rollUpCommands.commitRollUps(commit, time);
     };

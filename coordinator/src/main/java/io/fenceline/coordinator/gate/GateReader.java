@@ -34,6 +34,8 @@ final class GateReader {
               list.owner(), list.state(), list.beforeTime(), clampLimit(list.limit()));
       case ListPublications list ->
           listPublications(state, list.flowId(), list.windows(), list.limit());
+      case GateQuery.ListCheckpoints list ->
+          CheckpointCommands.listCheckpoints(state, list.flowId());
       case ReadRun read -> readRun(state, read);
       case GateQuery.ReadFlow read -> readFlow(state, read);
       case GateQuery.GetFlowState get ->

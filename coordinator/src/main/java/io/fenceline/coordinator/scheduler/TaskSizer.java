@@ -51,6 +51,9 @@ final class TaskSizer {
             Math.clamp(remainingNanos / Math.max(1, unusedShare), minNanos, maxNanos));
 
     WindowRange gap = run.getUnreservedWindows().listRanges().getFirst();
+    if (run.spec.flow().cost().isSequential()) {
+      return gap;
+    }
     long taskCount =
         Math.max(1, Math.round(gap.getWindowCount() * run.getWindowNanos() / taskNanos));
     return new WindowRange(

@@ -1,6 +1,9 @@
 package io.fenceline.engine.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.state.Checkpoint;
 import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.RankKernel;
@@ -25,6 +28,7 @@ import io.fenceline.flow.plan.RowStorage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states of all nodes of a plan, which move together from window to window. Not thread-safe.
@@ -39,12 +43,18 @@ public final class NodeGraph {
   /** By the plan's node id, the state that a window reads. */
   private final NodeState[] windowStates;
 
-  /** The number of steps before a window's own whose values {@code first_release} keeps. */
+  /** The number of steps before a window's own whose values a release keeps. */
   private int releaseHistory;
 
   private long lastStep = Long.MIN_VALUE;
 
-  public NodeGraph(Plan original, BarSource source) {
+  /** Creates the graph of a plan without states. */
+  public NodeGraph(Plan plan, BarSource source) {
+    this(plan, source, null);
+  }
+
+  /** The keys of {@code checkpoint} must be the first slots of {@code source}. */
+  public NodeGraph(Plan original, BarSource source, @Nullable Checkpoint checkpoint) {
     var separation = ReleaseSeparation.of(original);
     Plan plan = separation.plan();
     context = new GraphContext(plan.getSchedule(), source);
@@ -68,13 +78,25 @@ public final class NodeGraph {
               plan.getReach(id),
               periodicIds.get(id) && retentions[id] > 0 ? windowBarNumbers : null);
       int originalId = separation.originalIds()[id];
-      states.add(createState(node, spec, storage[id], sourceIndexes[originalId]));
+      states.add(
+          switch (node) {
+            case Node.State state ->
+                new CarriedState(
+                    spec,
+                    requireNonNull(checkpoint).findLastBar(plan),
+                    checkpoint.rows().get(state.index()));
+            case Node.Prior(int index) ->
+                new PriorState(spec, () -> states.get(plan.getStateIds().get(index)));
+            default -> createState(node, spec, storage[id], sourceIndexes[originalId]);
+          });
       windowStates[originalId] = states.getLast();
       if (separation.stepIds().get(id)) {
         stepStates.add(states.getLast());
       }
       if (node instanceof Node.FirstRelease) {
         releaseHistory = Math.max(releaseHistory, spec.history());
+      } else if (node instanceof Node.State) {
+        releaseHistory = Math.max(releaseHistory, plan.getSchedule().getMaxBarsPerWindow() - 1);
       }
     }
   }
@@ -122,6 +144,8 @@ public final class NodeGraph {
       case Node.CrossSection call -> createCrossSectionState(call, spec);
       case Node.FirstRelease _ -> new FirstReleaseState(spec);
       case Node.AdjustmentFactor _ -> new AdjustmentFactorState(spec);
+      case Node.State _, Node.Prior _ ->
+          throw new IllegalArgumentException("A state needs a checkpoint");
     };
   }
 

@@ -14,7 +14,9 @@ import io.fenceline.flow.plan.PlanBuilder;
 import io.fenceline.flow.plan.RecordExpression;
 import io.fenceline.flow.plan.Term;
 import io.fenceline.flow.syntax.Position;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -28,6 +30,7 @@ final class CallLowering {
   private final PlanBuilder builder;
 
   private final Declarations declarations;
+  private final Map<Term, FactorPower> factorPowers = new HashMap<>();
 
   CallLowering(PlanBuilder builder, Declarations declarations) {
     this.builder = builder;
@@ -54,11 +57,30 @@ final class CallLowering {
         || !declarations.getVersion().isAtLeast(LanguageVersion.V2)) {
       return value;
     }
+    factorPowers.put(
+        bars.term(),
+        FactorPower.deriveFromCall(
+            call,
+            call.getOperands().stream()
+                .map(operand ->
+                    operand.value() instanceof Value.Bars each
+                        ? getFactorPower(each.term())
+                        : FactorPower.NONE)
+                .toList()));
     return new Value.Bars(
         bars.term(),
         bars.constant(),
         Adjustment.checkCall(call, builder.getSchedule()),
         isUnboundByLogic(call, bars.term().getTyping()));
+  }
+
+  /** Tells whether {@code term} is known to be in the units of an {@code adjustment_factor}. */
+  boolean isAdjusted(Term term) {
+    return !getFactorPower(term).equals(FactorPower.NONE);
+  }
+
+  private FactorPower getFactorPower(Term term) {
+    return factorPowers.getOrDefault(term, FactorPower.NONE);
   }
 
   private static boolean isUnboundByLogic(BoundCall call, Typing typing) {
@@ -246,7 +268,7 @@ final class CallLowering {
         ids -> new Node.AtKey(ids.getFirst(), ModelDataset.KEY));
   }
 
-  private Term createElementwise(String name, Term... arguments) {
+  Term createElementwise(String name, Term... arguments) {
     OperatorDefinition operator = OperatorCatalog.getDefinition(name);
     List<Term> terms = List.of(arguments);
     return builder.createTerm(

@@ -1,6 +1,7 @@
 package io.fenceline.flow.check;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
@@ -26,8 +27,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The statements that apply to the whole flow, wherever they stand, resolved against the catalog.
@@ -224,6 +227,40 @@ final class Declarations {
         window.nanos(),
         delay == null ? 0 : delay.nanos(),
         version.isAtLeast(LanguageVersion.V2));
+  }
+
+  /**
+   * Returns the time of the {@code start} statement, which a flow has exactly if it has a state.
+   */
+  OptionalLong resolveStartTime(Schedule schedule, @Nullable Token firstState) {
+    Token start = names.get("start");
+    if (start == null) {
+      if (firstState != null) {
+        throw firstState
+            .position()
+            .createError(
+                "A flow with a state needs a 'start' statement",
+                "Add one, such as 'start 2020-01-02'.");
+      }
+      return OptionalLong.empty();
+    }
+    if (firstState == null) {
+      throw start
+          .position()
+          .createError(
+              "The flow has a start, but no state",
+              "Remove it, and choose a run's first window with --from.");
+    }
+    try {
+      long time = Times.parse(start.text());
+      schedule.requireCovered("start", time);
+      if (schedule.findWindowAtOrBefore(time) < schedule.getLastWindow()) {
+        return OptionalLong.of(time);
+      }
+    } catch (FencelineException e) {
+      throw start.position().createError(e.getMessage(), "Change the start.");
+    }
+    throw start.position().createError("No window ends after the start", "Write an earlier time.");
   }
 
   private Calendar resolveCalendar(Token name) {

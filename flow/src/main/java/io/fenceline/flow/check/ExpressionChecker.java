@@ -1,5 +1,6 @@
 package io.fenceline.flow.check;
 
+import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Parameter;
 import io.fenceline.flow.syntax.CompileException;
@@ -33,6 +34,7 @@ final class ExpressionChecker {
 
   private final Declarations declarations;
   private final CallLowering lowering;
+  private final States states;
   private final Map<String, Definition<Value>> values = new HashMap<>();
   private final Map<String, Definition<Statement.FunctionDeclaration>> functions = new HashMap<>();
   private final Set<String> namespaces = new HashSet<>();
@@ -40,7 +42,8 @@ final class ExpressionChecker {
   private long expressionCount;
   private int depth;
 
-  ExpressionChecker(Declarations declarations, CallLowering lowering) {
+  ExpressionChecker(Declarations declarations, CallLowering lowering, States states) {
+    this.states = states;
     this.declarations = declarations;
     this.lowering = lowering;
   }
@@ -234,12 +237,41 @@ final class ExpressionChecker {
     return dataset;
   }
 
+  /** The argument of {@code prior} is not evaluated, because its state can be declared later. */
+  private String resolveStateName(Expression.Call call, Frame frame) {
+    Expression argument = call.arguments().size() == 1 ? call.arguments().getFirst().value() : call;
+    String name =
+        switch (argument) {
+          case Expression.Name reference -> reference.name();
+          case Expression.ColumnReference member -> member.input() + "." + member.column().text();
+          default ->
+              throw call.position()
+                  .createError(
+                      "'prior' takes the name of one state",
+                      "Write prior(NAME), or read an earlier bar of an expression with lag(...).");
+        };
+    Argument passed = frame.arguments().get(name);
+    return passed == null
+        ? frame.scope().qualifyName(name, argument.position())
+        : states
+            .findName(passed.value())
+            .orElseThrow(() ->
+                argument
+                    .position()
+                    .createError(
+                        "'%s' is not a state".formatted(name),
+                        "Pass a state that is already declared, or its prior value."));
+  }
+
   private Value checkCall(Expression.Call call, Frame frame) {
     OperatorDefinition operator = declarations.getOperators().get(call.name());
     List<Expression> arguments = call.arguments().stream().map(Expression.Argument::value).toList();
     Definition<Statement.FunctionDeclaration> function =
         functions.get(frame.scope().qualifyName(call.name(), call.position()));
     if (function == null || function.ordinal() >= frame.visibleCount()) {
+      if (OperatorCatalog.getDefinition("prior").equals(operator)) {
+        return states.lowerPrior(resolveStateName(call, frame), call.position());
+      }
       if (operator != null) {
         return lowering.lowerCall(
             new BoundCall(operator, call, checkExpressions(arguments, frame)));

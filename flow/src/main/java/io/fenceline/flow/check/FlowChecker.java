@@ -34,19 +34,24 @@ public final class FlowChecker {
   private final Declarations declarations;
   private final PlanBuilder builder;
   private final CallLowering lowering;
+  private final States states;
   private final ExpressionChecker expressions;
   private final Map<String, Double> parameters = new LinkedHashMap<>();
   private final SequencedMap<String, Argument> outputs = new LinkedHashMap<>();
   private @Nullable Token filterKeyword;
 
   private FlowChecker(
-      Position flowStart, Map<String, Double> overrides, Declarations declarations) {
+      Position flowStart,
+      Map<String, Double> overrides,
+      Declarations declarations,
+      States.Assumption assumption) {
     this.flowStart = flowStart;
     this.overrides = overrides;
     this.declarations = declarations;
     this.builder = new PlanBuilder(declarations.createSchedule(flowStart));
     this.lowering = new CallLowering(builder, declarations);
-    this.expressions = new ExpressionChecker(declarations, lowering);
+    this.states = new States(builder, lowering, assumption);
+    this.expressions = new ExpressionChecker(declarations, lowering, states);
   }
 
   public static Plan checkFlow(
@@ -59,12 +64,15 @@ public final class FlowChecker {
             source.fileName(),
             source.text(),
             path -> Optional.ofNullable(source.includes().get(path)));
-    var checker =
-        new FlowChecker(
-            new Position(source.fileName(), source.text(), 0),
-            overrides,
-            new Declarations(statements, environment, version));
-    statements.forEach(checker::checkStatement);
+    var flowStart = new Position(source.fileName(), source.text(), 0);
+    var declarations = new Declarations(statements, environment, version);
+    FlowChecker checker;
+    var assumption = Optional.of(States.Assumption.INITIAL);
+    do {
+      checker = new FlowChecker(flowStart, overrides, declarations, assumption.orElseThrow());
+      statements.forEach(checker::checkStatement);
+      assumption = checker.states.findNextAssumption();
+    } while (assumption.isPresent());
     checker.checkOverrides();
     checker.checkRows();
     Plan plan = checker.buildPlan();
@@ -88,6 +96,7 @@ public final class FlowChecker {
       case Statement.Assignment assignment -> checkAssignment(assignment);
       case Statement.FunctionDeclaration function -> expressions.defineFunction(function);
       case Statement.Filter filter -> checkFilter(filter);
+      case Statement.StateDeclaration state -> checkState(state);
       case Statement.Loop loop -> checkLoop(loop);
       case Statement.Namespace(Token name, List<Statement> definitions) -> {
         expressions.defineNamespace(name);
@@ -95,6 +104,17 @@ public final class FlowChecker {
       }
       default -> {}
     }
+  }
+
+  private void checkState(Statement.StateDeclaration state) {
+    Token name = expressions.getScope().qualifyName(state.name());
+    Argument value = expressions.checkExpression(state.value());
+    Argument condition =
+        state.condition() == null ? null : expressions.checkExpression(state.condition());
+    Value.Bars bars = states.defineState(name, value, condition);
+    expressions.defineValue(state.name(), bars);
+    builder.nameTerm(name.text(), bars.term());
+    checkSize(name.position());
   }
 
   private void checkLoop(Statement.Loop loop) {
@@ -238,6 +258,10 @@ public final class FlowChecker {
       throw flowStart.createError("The flow has no input", "Add a statement 'input DATASET'.");
     }
     return builder.build(
-        declarations.getFlowName(), inputs, parameters, declarations.getPluginIds());
+        declarations.getFlowName(),
+        inputs,
+        parameters,
+        declarations.getPluginIds(),
+        declarations.resolveStartTime(builder.getSchedule(), states.findFirstState().orElse(null)));
   }
 }

@@ -22,7 +22,7 @@ final class UpstreamDelays {
     plan.getFilter().ifPresent(node -> ages[node] = 0);
     for (int id = ages.length - 1; id >= 0; id--) {
       Node node = plan.getNodes().get(id);
-      long age = node instanceof Node.FirstRelease ? 0 : ages[id] + plan.getReach(id);
+      long age = node instanceof Node.Release ? 0 : ages[id] + plan.getReach(id);
       node.arguments().forEach(argument -> ages[argument] = Math.min(ages[argument], age));
       if (node instanceof Node.Aggregate aggregate
           && aggregate.input().upstream() != null

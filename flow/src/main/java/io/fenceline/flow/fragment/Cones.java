@@ -57,6 +57,7 @@ final class Cones {
     // A column's block has no value for the keys that it lacks, and no strings.
     // It can also reach beyond a run, where an upstream flow need not be published.
     return !plan.getNodes().get(id).arguments().isEmpty()
+        && !plan.hasStates()
         && !cones[id].intersects(upstreamReaders)
         && typing.type() == ValueType.NUMBER
         && typing.keyBound() != typing.global()

@@ -67,9 +67,12 @@ public final class FragmentPlanner {
 
   private record PlannedFragment(Fragment fragment, int bucketCount) {}
 
-  /** {@code depth} is 0 for the flow itself. A column's own node is never cut. */
+  /**
+   * {@code depth} is 0 for the flow itself. A column's own node is never cut, nor is a flow with
+   * states.
+   */
   private PlannedFragment planFragment(Plan whole, int depth) {
-    if (depth == MAX_DEPTH) {
+    if (depth == MAX_DEPTH || whole.hasStates()) {
       return new PlannedFragment(Fragment.of(whole, keyCount), 1);
     }
     Map<ContentHash, Column.Purpose> purposes = new HashMap<>();

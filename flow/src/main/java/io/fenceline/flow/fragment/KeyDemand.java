@@ -53,6 +53,10 @@ public final class KeyDemand {
   /** Returns those of the keys [0, keyCount) that must be evaluated. */
   public static BitSet findDemandedKeys(Plan plan, int keyCount, Leaves leaves) {
     var demand = new KeyDemand(plan, keyCount, leaves, Set.of());
+    if (plan.hasStates()) {
+      // A key without a row now can have one in a later window, which continues its states.
+      return demand.allKeys;
+    }
     BitSet keys = demand.findRowKeys();
     plan.getNodes().forEach(node -> keys.or(demand.findReadKeys(node)));
     return keys;

@@ -17,6 +17,11 @@ final class SpecialOperators {
                   "At each bar, x as it was first seen: over the records known at the bar's end plus the delay. Later revisions do not change it.")
               .values("x"),
           define(
+                  "prior",
+                  "The value of a [state](pipelines.md#state) at the previous bar, even if the state is declared later; null at the first bar.")
+              .since(LanguageVersion.V2)
+              .values("state"),
+          define(
                   "adjustment_factor",
                   "The product of a dataset's column over the event times from the bar's end to the window's end; 1 if there are none. `close / adjustment_factor(splits.ratio)` is the split-adjusted price.")
               .values("column"),

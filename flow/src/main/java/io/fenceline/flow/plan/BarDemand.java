@@ -28,7 +28,7 @@ public final class BarDemand {
       Node node = plan.getNodes().get(id);
       // These derive each bar from the source or from their other bars.
       if (node.arguments().isEmpty()
-          || node instanceof Node.FirstRelease
+          || node instanceof Node.Release
           || node instanceof Node.AdjustmentFactor
           || RowStorage.isConsecutiveLag(node)) {
         periodic.clear(id);

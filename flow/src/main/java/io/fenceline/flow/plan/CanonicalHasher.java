@@ -107,6 +107,8 @@ final class CanonicalHasher {
           addCall(call.operator(), call.options()).addLong(call.values().size());
       case Node.AtKey atKey -> addText("at_key").addText(atKey.key());
       case Node.FirstRelease _ -> addText("first_release");
+      case Node.State state -> addText("state").addLong(state.index());
+      case Node.Prior prior -> addText("prior").addLong(prior.stateIndex());
       case Node.AdjustmentFactor _ -> addText("adjustment_factor");
       case Node.Predict _ -> addText("predict");
       case Node.Column _ -> throw new IllegalArgumentException("A column has the hash of its term");

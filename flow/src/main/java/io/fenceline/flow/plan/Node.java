@@ -109,8 +109,17 @@ public sealed interface Node {
   /** The value of {@code argument} for one key. */
   record AtKey(int argument, String key) implements Unary {}
 
-  /** At bar b, {@code argument} as a window that ends at b gives it. */
-  record FirstRelease(int argument) implements Unary {}
+  /** At bar b, {@code argument} as a window that ends at b gives it. It is never restated. */
+  sealed interface Release extends Unary {}
+
+  /** A release that any window can compute from the source. */
+  record FirstRelease(int argument) implements Release {}
+
+  /** A release that is null before the flow's start, and that a {@link Prior} can read. */
+  record State(int argument, int index) implements Release {}
+
+  /** The {@link State} with {@code stateIndex} at the previous bar. That node can have any id. */
+  record Prior(int stateIndex) implements Node {}
 
   /**
    * At bar b, the product of the non-null values of {@code argument}, a {@code product} aggregate,

@@ -8,6 +8,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,7 +18,8 @@ import java.util.stream.Stream;
  * A compiled flow: a directed acyclic graph of {@link Node}s with a static lookback.
  *
  * <p>Invariants: a node's id is its index in {@link #getNodes}; arguments precede their readers; no
- * two nodes are equal; an output or the filter reaches every node. Immutable and thread-safe.
+ * two nodes are equal; an output, a state or the filter reaches every node. Immutable and
+ * thread-safe.
  */
 public final class Plan {
   /** Part of every flow id. A change of one operator gets a {@code LanguageVersion} instead. */
@@ -28,7 +31,8 @@ public final class Plan {
       Schedule schedule,
       List<Input> inputs,
       Map<String, Double> parameters,
-      Map<ContentHash, String> namesByHash) {}
+      Map<ContentHash, String> namesByHash,
+      OptionalLong startTime) {}
 
   private final Header header;
   private final List<Node> nodes;
@@ -38,6 +42,7 @@ public final class Plan {
   private final int outputRetention;
   private final int[] reaches;
   private final int[] histories;
+  private final List<Integer> stateIds;
 
   Plan(
       Header header,
@@ -58,11 +63,33 @@ public final class Plan {
         id -> nodes.get(id) instanceof Node.Column ? 0 : Math.toIntExact(terms.get(id).getReach()));
     this.histories = new int[nodes.size()];
     outputs.forEach(output -> histories[output.node()] = outputRetention);
+    // A state is computed at each step of a window, and its earlier bars come from a checkpoint.
+    int stepHistory = header.schedule().getMaxBarsPerWindow() - 1;
     for (int id = nodes.size() - 1; id >= 0; id--) {
+      int age = nodes.get(id) instanceof Node.State ? stepHistory : histories[id] + reaches[id];
       for (int argument : nodes.get(id).arguments()) {
-        histories[argument] = Math.max(histories[argument], histories[id] + reaches[id]);
+        histories[argument] = Math.max(histories[argument], age);
       }
     }
+    stateIds = indexStates(nodes);
+    for (int id = 0; id < nodes.size(); id++) {
+      if (nodes.get(id) instanceof Node.Prior(int stateIndex)) {
+        int stateId = stateIds.get(stateIndex);
+        histories[stateId] = Math.max(histories[stateId], histories[id] + 1);
+      } else if (nodes.get(id) instanceof Node.State) {
+        histories[id] = Math.max(histories[id], stepHistory);
+      }
+    }
+  }
+
+  private static List<Integer> indexStates(List<Node> nodes) {
+    Map<Integer, Integer> idsByIndex = new TreeMap<>();
+    for (int id = 0; id < nodes.size(); id++) {
+      if (nodes.get(id) instanceof Node.State state) {
+        idsByIndex.put(state.index(), id);
+      }
+    }
+    return List.copyOf(idsByIndex.values());
   }
 
   private Plan(Header header, Plan other) {
@@ -74,6 +101,7 @@ public final class Plan {
     this.outputRetention = other.outputRetention;
     this.reaches = other.reaches;
     this.histories = other.histories;
+    this.stateIds = other.stateIds;
   }
 
   /**
@@ -88,7 +116,8 @@ public final class Plan {
             schedule,
             getInputs(),
             getParameters(),
-            header.namesByHash()),
+            header.namesByHash(),
+            header.startTime()),
         this);
   }
 
@@ -124,7 +153,14 @@ public final class Plan {
     builder.addOutput("column", terms.get(nodeId));
     ContentHash columnId = builder.hashColumn(terms.get(nodeId), retention);
     return builder.buildFragment(
-        new Header(getName(), columnId, schedule, getInputs(), Map.of(), header.namesByHash()),
+        new Header(
+            getName(),
+            columnId,
+            schedule,
+            getInputs(),
+            Map.of(),
+            header.namesByHash(),
+            header.startTime()),
         retention);
   }
 
@@ -159,6 +195,26 @@ public final class Plan {
   /** Returns every declared input, read or not. A window needs the frontier of each. */
   public List<Input> getInputs() {
     return header.inputs();
+  }
+
+  /** Returns whether each window depends on the one before it. */
+  public boolean hasStates() {
+    return !stateIds.isEmpty();
+  }
+
+  /** Returns the node id of each {@link Node.State}, by its index. */
+  public List<Integer> getStateIds() {
+    return stateIds;
+  }
+
+  /** Returns the time after which the bars and windows of a flow with states end. */
+  public OptionalLong getStartTime() {
+    return header.startTime();
+  }
+
+  /** Returns the first window of a flow with states. */
+  public long getStartWindow() {
+    return getSchedule().findWindowAtOrBefore(getStartTime().orElseThrow()) + 1;
   }
 
   /** Returns whether an input is another flow. */

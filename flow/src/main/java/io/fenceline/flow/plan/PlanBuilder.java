@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,8 +24,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assembles a {@link Plan}. Only the terms that an output or the filter reaches become nodes, and
- * equal terms become one node. Not thread-safe.
+ * Assembles a {@link Plan}. Only the terms that an output, a state or the filter reaches become
+ * nodes, and equal terms become one node. Not thread-safe.
  */
 public final class PlanBuilder {
   private final Schedule schedule;
@@ -36,6 +37,7 @@ public final class PlanBuilder {
   private final List<Node> nodes = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
   private OptionalInt filter = OptionalInt.empty();
+  private final List<Term> states = new ArrayList<>();
   private final Set<ContentHash> columnHashes;
 
   public PlanBuilder(Schedule schedule) {
@@ -106,6 +108,11 @@ public final class PlanBuilder {
     return outputs.getLast();
   }
 
+  public void addState(Term state) {
+    addNodes(state);
+    states.add(state);
+  }
+
   public void setFilter(Term term) {
     filter = OptionalInt.of(addNodes(term));
   }
@@ -161,8 +168,9 @@ public final class PlanBuilder {
       String name,
       List<Input> inputs,
       Map<String, Double> parameters,
-      Collection<ContentHash> pluginIds) {
-    ContentHash flowId =
+      Collection<ContentHash> pluginIds,
+      OptionalLong startTime) {
+    CanonicalHasher flowHasher =
         new CanonicalHasher("flow")
             .addHash(barsId)
             .addLong(schedule.getWindowStep())
@@ -177,16 +185,22 @@ public final class PlanBuilder {
                 outputs,
                 (hasher, output) ->
                     hasher.addText(output.name()).addHash(terms.get(output.node()).getHash()))
-            .addHash(filter.isPresent() ? terms.get(filter.getAsInt()).getHash() : ContentHash.ZERO)
-            .finishHash();
+            .addHash(
+                filter.isPresent() ? terms.get(filter.getAsInt()).getHash() : ContentHash.ZERO);
+    startTime.ifPresent(time ->
+        flowHasher
+            .addLong(time)
+            .addAll(
+                states.stream().map(Term::getHash).sorted().toList(), CanonicalHasher::addHash));
     return new Plan(
         new Plan.Header(
             name,
-            flowId,
+            flowHasher.finishHash(),
             schedule,
             List.copyOf(inputs),
             Collections.unmodifiableMap(new LinkedHashMap<>(parameters)),
-            Map.copyOf(names)),
+            Map.copyOf(names),
+            startTime),
         terms,
         nodes,
         outputs,

@@ -25,7 +25,7 @@ public record ReleaseSeparation(Plan plan, int[] originalIds, BitSet stepIds) {
     boolean hasOnlyWindows = original.getSchedule().getMaxBarsPerWindow() == 1;
     for (int id = nodeCount - 1; id >= 0; id--) {
       Node node = original.getNodes().get(id);
-      if (hasOnlyWindows || node instanceof Node.FirstRelease) {
+      if (hasOnlyWindows || node instanceof Node.Release) {
         atSteps.set(id);
         atWindows.clear(id);
       }

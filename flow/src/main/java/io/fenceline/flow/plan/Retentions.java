@@ -11,9 +11,10 @@ public final class Retentions {
   public static int[] computeRetentions(Plan plan) {
     int[] retentions = new int[plan.getNodes().size()];
     plan.getOutputs().forEach(output -> retentions[output.node()] = plan.getOutputRetention());
+    plan.getStateIds().forEach(id -> retentions[id] = plan.getHistory(id));
     for (int id = retentions.length - 1; id >= 0; id--) {
       Node node = plan.getNodes().get(id);
-      int age = node instanceof Node.FirstRelease ? 0 : retentions[id] + plan.getReach(id);
+      int age = node instanceof Node.Release ? 0 : retentions[id] + plan.getReach(id);
       for (int argument : node.arguments()) {
         retentions[argument] = Math.max(retentions[argument], age);
       }

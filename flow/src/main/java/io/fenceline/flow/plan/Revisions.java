@@ -25,7 +25,7 @@ public enum Revisions {
     }
     List<Term> revised =
         arguments.stream().filter(argument -> argument.getRevisions() != NONE).toList();
-    if (revised.isEmpty() || node instanceof Node.FirstRelease) {
+    if (revised.isEmpty() || node instanceof Node.Release) {
       return NONE;
     }
     boolean reachesAllKeys =

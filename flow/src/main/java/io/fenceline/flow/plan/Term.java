@@ -4,8 +4,13 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.operator.Typing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -54,6 +59,29 @@ public final class Term {
   /** Returns the greatest age of a bar on which this expression depends. */
   public long getLookbackBars() {
     return lookbackBars;
+  }
+
+  /**
+   * Lists the key-bound subexpressions that are outside global ones and outside other states. It
+   * omits element-wise ones, which have a value only if one of the others has.
+   */
+  public List<Term> listKeyBoundParts() {
+    List<Term> parts = new ArrayList<>();
+    Set<ContentHash> visited = new HashSet<>();
+    Deque<Term> stack = new ArrayDeque<>(List.of(this));
+    while (!stack.isEmpty()) {
+      Term term = stack.pop();
+      if (!term.typing.global() && visited.add(term.hash)) {
+        Node node = term.createNode(Collections.nCopies(term.arguments.size(), 0));
+        if (term.typing.keyBound() && !(node instanceof Node.Elementwise)) {
+          parts.add(term);
+        }
+        if (!(node instanceof Node.State || node instanceof Node.AdjustmentFactor)) {
+          term.arguments.forEach(stack::push);
+        }
+      }
+    }
+    return parts;
   }
 
   Revisions getRevisions() {

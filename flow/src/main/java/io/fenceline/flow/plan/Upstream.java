@@ -78,9 +78,12 @@ public final class Upstream {
     }
   }
 
-  /** Returns the first of its windows that {@code window} of {@code reader} reads. */
+  /** Returns the first of its windows on which {@code window} of {@code reader} depends. */
   public long findFirstReadWindow(Plan reader, Input input, long window) {
-    return schedule.findWindowAtOrBefore(reader.getEarliestEventTime(input, window)) + 1;
+    long time =
+        reader.getEarliestEventTime(input, reader.hasStates() ? reader.getStartWindow() : window);
+    Long startTime = binding.startTime();
+    return schedule.findWindowAtOrBefore(startTime == null ? time : Math.max(time, startTime)) + 1;
   }
 
   /** Returns the last of its windows that {@code window} of {@code reader} can read. */

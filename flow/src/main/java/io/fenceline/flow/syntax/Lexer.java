@@ -24,6 +24,7 @@ final class Lexer {
   private static final Pattern DURATION = Pattern.compile("\\d++(?:ms|[smhd])(?![\\w.])");
   private static final Pattern NUMBER =
       Pattern.compile("(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?+(?![\\w.])");
+  private static final Pattern TIME = Pattern.compile("\\d{4}-[\\w:.+-]++");
   private static final Pattern INVALID_NUMBER = Pattern.compile("\\d[\\w.]*+");
   private static final Pattern SYMBOL = Pattern.compile("[<>=!]=|[-+*/<>=,.()\\[\\]]");
 
@@ -69,6 +70,8 @@ final class Lexer {
     } else if (skipMatch(NAME)) {
       String name = matcher.group();
       addToken(RESERVED_WORDS.contains(name) ? Token.Kind.SYMBOL : Token.Kind.NAME, name, position);
+    } else if (!tokens.isEmpty() && isStartKeyword(tokens.size() - 1) && skipMatch(TIME)) {
+      addToken(Token.Kind.STRING, matcher.group(), position);
     } else if (skipMatch(DURATION)) {
       addToken(Token.Kind.DURATION, matcher.group(), position);
     } else if (skipMatch(NUMBER)) {
@@ -85,6 +88,11 @@ final class Lexer {
           "Unexpected character '%s'".formatted(Character.toString(text.codePointAt(offset))),
           suggestReplacement(character));
     }
+  }
+
+  private boolean isStartKeyword(int index) {
+    return tokens.get(index).text().equals("start")
+        && (index == 0 || tokens.get(index - 1).kind() == Token.Kind.END_OF_STATEMENT);
   }
 
   private boolean skipMatch(Pattern pattern) {

@@ -19,6 +19,8 @@ public final class Parser {
           "param",
           "let",
           "output",
+          "start",
+          "state",
           "for",
           "filter");
 
@@ -59,12 +61,12 @@ public final class Parser {
         tokens.requireKind(
             Token.Kind.NAME,
             "A statement continues on the next line only while a bracket is open.");
-    if (loopDepth > 0 && !Set.of("let", "output", "for").contains(keyword.text())) {
+    if (loopDepth > 0 && !Set.of("let", "state", "output", "for").contains(keyword.text())) {
       throw keyword
           .position()
           .createError(
               "'%s' cannot stand in a loop".formatted(keyword.text()),
-              "A loop holds let, output and for statements. Close it with 'end'.");
+              "A loop holds let, state, output and for statements. Close it with 'end'.");
     }
     return switch (keyword.text()) {
       case "flow", "calendar", "plugin" ->
@@ -80,7 +82,12 @@ public final class Parser {
                       Token.Kind.DURATION,
                       "Write an integer and one of the units ms, s, m, h and d, such as 5m.")));
       case "input" -> parseInput();
-      case "param", "let", "output" -> parseAssignment(keyword);
+      case "start" ->
+          new Statement.Directive(
+              keyword,
+              tokens.requireKind(
+                  Token.Kind.STRING, "Write a date or a time, as in 'start 2020-01-02'."));
+      case "param", "let", "state", "output" -> parseAssignment(keyword);
       case "filter" -> new Statement.Filter(keyword, expressions.parseExpression());
       default ->
           throw keyword
@@ -143,7 +150,11 @@ public final class Parser {
       return parseFunction(name);
     }
     tokens.requireSymbol("=", usage);
-    return new Statement.Assignment(keyword, name, expressions.parseExpression());
+    Expression value = expressions.parseExpression();
+    return keyword.text().equals("state")
+        ? new Statement.StateDeclaration(
+            name, value, tokens.skipIf("while") ? expressions.parseExpression() : null)
+        : new Statement.Assignment(keyword, name, value);
   }
 
   private Statement parseFunction(Token name) {

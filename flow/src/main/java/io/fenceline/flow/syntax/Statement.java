@@ -10,7 +10,9 @@ public sealed interface Statement {
     return this instanceof Directive || this instanceof Timing || this instanceof InputDeclaration;
   }
 
-  /** {@code flow}, {@code calendar} or {@code plugin}, and the name after it. */
+  /**
+   * {@code flow}, {@code calendar}, {@code plugin} or {@code start}, and the name or time after it.
+   */
   record Directive(Token keyword, Token name) implements Statement {}
 
   /** {@code bar}, {@code window} or {@code delay}, and the duration after it. */
@@ -22,6 +24,10 @@ public sealed interface Statement {
 
   /** {@code param}, {@code let} or {@code output}, with a name and a value. */
   record Assignment(Token keyword, Token name, Expression value) implements Statement {}
+
+  /** {@code state name = value while condition}. */
+  record StateDeclaration(Token name, Expression value, @Nullable Expression condition)
+      implements Statement {}
 
   /** {@code let name(parameters) = body}. */
   record FunctionDeclaration(Token name, List<Token> parameters, Expression body)

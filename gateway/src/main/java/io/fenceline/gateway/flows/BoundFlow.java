@@ -101,7 +101,7 @@ public record BoundFlow(
                 ? (long) (lookbackWindowCount * recordCount * REPLAY_LOOKBACK_NANOS_PER_RECORD)
                 : 0);
     return new CostEstimate(
-        setupNanos, evaluationNanos + scanNanos, fragment.estimateMemoryBytes());
+        setupNanos, evaluationNanos + scanNanos, fragment.estimateMemoryBytes(), plan.hasStates());
   }
 
   private long estimateRecordsPerWindow(DatasetStatistics statistics) {

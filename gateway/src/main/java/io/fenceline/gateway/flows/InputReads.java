@@ -28,7 +28,7 @@ public final class InputReads {
     plan.getFilter().ifPresent(node -> isCurrent[node] = true);
     for (int id = isCurrent.length - 1; id >= 0; id--) {
       Node node = plan.getNodes().get(id);
-      if (node instanceof Node.FirstRelease || (isCurrent[id] && !isLag(node))) {
+      if (node instanceof Node.Release || (isCurrent[id] && !isLag(node))) {
         node.arguments().forEach(argument -> isCurrent[argument] = true);
       }
       if (node instanceof Node.Aggregate aggregate) {

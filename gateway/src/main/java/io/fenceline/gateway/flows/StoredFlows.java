@@ -102,7 +102,8 @@ public final class StoredFlows {
             plan.isSummary(),
             (plan.isSummary() ? 1 : flow.keyCount()) * plan.getOutputs().size() * Double.BYTES,
             flow.getLevel(),
-            flow.definition().listSourceDatasets()));
+            flow.definition().listSourceDatasets(),
+            plan.hasStates() ? plan.getStartTime().orElseThrow() : null));
   }
 
   /** Adds the state of a flow's inputs, of which {@code datasets} has the preferred states. */

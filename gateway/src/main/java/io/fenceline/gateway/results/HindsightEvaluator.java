@@ -47,6 +47,9 @@ final class HindsightEvaluator {
     Arguments.checkArgument(
         !publishedPlan.hasUpstream(),
         "The flow reads other flows, whose windows are never revised; measure the drift of those");
+    Arguments.checkArgument(
+        !publishedPlan.hasStates(),
+        "The flow has states, which revisions never restate; measure the drift of a flow without them");
     long newestKnownTime = publishedPlan.getSchedule().getAsOfTime(firstWindow);
     for (Input input : publishedPlan.getInputs()) {
       Manifest manifest = cluster.catalog().getManifest(input.datasetId());

@@ -1,5 +1,7 @@
 package io.fenceline.gateway.runs;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -46,20 +48,27 @@ final class InputChecker {
   }
 
   WindowRange resolveLiveWindows(@Nullable Instant from, long now) {
-    WindowRange windows = WindowResolver.resolveLiveWindows(schedule, from, now);
+    WindowRange windows =
+        WindowResolver.resolveLiveWindows(
+            schedule, limitToStart(requireNonNullElse(from, Times.toInstant(now))), now);
     runCheck(delays::checkDefaultDelay);
     return windows;
   }
 
   WindowRange resolveSealedWindows(
-      SealedInputs sealed, @Nullable Instant from, @Nullable Instant to) {
+      SealedInputs sealed, @Nullable Instant requestedFrom, @Nullable Instant to) {
+    Instant from = limitToStart(requestedFrom);
+    Arguments.checkArgument(
+        to == null || to.isAfter(requireNonNullElse(limitToStart(null), Instant.MIN)),
+        "to=%s is not after the flow's start".formatted(to));
     WindowRange windows = checkSealedWindows(sealed, from, to);
     WindowResolver.checkSealedWindows(windows, inputs, from, to);
     return windows;
   }
 
   /** An on-seal run can start before any of its windows is sealed. */
-  WindowRange resolveOnSealWindows(SealedInputs sealed, @Nullable Instant from) {
+  WindowRange resolveOnSealWindows(SealedInputs sealed, @Nullable Instant requestedFrom) {
+    Instant from = limitToStart(requestedFrom);
     if (from == null || Times.toNanos(from) <= flow.getFrontier()) {
       checkSealedWindows(sealed, from, null);
     } else {
@@ -73,6 +82,15 @@ final class InputChecker {
         from == null
             ? WindowResolver.findFirstWindow(schedule, reads.listRangeDatasets())
             : WindowResolver.selectWindows(schedule, from, null).start());
+  }
+
+  /** The windows of a flow with states begin at its start, which is also the default. */
+  private @Nullable Instant limitToStart(@Nullable Instant from) {
+    if (!flow.plan().hasStates()) {
+      return from;
+    }
+    Instant start = Times.toInstant(flow.plan().getStartTime().orElseThrow());
+    return from == null || from.isBefore(start) ? start : from;
   }
 
   private WindowRange checkSealedWindows(

@@ -80,7 +80,8 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
         new CostEstimate(
             flow.cost().setupNanos(),
             Math.max(flow.cost().windowNanos(), fragment.estimateWindowCost()),
-            fragment.estimateMemoryBytes());
+            fragment.estimateMemoryBytes(),
+            flow.cost().isSequential());
     return new FlowDescriptor(
         flow.flowId(),
         flow.definition(),

@@ -98,6 +98,21 @@ public sealed interface GateCommand {
     }
   }
 
+  /**
+   * Stores the states of the run's flow after {@code window}, unless they are stored. It counts as
+   * progress of the task, whose parts must all be committed.
+   *
+   * @param maxCount the number of checkpoints that the flow keeps, at least 2
+   */
+  @TypeTag(60)
+  record CommitCheckpoint(Lease lease, long window, StagedBlob blob, int maxCount)
+      implements GateCommand, AttemptRequest<Ack>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return List.of(blob);
+    }
+  }
+
   /** Lets a {@link Supervision#HELD} run get tasks, unless it was retried since it was listed. */
   @TypeTag(30)
   record ReleaseRun(RunId runId, int retryCount) implements GateCommand, RunRequest<RunStatus> {}

@@ -31,6 +31,10 @@ public sealed interface GateQuery {
       GroupId groupId, @Nullable String owner, @Nullable RunState state, long beforeTime, int limit)
       implements GateQuery, GroupRequest<List<RunStatus>> {}
 
+  /** Lists a flow's checkpoints in window order. */
+  record ListCheckpoints(GroupId groupId, ContentHash flowId)
+      implements GateQuery, GroupRequest<List<StoredCheckpoint>> {}
+
   /** Lists a flow's publications in window order, clipped to {@code windows}. There can be gaps. */
   record ListPublications(GroupId groupId, ContentHash flowId, WindowRange windows, int limit)
       implements GateQuery, GroupRequest<List<Publication>> {}

@@ -60,6 +60,7 @@ public final class ReferenceEvaluator {
 
   public WindowRows evaluateWindow(long window) {
     long lastBar = schedule.getLastBarOfWindow(window);
+    computeStatesThrough(lastBar);
     var evaluation = new Evaluation(lastBar);
     int[] outputs = plan.getOutputs().stream().mapToInt(Output::node).toArray();
     SequencedMap<String, double[]> rows = new LinkedHashMap<>();
@@ -72,6 +73,20 @@ public final class ReferenceEvaluator {
     }
     return new WindowRows(
         schedule.getWindowEnd(window), schedule.getAsOfTime(window), plan.getOutputNames(), rows);
+  }
+
+  /** Computes the bars in order, which bounds the recursion through {@code prior}. */
+  private void computeStatesThrough(long lastBar) {
+    plan.getStartTime()
+        .ifPresent(time -> {
+          for (long bar = schedule.findBar(time); bar <= lastBar; bar++) {
+            for (int id : plan.getStateIds()) {
+              if (bar >= schedule.getFirstBar() && !firstReleases.containsKey(new Cell(id, bar))) {
+                new Evaluation(bar).getRow(id, bar);
+              }
+            }
+          }
+        });
   }
 
   private boolean hasRow(int[] outputs, IntToDoubleFunction values) {
@@ -96,7 +111,7 @@ public final class ReferenceEvaluator {
     /** Returns the value of each key. */
     double[] getRow(int nodeId, long bar) {
       Node node = plan.getNodes().get(nodeId);
-      Map<Cell, double[]> cache = node instanceof Node.FirstRelease ? firstReleases : rows;
+      Map<Cell, double[]> cache = node instanceof Node.Release ? firstReleases : rows;
       double[] row = cache.get(new Cell(nodeId, bar));
       if (row == null) {
         row = bar < schedule.getFirstBar() ? mapKeys(_ -> Double.NaN) : computeRow(node, bar);
@@ -137,6 +152,11 @@ public final class ReferenceEvaluator {
           yield mapKeys(_ -> index < 0 ? Double.NaN : getRow(argument, bar)[index]);
         }
         case Node.FirstRelease(int argument) -> new Evaluation(bar).getRow(argument, bar);
+        case Node.State state ->
+            schedule.getBarEnd(bar) <= plan.getStartTime().orElseThrow()
+                ? mapKeys(_ -> Double.NaN)
+                : new Evaluation(bar).getRow(state.argument(), bar);
+        case Node.Prior(int index) -> getRow(plan.getStateIds().get(index), bar - 1);
         case Node.AdjustmentFactor(int argument) -> {
           var product = (Node.Aggregate) plan.getNodes().get(argument);
           yield mapKeys(key ->

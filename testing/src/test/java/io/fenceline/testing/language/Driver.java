@@ -7,6 +7,7 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.PrivateAggregator;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.testing.generator.RandomRecordings;
@@ -27,20 +28,24 @@ enum Driver {
 
   List<ContentHash> computeHashes(
       Plan plan, TestCatalog catalog, WindowRange windows, SplittableRandom random) {
-    return computeResults(plan, catalog, windows, random).stream()
+    return computeResults(plan, catalog, windows, new StateCursor(), random).stream()
         .map(WindowResult::computeHash)
         .toList();
   }
 
   List<WindowRows> computeRows(
       Plan plan, TestCatalog catalog, WindowRange windows, SplittableRandom random) {
-    return computeResults(plan, catalog, windows, random).stream()
+    return computeResults(plan, catalog, windows, new StateCursor(), random).stream()
         .map(WindowRows::fromResult)
         .toList();
   }
 
-  private List<WindowResult> computeResults(
-      Plan plan, TestCatalog catalog, WindowRange windows, SplittableRandom random) {
+  List<WindowResult> computeResults(
+      Plan plan,
+      TestCatalog catalog,
+      WindowRange windows,
+      StateCursor states,
+      SplittableRandom random) {
     TestSegments segments = TestSegments.partitionRandomly(catalog, random);
     long first = windows.start();
     LongFunction<WindowResult> evaluator =
@@ -48,10 +53,12 @@ enum Driver {
             ? new Evaluator(
                     plan,
                     BlockBarSource.compute(
-                        plan, segments.getManifests(), segments, first, windows.end() - 1))
+                        plan, segments.getManifests(), segments, first, windows.end() - 1),
+                    states)
                 ::evaluateWindow
             : startStream(
                 plan,
+                states,
                 new RandomRecordings(segments, random),
                 first,
                 random.nextLong(first, windows.end()));
@@ -59,26 +66,30 @@ enum Driver {
   }
 
   private LongFunction<WindowResult> startStream(
-      Plan plan, RandomRecordings recordings, long firstWindow, long joinWindow) {
+      Plan plan,
+      StateCursor states,
+      RandomRecordings recordings,
+      long firstWindow,
+      long joinWindow) {
     if (this == REPLAY) {
       return new PrivateAggregator(
                   plan,
                   firstWindow,
                   recordings.drawContext(KeyPartition.ALL),
                   recordings.drawRecordings())
-              .createEvaluator(_ -> {})
+              .createEvaluator(states, _ -> {})
           ::evaluateWindow;
     }
     var feed = new SimulatedFeed(recordings, plan.getSchedule().getAsOfTime(joinWindow) - 1);
     if (recordings.random().nextBoolean()) {
-      return feed.addStream(plan, firstWindow).evaluator()::evaluateWindow;
+      return feed.addStream(plan, states, firstWindow).evaluator()::evaluateWindow;
     }
-    return startAfterHistory(plan, recordings, firstWindow);
+    return startAfterHistory(plan, states, recordings, firstWindow);
   }
 
   /** Takes the first window's bars from blocks or from a private aggregator. */
   private static LongFunction<WindowResult> startAfterHistory(
-      Plan plan, RandomRecordings recordings, long window) {
+      Plan plan, StateCursor states, RandomRecordings recordings, long window) {
     TestSegments segments = recordings.segments();
     long asOfTime = plan.getSchedule().getAsOfTime(window);
     var aggregator =
@@ -89,7 +100,9 @@ enum Driver {
         recordings.random().nextBoolean()
             ? aggregator.getSource()
             : BlockBarSource.compute(plan, segments.getManifests(), segments, window, window);
-    return new SimulatedFeed(recordings, asOfTime).addStream(plan, window, history).evaluator()
+    return new SimulatedFeed(recordings, asOfTime)
+            .addStream(plan, states, window, history)
+            .evaluator()
         ::evaluateWindow;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.RandomRecordings;
 import io.fenceline.testing.generator.TestSegments;
@@ -142,7 +143,7 @@ class SharedAggregatorTest {
       schedule = plan.getSchedule();
       nextWindow = firstWindow;
       lastWindow = Math.min(firstWindow + 2 * ACTION_COUNT, schedule.getLastWindow());
-      stream = feed.addStream(plan, firstWindow);
+      stream = feed.addStream(plan, new StateCursor(), firstWindow);
       expected =
           new Evaluator(
               plan,

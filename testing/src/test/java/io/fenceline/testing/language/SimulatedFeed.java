@@ -14,6 +14,7 @@ import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.PastSteps;
 import io.fenceline.engine.bars.live.Series;
 import io.fenceline.engine.bars.live.StepEvaluator;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.generator.RandomRecordings;
 import java.util.ArrayList;
@@ -48,9 +49,9 @@ final class SimulatedFeed {
   }
 
   /** Its evaluator advances the feed if it must. */
-  LiveStream addStream(Plan plan, long firstWindow) {
+  LiveStream addStream(Plan plan, StateCursor states, long firstWindow) {
     long windowBar = plan.getSchedule().getLastBarOfWindow(firstWindow);
-    LiveStream stream = createStream(plan, new LiveBarSource(plan), windowBar);
+    LiveStream stream = createStream(plan, states, new LiveBarSource(plan), windowBar);
     Map<Series, Demand> demands = mergeDemands(List.of(stream));
     for (int index = 0; index < partitionCount; index++) {
       AggregatorContext context = recordings.drawContext(new KeyPartition(index, partitionCount));
@@ -68,9 +69,10 @@ final class SimulatedFeed {
   }
 
   /** {@code history} has the bars of {@code firstWindow}, whose as-of time is the feed's. */
-  LiveStream addStream(Plan plan, long firstWindow, BarSource history) {
+  LiveStream addStream(Plan plan, StateCursor states, long firstWindow, BarSource history) {
     long windowBar = plan.getSchedule().getLastBarOfWindow(firstWindow);
-    streams.add(createStream(plan, new LiveBarSource(plan, history, windowBar), windowBar + 1));
+    streams.add(
+        createStream(plan, states, new LiveBarSource(plan, history, windowBar), windowBar + 1));
     restartPartitions();
     return streams.getLast();
   }
@@ -100,11 +102,13 @@ final class SimulatedFeed {
     }
   }
 
-  private LiveStream createStream(Plan plan, LiveBarSource source, long nextStep) {
+  private LiveStream createStream(
+      Plan plan, StateCursor states, LiveBarSource source, long nextStep) {
     Schedule schedule = plan.getSchedule();
     StepEvaluator.StepProvider provider =
         (step, _) -> advanceTo(schedule.getBarEnd(step) + schedule.getDelay());
-    return new LiveStream(plan, source, new StepEvaluator(plan, source, nextStep, provider));
+    return new LiveStream(
+        plan, source, new StepEvaluator(plan, source, states, nextStep, provider));
   }
 
   private void restartPartitions() {

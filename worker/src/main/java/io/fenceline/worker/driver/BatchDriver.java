@@ -19,7 +19,7 @@ public record BatchDriver(BarLoader barLoader) implements Driver {
       long firstWindow = output.getNextWindow();
       long startNanos = System.nanoTime();
       try (BarLoader.LoadedBars bars = barLoader.loadBars(task, lastWindow);
-          var evaluator = new Evaluator(bars.plan(), bars.source())) {
+          var evaluator = new Evaluator(bars.plan(), bars.source(), task.getStates())) {
         task.addInputTime(System.nanoTime() - startNanos);
         for (long window = firstWindow; window <= bars.lastWindow(); window++) {
           output.appendWindow(evaluator.evaluateWindow(window));

@@ -122,6 +122,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
         new StepEvaluator(
             plan,
             source,
+            task.getStates(),
             windowBar - plan.getLookbackBars(),
             (step, bar) -> subscription.addStep(source, step, bar, true)));
   }
@@ -159,6 +160,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
           new StepEvaluator(
               plan,
               source,
+              task.getStates(),
               windowBar + 1,
               (step, bar) -> subscription.addStep(source, step, bar, false));
       WindowResult result = evaluator.evaluateWindow(window, task::reserveState);

@@ -62,8 +62,12 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
     double speed = task.getRun().replaySpeed();
     try (var allocator = memory.openAllocator();
         StepEvaluator evaluator = createEvaluator(task, stepInputs, lastWindow, allocator)) {
-      long firstAsOfTime = schedule.getAsOfTime(output.getNextWindow());
-      output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
+      // The pace starts after the first window that is not discarded.
+      long firstWindow = Math.min(output.getNextNewWindow(), lastWindow);
+      long firstAsOfTime = schedule.getAsOfTime(firstWindow);
+      while (output.getNextWindow() <= firstWindow) {
+        output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
+      }
       long startNanos = System.nanoTime();
       while (output.getNextWindow() <= lastWindow) {
         LiveDriver.checkCalendar(task);
@@ -99,11 +103,13 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
             lastWindow,
             allocator);
     LiveAggregator live = aggregator.getAggregator();
-    return aggregator.createEvaluator(asOfTime -> {
-      stepInputs.awaitSegments(asOfTime, live::append);
-      stepInputs.refreshRecordings(live::updateRecording);
-      task.addProgress(1);
-    });
+    return aggregator.createEvaluator(
+        task.getStates(),
+        asOfTime -> {
+          stepInputs.awaitSegments(asOfTime, live::append);
+          stepInputs.refreshRecordings(live::updateRecording);
+          task.addProgress(1);
+        });
   }
 
   private PrivateAggregator createAggregator(

@@ -49,6 +49,12 @@ final class LeasedAttempt implements TaskAttempt {
   }
 
   @Override
+  public void commitCheckpoint(long window, byte[] checkpoint) {
+    commitParts();
+    committer.commitCheckpoint(window, checkpoint);
+  }
+
+  @Override
   public void reportCaughtUp() {
     if (isRecovering.getAndSet(false)) {
       Thread.startVirtualThread(() -> {

@@ -8,6 +8,7 @@ import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.Assignment;
+import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.GateCommand.CommitOutput;
 import io.fenceline.rpc.gate.GateCommand.ConfirmWindows;
 import io.fenceline.rpc.gate.InputState;
@@ -29,6 +30,7 @@ import java.util.concurrent.Executor;
  * commit, to verify overlaps. Not thread-safe.
  */
 final class OutputCommitter {
+  private static final int MAX_CHECKPOINT_COUNT = 64;
 
   private final Assignment assignment;
   private final AttemptLease lease;
@@ -92,6 +94,16 @@ final class OutputCommitter {
     startNanos = System.nanoTime();
     inputNanos = 0;
     return windows.end();
+  }
+
+  /** All parts must be committed, because a lease commits its blobs in order. */
+  void commitCheckpoint(long window, byte[] checkpoint) {
+    writer.commitBlobs(
+        List.of(writer.stageBlob(checkpoint)),
+        blobs ->
+            lease.callGate(
+                new GateCommand.CommitCheckpoint(
+                    assignment.lease(), window, blobs.getFirst(), MAX_CHECKPOINT_COUNT)));
   }
 
   /** Starts staging those of the first {@code partCount} parts that it has not started. */

@@ -103,6 +103,11 @@ final class StandbyAttempt implements TaskAttempt {
   }
 
   @Override
+  public void commitCheckpoint(long window, byte[] checkpoint) {
+    forwardParts(attempt -> attempt.commitCheckpoint(window, checkpoint));
+  }
+
+  @Override
   public void reportCaughtUp() {
     isCaughtUp = true;
     findLeasedAttempt().ifPresent(TaskAttempt::reportCaughtUp);

@@ -41,6 +41,9 @@ public interface TaskAttempt {
    */
   void commitParts();
 
+  /** Commits the staged parts, and then the flow's states after {@code window}. */
+  default void commitCheckpoint(long window, byte[] checkpoint) {}
+
   /**
    * Tells the gate that a stream has rebuilt its state and waits for its next window, so that the
    * recovery deadline does not fail a stream with long windows. Never blocks; repeats cost nothing.

@@ -2,6 +2,7 @@ package io.fenceline.worker.task;
 
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.worker.memory.MemoryPool;
@@ -20,6 +21,7 @@ public final class TaskContext {
 
   private final TaskAttempt attempt;
   private final Plan plan;
+  private final StateCursor states = new StateCursor();
   private final TaskOutput output;
   private final long firstWindow;
   private final MemoryPool.Reservation reservation;
@@ -31,7 +33,7 @@ public final class TaskContext {
     this.reservation = reservation;
     this.attempt = attempt;
     this.plan = plan;
-    output = new TaskOutput(attempt);
+    output = new TaskOutput(attempt, new CheckpointWriter(attempt, plan, states));
     firstWindow = output.getNextWindow();
     attempt.onRevoked(() -> LockSupport.unpark(thread));
   }
@@ -42,6 +44,11 @@ public final class TaskContext {
 
   public RunSpec getRun() {
     return attempt.getAssignment().run();
+  }
+
+  /** Returns the cursor that all evaluators of the task share. */
+  public StateCursor getStates() {
+    return states;
   }
 
   public TaskOutput getOutput() {

@@ -26,17 +26,23 @@ public final class TaskOutput {
   private static final long MAX_PART_NANOS = 500 * Times.MILLISECOND;
 
   private final TaskAttempt attempt;
+  private final CheckpointWriter checkpoints;
   private final long lastWindow;
   private ResultBlobWriter writer = new ResultBlobWriter();
   private @Nullable InputState liveInputs;
   private long nextWindow;
+
+  /** The windows before this one only bring the states up to date. */
+  private long firstNewWindow = Long.MIN_VALUE;
+
   private long partStartNanos;
   private long lastCommitNanos = System.nanoTime();
   private long uncommittedByteCount;
   private int uncommittedPartCount;
   private boolean hasFailed;
 
-  TaskOutput(TaskAttempt attempt) {
+  TaskOutput(TaskAttempt attempt, CheckpointWriter checkpoints) {
+    this.checkpoints = checkpoints;
     this.attempt = attempt;
     nextWindow = attempt.getAssignment().windows().start();
     lastWindow = attempt.getAssignment().windows().end() - 1;
@@ -45,6 +51,18 @@ public final class TaskOutput {
   /** Returns the first window that has not been appended. */
   public long getNextWindow() {
     return nextWindow;
+  }
+
+  /** Expects {@code window} next, and discards the windows from it to the present next one. */
+  public void rewindTo(long window) {
+    writePart(false);
+    firstNewWindow = Math.max(firstNewWindow, nextWindow);
+    nextWindow = window;
+  }
+
+  /** Returns the first window that has not been appended and will not be discarded. */
+  public long getNextNewWindow() {
+    return Math.max(firstNewWindow, nextWindow);
   }
 
   public long getLastWindow() {
@@ -68,6 +86,28 @@ public final class TaskOutput {
       throw new IllegalArgumentException(
           "Got window=%d, expected window=%d".formatted(result.window(), nextWindow));
     }
+    // The commit of the last window ends the lease. Any other is not delayed by its checkpoint.
+    if (nextWindow == lastWindow && checkpoints.isDue(true)) {
+      commitCheckpoint();
+    }
+    if (nextWindow < firstNewWindow) {
+      nextWindow++;
+      attempt.addProgress(Double.BYTES * (1L + result.getRowCount()));
+    } else {
+      writeWindow(result);
+    }
+    if (!isComplete() && checkpoints.isDue(false)) {
+      commitCheckpoint();
+    }
+    checkNotCancelled();
+  }
+
+  private void commitCheckpoint() {
+    commitWindows();
+    runWrite(checkpoints::commitCheckpoint);
+  }
+
+  private void writeWindow(WindowResult result) {
     if (writer.getWindowCount() == 0) {
       partStartNanos = System.nanoTime();
     }
@@ -80,7 +120,6 @@ public final class TaskOutput {
         || System.nanoTime() - partStartNanos >= MAX_PART_NANOS) {
       writePart(false);
     }
-    checkNotCancelled();
   }
 
   /** Blocks until every appended window is published or verified. */
@@ -95,12 +134,8 @@ public final class TaskOutput {
     }
   }
 
-  /** Reports a failure instead of throwing it, because a driver must not resume after one. */
   private void writePart(boolean mustCommit) {
-    if (hasFailed) {
-      return;
-    }
-    try {
+    runWrite(() -> {
       stagePart();
       if (mustCommit || isCommitDue()) {
         attempt.commitParts();
@@ -108,6 +143,16 @@ public final class TaskOutput {
         uncommittedByteCount = 0;
         uncommittedPartCount = 0;
       }
+    });
+  }
+
+  /** Reports a failure instead of throwing it, because a driver must not resume after one. */
+  private void runWrite(Runnable write) {
+    if (hasFailed) {
+      return;
+    }
+    try {
+      write.run();
     } catch (RuntimeException | Error e) {
       hasFailed = true;
       attempt.reportFailure(e);

@@ -3,6 +3,7 @@ package io.fenceline.engine.bars.live;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,11 +63,12 @@ public final class PrivateAggregator {
   }
 
   /** {@code beforeStep} gets each step's as-of time, and appends the rows that the step lacks. */
-  public StepEvaluator createEvaluator(LongConsumer beforeStep) {
+  public StepEvaluator createEvaluator(StateCursor states, LongConsumer beforeStep) {
     Schedule schedule = plan.getSchedule();
     return new StepEvaluator(
         plan,
         source,
+        states,
         firstStep,
         (step, _) -> {
           long asOfTime = schedule.getBarEnd(step) + schedule.getDelay();

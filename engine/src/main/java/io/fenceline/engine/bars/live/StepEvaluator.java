@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import java.util.function.IntConsumer;
 
@@ -25,13 +26,14 @@ public final class StepEvaluator implements AutoCloseable {
   private long nextStep;
 
   /** The source has the steps before {@code nextStep}, if the first window reads them. */
-  public StepEvaluator(Plan plan, LiveBarSource source, long nextStep, StepProvider provider) {
+  public StepEvaluator(
+      Plan plan, LiveBarSource source, StateCursor states, long nextStep, StepProvider provider) {
     this.plan = plan;
     this.source = source;
     this.nextStep = Math.max(nextStep, plan.getSchedule().getFirstBar());
     this.provider = provider;
     lookbackBars = plan.getLookbackBars();
-    evaluator = new Evaluator(plan, source);
+    evaluator = new Evaluator(plan, source, states);
   }
 
   /** Evaluates {@code window}, which must be later than the previous call's. */

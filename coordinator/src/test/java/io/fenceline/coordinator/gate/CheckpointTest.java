@@ -1,0 +1,62 @@
+package io.fenceline.coordinator.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.rpc.gate.GateCommand.CommitCheckpoint;
+import io.fenceline.rpc.gate.GateQuery;
+import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.StoredCheckpoint;
+import io.fenceline.rpc.lease.Lease;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CheckpointTest {
+  private final GateFixture gate = new GateFixture();
+  private final Lease lease =
+      gate.grantRange(gate.submitRun(RunMode.BATCH, 0, 100), 0, 100, GateFixture.WORKER_A);
+
+  private CommitCheckpoint createCommit(long part, long window) {
+    return new CommitCheckpoint(
+        lease, window, GateFixture.stageBlob(lease.getBlobId(part), "states " + window), 4);
+  }
+
+  private List<StoredCheckpoint> listCheckpoints() {
+    return gate.call(new GateQuery.ListCheckpoints(GateFixture.GROUP_ID, GateFixture.FLOW_ID));
+  }
+
+  @Test
+  void keepsTheFirstCheckpointOfAWindow() {
+    CommitCheckpoint first = createCommit(0, 7);
+
+    gate.call(first);
+    gate.call(first);
+    gate.call(createCommit(1, 7));
+
+    assertThat(listCheckpoints())
+        .containsExactly(new StoredCheckpoint(7, first.blob().toBlobRef()));
+  }
+
+  @Test
+  void deletesTheCheckpointWithTheClosestNeighbors() {
+    long[] windows = {0, 40, 41, 42, 90};
+
+    for (int part = 0; part < windows.length; part++) {
+      gate.call(createCommit(part, windows[part]));
+    }
+
+    assertThat(listCheckpoints())
+        .extracting(StoredCheckpoint::window)
+        .containsExactly(0L, 40L, 42L, 90L);
+    assertThat(gate.getVerdict(lease.getBlobId(2)))
+        .isNotEqualTo(gate.getVerdict(lease.getBlobId(1)));
+  }
+
+  @Test
+  void refusesARevokedLease() {
+    gate.revokeLease(lease);
+
+    gate.assertRejected(createCommit(0, 7), ErrorCode.STALE_FENCE_TOKEN);
+    assertThat(listCheckpoints()).isEmpty();
+  }
+}

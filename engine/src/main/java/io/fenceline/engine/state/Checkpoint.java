@@ -1,0 +1,62 @@
+package io.fenceline.engine.state;
+
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.plan.Plan;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The rows of a flow's states that the windows from {@code window} on read. See
+ * docs/formats/flow.md.
+ *
+ * @param keys the keys that have a value, in key order
+ * @param rows by state index and age from the window's last bar, an element for each key, or one if
+ *     the state is global. Older bars are null
+ */
+public record Checkpoint(
+    int formatVersion, long window, List<String> keys, List<List<double[]>> rows) {
+  private static final int FORMAT_VERSION = 1;
+
+  private record Header(int formatVersion) {}
+
+  public Checkpoint(long window, List<String> keys, List<List<double[]>> rows) {
+    this(FORMAT_VERSION, window, keys, rows);
+  }
+
+  /**
+   * Returns the checkpoint before the first window of {@code plan}, in which all states are null.
+   */
+  public static Checkpoint createInitial(Plan plan) {
+    return new Checkpoint(
+        plan.getStartWindow() - 1,
+        List.of(),
+        Collections.nCopies(plan.getStateIds().size(), List.of()));
+  }
+
+  public static Checkpoint decode(byte[] bytes) {
+    int version = Codec.decode(bytes, Header.class).formatVersion();
+    if (version != FORMAT_VERSION) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "Checkpoint has formatVersion=%s, but this release reads only %s"
+              .formatted(version, FORMAT_VERSION));
+    }
+    return Codec.decode(bytes, Checkpoint.class);
+  }
+
+  public byte[] encode() {
+    return Codec.encode(this);
+  }
+
+  /** Returns the last bar that is not computed again, which is at least that before the start. */
+  public long findLastBar(Plan plan) {
+    Schedule schedule = plan.getSchedule();
+    return window < plan.getStartWindow()
+        ? Math.max(schedule.getFirstBar(), schedule.findBar(plan.getStartTime().orElseThrow() + 1))
+            - 1
+        : schedule.getLastBarOfWindow(window);
+  }
+}

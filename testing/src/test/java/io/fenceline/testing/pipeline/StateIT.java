@@ -1,0 +1,143 @@
+package io.fenceline.testing.pipeline;
+
+import static io.fenceline.testing.pipeline.Pipelines.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.rpc.gate.FlowClient;
+import io.fenceline.rpc.gate.StoredCheckpoint;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Flows with states on a cluster. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StateIT {
+  private static final String TOTAL =
+      """
+      flow %1$s
+      input %1$s
+      bar 1d
+      start 2024-01-02
+      state total = coalesce(prior(total), 0) + coalesce(last(%1$s.price), 0)
+      output total = total
+      """;
+
+  @AutoClose private static TestCluster cluster;
+  private static Pipelines pipelines;
+  private static FencelineClient client;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).stores(1).workers(2).start();
+    pipelines = new Pipelines(cluster);
+    client = cluster.getClient();
+  }
+
+  private static Instant getDay(int day) {
+    return Instant.parse("2024-01-%02dT00:00:00Z".formatted(day));
+  }
+
+  private static List<Long> listCheckpointWindows(Run run) {
+    return new FlowClient(cluster.getContext())
+        .listCheckpoints(run.flowId()).stream().map(StoredCheckpoint::window).toList();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = Run.Mode.class,
+      names = {"BATCH", "REPLAY"})
+  void runsContinueEachOtherInAnyOrder(Run.Mode mode) {
+    String name = mode.name().toLowerCase(Locale.ROOT);
+    String text = TOTAL.formatted(name);
+    pipelines.importDays(name, 1, 6);
+
+    Run late = client.runFlow(RunRequest.builder(text).setMode(mode).setFrom(getDay(5)).build());
+    pipelines.importDays(name, 7, 8);
+    Run next = client.runFlow(RunRequest.builder(text).setMode(mode).setFrom(getDay(7)).build());
+    Run whole = client.runFlow(RunRequest.builder(text).setMode(mode).build());
+
+    assertThat(pipelines.readRows(late.runId())).containsExactly("A,18.0");
+    assertThat(pipelines.readRows(next.runId())).containsExactly("A,33.0");
+    assertThat(pipelines.readRows(whole.runId()))
+        .containsExactly("A,3.0", "A,7.0", "A,12.0", "A,18.0", "A,25.0", "A,33.0");
+    long firstWindow = Times.toNanos(getDay(1)) / Times.DAY;
+    assertThat(listCheckpointWindows(whole)).contains(firstWindow + 5, firstWindow + 7);
+    cluster.runCli("results", "verify", next.runId()).requireOutput();
+  }
+
+  @Test
+  void statesReadAndFeedOtherFlows() {
+    pipelines.importDays("chain", 1, 6);
+    client.runFlow(RunRequest.builder(TOTAL.formatted("chain")).setFrom(getDay(5)).build());
+    String text =
+        """
+        input "chain@1" as up
+        bar 1d
+        start 2024-01-01
+        state sum = coalesce(prior(sum), 0) + last(up.total)
+        output sum = sum
+        """;
+
+    Run run = client.runFlow(RunRequest.builder(text).setFrom(getDay(5)).build());
+
+    assertThat(pipelines.readRows(run.runId())).containsExactly("A,40.0");
+    cluster.runCli("results", "verify", run.runId()).requireOutput();
+    assertThat(cluster.runCli("results", "drift", "chain@1").stderr()).contains("has states");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamCountsEveryBarOnceAcrossWorkerFailures(boolean readsFlow) {
+    String name = "feed_" + readsFlow;
+    Path file =
+        cluster.writeFile("feed.csv", "symbol,event_time,price\nA,%s,1\n".formatted(Instant.now()));
+    cluster.runCli("feed", "send", name, file, "--repeats", "records").requireOutput();
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+    String header = "input %s as source\nbar 100ms\n";
+    if (readsFlow) {
+      pipelines.startStream(
+          "flow up\n" + header.formatted(name) + "output price = latest(source.price, 1h)", start);
+    }
+    String text =
+        header.formatted(readsFlow ? "\"up@1\"" : name)
+            + "window 200ms\nstart %s\nstate n = coalesce(prior(n), 0) + latest(source.price, 1h)\noutput n = n"
+                .formatted(start);
+    Run run = pipelines.startStream(text, start.plusSeconds(1));
+    waitUntil(() -> {
+      client.getRun(run.runId()).checkNotFailed();
+      return !listCheckpointWindows(run).isEmpty();
+    });
+
+    cluster.listNodes(NodeRole.WORKER).forEach(cluster::restartNode);
+    int rowCount = pipelines.readRows(run.runId()).size();
+    waitUntil(() -> {
+      client.getRun(run.runId()).checkNotFailed();
+      return pipelines.readRows(run.runId()).size() > rowCount + 10;
+    });
+    client.stopStream(run.runId());
+
+    List<Double> counts =
+        pipelines.readRows(run.runId()).stream()
+            .map(row -> Double.valueOf(row.substring("A,".length())))
+            .toList();
+    assertThat(counts)
+        .isEqualTo(IntStream.range(0, counts.size()).mapToObj(index -> 12.0 + 2 * index).toList());
+    cluster.runCli("results", "verify", run.runId()).requireOutput();
+  }
+}

@@ -1,0 +1,48 @@
+package io.fenceline.worker.driver;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.engine.state.Checkpoint;
+import io.fenceline.rpc.blob.BlobClient;
+import io.fenceline.rpc.gate.FlowClient;
+import io.fenceline.rpc.gate.StoredCheckpoint;
+import io.fenceline.worker.task.TaskContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a flow with states from its nearest checkpoint. The other driver computes the windows
+ * between that and the task's first one like any others, and the output discards them.
+ */
+public record StateDriver(FlowClient flows, BlobClient blobs, Driver driver) implements Driver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateDriver.class);
+
+  @Override
+  public void computeWindows(TaskContext task) {
+    if (task.getPlan().hasStates()) {
+      if (!task.getRun().recompute()) {
+        loadNearestCheckpoint(task);
+      }
+      task.getOutput().rewindTo(task.getStates().getCheckpoint(task.getPlan()).window() + 1);
+    }
+    driver.computeWindows(task);
+  }
+
+  private void loadNearestCheckpoint(TaskContext task) {
+    long knownWindow = task.getStates().getCheckpoint(task.getPlan()).window();
+    for (StoredCheckpoint stored : flows.listCheckpoints(task.getPlan().getFlowId()).reversed()) {
+      if (stored.window() > knownWindow && stored.window() < task.getOutput().getNextNewWindow()) {
+        try {
+          task.getStates().moveTo(Checkpoint.decode(blobs.read(stored.blob())));
+          return;
+        } catch (FencelineException e) {
+          if (!e.getErrorCode().isMissingBlob() && e.getErrorCode() != ErrorCode.CORRUPT_DATA) {
+            throw e;
+          }
+          LOGGER.info(
+              "Run {} tries an earlier checkpoint: {}", task.getRun().runId(), e.getMessage());
+        }
+      }
+    }
+  }
+}
