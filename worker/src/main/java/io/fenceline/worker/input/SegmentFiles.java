@@ -9,9 +9,8 @@ import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.worker.memory.CachedFile;
 import io.fenceline.worker.memory.DiskCache;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -37,6 +36,10 @@ final class SegmentFiles {
     }
   }
 
+  /** Leaves half of the JVM's limit on direct memory, which is the heap size, to connections. */
+  private final NativeCopies nativeCopies =
+      new NativeCopies(Runtime.getRuntime().maxMemory() / 2, Duration.ofSeconds(5));
+
   private final DiskCache disk;
   private final Function<Content, byte[]> downloader;
   private final Semaphore downloadBudget = new Semaphore(MAX_DOWNLOAD_BYTE_COUNT, true);
@@ -59,6 +62,7 @@ final class SegmentFiles {
   CompletableFuture<MappedCopy> getMapping(Content content) {
     return disk.findFile(content.createKey())
         .flatMap(CachedFile::findMapping)
+        .or(() -> nativeCopies.findCopy(content.createKey()))
         .map(CompletableFuture::completedFuture)
         .orElseGet(() -> loads.getValue(content));
   }
@@ -68,6 +72,7 @@ final class SegmentFiles {
     try {
       copy.verifyContent();
     } catch (FencelineException e) {
+      nativeCopies.removeCopy(content.createKey());
       disk.findFile(content.createKey()).ifPresent(file -> disk.discardFile(file, e));
       throw e;
     }
@@ -90,13 +95,11 @@ final class SegmentFiles {
     }
   }
 
-  /** Without room on the disk, the copy is in native memory for as long as it is in use. */
   private MappedCopy saveBytes(Content content, byte[] bytes) {
     MemorySegment memory = MemorySegment.ofArray(bytes);
     return disk.writeFile(content.createKey(), memory, MappedCopy.computeChecksum(memory))
         .flatMap(this::mapFile)
-        .orElseGet(
-            () -> new MappedCopy(Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes), bytes));
+        .orElseGet(() -> nativeCopies.addCopy(content.createKey(), bytes));
   }
 
   private Optional<MappedCopy> mapFile(CachedFile file) {
