@@ -110,3 +110,17 @@ lines for each fault.
 
 One such run of d8d75c2 on another machine did not reproduce the lag: its maximum was 319 ms, with an interactive
 p99 of 1.69 s. Its slowest year run took 8.1 s.
+
+### The live lag after an early second fault
+
+`LiveBenchmark --phases kill,kill,pause,kill --workers 3 --narrow-streams 50` strikes every 8 s, which tests the
+first suspect. The greatest lag after each fault in ms, one run each at a load average of 45 to 60:
+
+| code | kill | kill | pause | kill |
+|---|---|---|---|---|
+| addffd04, an aggregator on every worker | 291 | 293 | 499 | 1,238 |
+| [partitions](live-partitions.md) | 302 | 278 | 339 | 251 |
+
+The old design reproduces a lag of that size, and only after earlier faults. That fits a standby that was still
+loading its lookback, though I did not trace it. A standby now copies bars that a host already has, and the code
+of the slower joins is gone.

@@ -30,6 +30,7 @@ public final class MeasuredStream {
       input trades <KEYS>
       input quotes <KEYS>
       bar 1s
+      delay 0s
 
       let close = ffill(last(trades.price), 10)
       let ret   = log(close / lag(close, 1))
@@ -71,6 +72,7 @@ public final class MeasuredStream {
     input quotes <KEYS>
     input trades <KEYS>
     bar 1s
+    delay 0s
     let mid      = (quotes.bid + quotes.ask) / 2
     let total(x) = ts_sum(x, %d, min_count = 1)
     output mid_<INDEX> = latest(mid, 8h)
