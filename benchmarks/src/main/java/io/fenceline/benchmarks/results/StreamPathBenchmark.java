@@ -91,6 +91,7 @@ public final class StreamPathBenchmark implements Runnable {
         flow watchlist
         input %s as ticks keys %s
         bar 1s
+        delay 0s
         let price = latest(ticks.price, 10m)
         output level   = price
         output inverse = 1 / price

@@ -137,7 +137,8 @@ class ResultPathIT {
 
   private static String startStream(int index) {
     String flow =
-        "flow joint\ninput prices\nbar 1s\noutput value = latest(prices.price, 1h) + " + index;
+        "flow joint\ninput prices\nbar 1s\ndelay 0s\noutput value = latest(prices.price, 1h) + "
+            + index;
     return client.submitRun(RunRequest.builder(flow).setMode(Run.Mode.LIVE).build()).runId();
   }
 
