@@ -1,6 +1,7 @@
 """Installs the release artifacts outside the checkout, and runs the tutorial on them."""
 
 import os
+import re
 import subprocess
 import sys
 import tarfile
@@ -26,6 +27,13 @@ def release_cluster(release_directory):
         release_directory.parent / "cluster", "--workers=2", executable=executable
     ) as cluster:
         yield cluster
+
+
+def test_readme_names_only_scripts_of_the_archive(release_directory):
+    readme = (release_directory / "README.md").read_text()
+
+    assert set(re.findall(r"bin/[\w.-]+", readme)) == {"bin/fenceline"}
+    assert "Maven" not in readme
 
 
 def test_archive_runs_the_main_job(release_directory, release_cluster, tmp_path):
