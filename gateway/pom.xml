@@ -38,6 +38,13 @@
       <artifactId>javalin</artifactId>
       <version>7.3.0</version>
     </dependency>
+    <!-- The console's charts. ConsoleRoutes names the version too. -->
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <version>1.6.30</version>
+      <scope>runtime</scope>
+    </dependency>
     <!-- parquet-java, with stubs in place of Hadoop. -->
     <dependency>
       <groupId>blue.strategic.parquet</groupId>

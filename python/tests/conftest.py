@@ -1,5 +1,6 @@
 import pandas as pd
 import pytest
+from console_browser import sign_in, start_browser
 from local_cluster import start_cluster
 
 import fenceline
@@ -16,6 +17,17 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def client(cluster):
     return fenceline.connect(cluster.config_file)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with start_browser() as driver:
+        yield driver
+
+
+@pytest.fixture
+def open_page(cluster, browser):
+    return sign_in(browser, cluster.run_cli("console").strip())
 
 
 @pytest.fixture(scope="session")

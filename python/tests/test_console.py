@@ -1,70 +1,27 @@
 """Drives the web console in a real browser."""
 
 import os
-import shutil
 import signal
 from datetime import UTC, datetime
 
 import pandas as pd
-import pytest
+from console_browser import enter_text, get_texts, list_instruments, wait_for_text
 from local_cluster import wait_until
-from selenium import webdriver
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
-from selenium.webdriver.common.keys import Keys
 
-
-@pytest.fixture(scope="module")
-def browser():
-    if not (driver_file := shutil.which("chromedriver")):
-        pytest.skip("chromedriver is not on PATH")
-    options = webdriver.ChromeOptions()
-    for flag in [
-        "headless",
-        "disable-gpu",
-        "disable-quic",
-        "disable-background-networking",
-        "disable-component-update",
-        "disable-sync",
-        "disable-dev-shm-usage",
-    ]:
-        options.add_argument(f"--{flag}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(options, webdriver.ChromeService(driver_file)) as driver:
-        driver.implicitly_wait(60)
-        yield driver
-
-
-@pytest.fixture
-def open_page(cluster, browser):
-    url = cluster.run_cli("console").strip()
-    browser.get(url)
-    wait_for_text(browser, "h2", "Runs")
-    return lambda page: browser.get(f"{url.partition('#')[0]}#/{page}")
-
-
-def get_texts(browser, selector):
-    script = "return [...document.querySelectorAll(arguments[0])].map((node) => node.textContent)"
-    return browser.execute_script(script, selector)
-
-
-def wait_for_text(browser, selector, expected):
-    wait_until(lambda: any(expected in text for text in get_texts(browser, selector)))
-
-
-def enter_text(browser, name, text):
-    field = browser.find_element(By.NAME, name)
-    field.send_keys(Keys.BACKSPACE * len(field.get_property("value")), text, Keys.ENTER)
+RESULTS = "[aria-label=Results] .note"
 
 
 def test_charts_an_instrument_and_loads_nothing_from_outside(browser, open_page, run):
     open_page(f"runs/{run.run_id}")
-    wait_for_text(browser, "[aria-label=Results] title", "2024-01-04T00:00:00Z: 31")
+    wait_for_text(browser, RESULTS, "2024-01-04T00:00:00Z: 31")
 
     enter_text(browser, "key", "NA")
 
-    wait_for_text(browser, "[aria-label=Results] title", "2024-01-04T00:00:00Z: 100")
+    wait_for_text(browser, RESULTS, "2024-01-04T00:00:00Z: 100")
     wait_for_text(browser, "dd", "3 / 3")
+    assert list_instruments(browser) == ["A", "NA"]
     urls = browser.execute_script(
         "return performance.getEntriesByType('resource').map((entry) => entry.name)"
     )
@@ -100,8 +57,72 @@ def test_counts_the_latest_windows_of_a_calendar_flow(browser, open_page, client
 
     open_page(f"runs/{run.run_id}")
 
-    wait_for_text(browser, "[aria-label=Results] title", "2024-02-29T21:00:00Z: 1")
-    assert len(get_texts(browser, "[aria-label=Results] circle")) == 300
+    wait_for_text(browser, RESULTS, "2024-02-29T21:00:00Z: 1")
+    assert "x of A in 300 windows" in get_texts(browser, RESULTS)[0]
+
+
+def test_charts_any_range_with_distinct_labels(browser, open_page, client):
+    times = pd.date_range("2024-01-01 00:01", periods=2_000, freq="min", tz="UTC")
+    levels = [5_000_100 + index / 8 for index in range(len(times))]
+    client.import_frame("large", create_versions(times, times, level=levels))
+    run = client.run_flow(
+        "flow large\ninput large\nbar 1m\noutput x = last(large.level)",
+        snapshot=client.seal_snapshot("large"),
+    )
+    browser.execute_script(
+        "window.labels = new Set();"
+        "CanvasRenderingContext2D.prototype.fillText = (text) => labels.add(text)"
+    )
+
+    open_page(f"runs/{run.run_id}?from=2024-01-01&to=2024-01-01T00:09:00Z")
+
+    wait_for_text(browser, RESULTS, "9 windows from 2024-01-01T00:01:00Z")
+    get_labels = "return [...labels]"
+    wait_until(lambda: {"5,000,100", "5,000,101"} <= set(browser.execute_script(get_labels)))
+
+    plot = browser.find_element(By.CLASS_NAME, "u-over")
+    minute_width = plot.size["width"] // 8
+    actions = ActionChains(browser).move_to_element_with_offset(plot, minute_width // 2, 0)
+    actions.click_and_hold().move_by_offset(2 * minute_width, 0).release().perform()
+
+    wait_for_text(browser, RESULTS, "2 windows from 2024-01-01T00:06:00Z")
+
+
+def test_shows_the_version_includes_and_upstream_graph(
+    browser, open_page, client, snapshot, tmp_path
+):
+    base = "flow base\ninput prices\nbar 1d\noutput x = last(prices.price)"
+    base_run = client.run_flow(base, snapshot=snapshot)
+    middle = 'flow middle\ninput "base@1" as base\nbar 1d\noutput x = last(base.x)'
+    client.run_flow(middle, snapshot=snapshot)
+    (tmp_path / "scale.flow").write_text("# <img src=x>\nlet scale = 2")
+    (tmp_path / "top.flow").write_text(
+        'flow top\ninclude "scale.flow"\ninput "middle@1" as middle\ninput "base@latest" as base\n'
+        "bar 1d\noutput x = scale * last(middle.x) + last(base.x)"
+    )
+    run = client.run_flow(tmp_path / "top.flow", snapshot=snapshot)
+
+    open_page(f"runs/{run.run_id}")
+
+    wait_for_text(browser, "dd", "top@1")
+    assert get_texts(browser, "[aria-label=Source] h3")[-1] == "scale.flow"
+    assert get_texts(browser, "pre")[-1] == "# <img src=x>\nlet scale = 2"
+    assert sorted(get_texts(browser, ".graph text")) == [
+        "admin:base@1",
+        "admin:middle@1",
+        "prices",
+        "this flow",
+    ]
+    assert len(get_texts(browser, ".graph path")) == 4
+    browser.find_element(By.CSS_SELECTOR, f".graph [href$='{base_run.run_id}']").click()
+    wait_for_text(browser, "dd", "base@1")
+
+
+def test_lists_the_instruments_of_a_dataset(browser, open_page, snapshot):
+    open_page("datasets/prices")
+
+    wait_for_text(browser, "[aria-label='Newest revisions']", "1 of 2 records were revised")
+    assert list_instruments(browser) == ["A", "NA"]
 
 
 def test_shows_exact_integers_of_a_late_first_arrival(browser, open_page, client):

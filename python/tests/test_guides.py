@@ -27,7 +27,10 @@ def test_guide_prints_its_output(cluster, guide_file, tmp_path):
     }
 
     output = subprocess.check_output(
-        ["bash", "-ec", "".join(list_code_blocks(text, "sh"))], cwd=tmp_path, env=environment, text=True
+        ["bash", "-ec", "".join(list_code_blocks(text, "sh"))],
+        cwd=tmp_path,
+        env=environment,
+        text=True,
     )
 
     for run in fenceline.connect(config_file).list_runs(owner=user, state="running"):

@@ -46,6 +46,7 @@ class RunStatus:
     task_times: dict[str, int] | None
     on_seal: bool
     preview: bool
+    sweep_id: str | None
 
 
 class Run(Results):

@@ -48,7 +48,8 @@ final class StartupTraining {
           List.of(),
           new Run.TaskTimes(0, 0, 0),
           false,
-          false);
+          false,
+          null);
 
   private StartupTraining() {}
 

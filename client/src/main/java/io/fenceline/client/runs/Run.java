@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     the input that must be sealed further
  * @param onSeal whether it publishes new windows at each seal, until it is cancelled
  * @param preview whether it publishes nothing, so that each read of its results computes them
+ * @param sweepId equal for the runs of one sweep; null for any other run
  */
 public record Run(
     String runId,
@@ -55,7 +56,8 @@ public record Run(
     List<String> sharedColumns,
     @Nullable TaskTimes taskTimes,
     boolean onSeal,
-    boolean preview) {
+    boolean preview,
+    @Nullable ContentHash sweepId) {
 
   /**
    * Where a run's tasks spent their time, summed over all of them.

@@ -37,12 +37,22 @@ public final class RunApi {
 
   public record RunList(List<Run> runs) {}
 
+  /**
+   * The flow version that an input names.
+   *
+   * @param reference {@code OWNER:NAME@VERSION}
+   * @param runId a run that holds its definition
+   */
+  public record UpstreamFlow(String reference, String runId) {}
+
+  /** {@code upstreams} has an entry for each of the {@code inputs} that is a flow. */
   public record RunFlow(
       FlowFiles flow,
       Map<String, Double> params,
       List<String> inputs,
       List<String> columns,
-      Duration window) {}
+      Duration window,
+      Map<String, UpstreamFlow> upstreams) {}
 
   public record AttemptList(List<TaskAttempt> attempts) {}
 

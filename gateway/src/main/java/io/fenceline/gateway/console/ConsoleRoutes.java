@@ -22,6 +22,12 @@ public final class ConsoleRoutes implements RouteGroup {
       Map.of(
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
+  private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+  private static final Map<String, String> LIBRARY_RESOURCES =
+      Map.of(
+          "uplot.js", UPLOT_DIRECTORY + "uPlot.esm.js",
+          "uplot.css", UPLOT_DIRECTORY + "uPlot.min.css");
+
   /** Names a static file. */
   public record FileRequest(String name) {}
 
@@ -44,7 +50,9 @@ public final class ConsoleRoutes implements RouteGroup {
   private static void sendFile(HttpCall call, String name) throws IOException {
     Matcher matcher = FILE_NAME.matcher(name);
     try (InputStream content =
-        matcher.matches() ? ConsoleRoutes.class.getResourceAsStream(name) : null) {
+        matcher.matches()
+            ? ConsoleRoutes.class.getResourceAsStream(LIBRARY_RESOURCES.getOrDefault(name, name))
+            : null) {
       if (content == null) {
         throw new FencelineException(
             ErrorCode.NOT_FOUND, "The console has no file '%s'".formatted(name));

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param notes null in a run of release 0.3.0 or earlier
  * @param links null, or empty, for a run that depends on nothing
  * @param estimatedWindowBytes 0 in a run of release 0.3.0 or earlier
+ * @param sweepId null outside a sweep, and in a run of release 0.3.0 or earlier
  */
 public record RunMetadata(
     String flowName,
@@ -34,14 +35,16 @@ public record RunMetadata(
     @Nullable List<String> notes,
     @Nullable RunLinks links,
     long estimatedWindowBytes,
-    @Nullable List<String> sharedColumns) {
+    @Nullable List<String> sharedColumns,
+    @Nullable ContentHash sweepId) {
 
   static RunMetadata of(
       BoundFlow flow,
       ContentHash requestHash,
       List<String> notes,
       RunLinks links,
-      List<Integer> sharedNodeIds) {
+      List<Integer> sharedNodeIds,
+      @Nullable ContentHash sweepId) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     return new RunMetadata(
@@ -57,7 +60,8 @@ public record RunMetadata(
         notes,
         links,
         OutputAdmission.estimateWindowBytes(flow),
-        flow.describeSharedColumns(sharedNodeIds));
+        flow.describeSharedColumns(sharedNodeIds),
+        sweepId);
   }
 
   RunMetadata withLinks(RunLinks newLinks) {
@@ -74,7 +78,8 @@ public record RunMetadata(
         List.of(),
         newLinks,
         estimatedWindowBytes,
-        List.of());
+        List.of(),
+        null);
   }
 
   public static RunMetadata decode(byte[] bytes) {

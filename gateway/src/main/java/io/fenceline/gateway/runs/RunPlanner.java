@@ -85,13 +85,14 @@ final class RunPlanner {
     if (sharesColumns(request)) {
       flows.forEach(flow -> binder.getNodeUses().addFlow(flow.plan()));
     }
+    ContentHash sweepId = grid.isEmpty() ? null : ContentHash.of(owner + "\n" + idempotencyKey);
     List<RunSpec> specs = new ArrayList<>();
     for (BoundFlow flow : flows) {
       RunId runId =
           cluster
               .gate()
               .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + specs.size());
-      specs.add(createSpec(runId, owner, flow, sealed, request));
+      specs.add(createSpec(runId, owner, flow, sealed, request, sweepId));
     }
     return specs;
   }
@@ -105,7 +106,8 @@ final class RunPlanner {
       String owner,
       BoundFlow flow,
       @Nullable SealedInputs sealed,
-      RunRequest request) {
+      RunRequest request,
+      @Nullable ContentHash sweepId) {
     checkArgument(
         !flow.plan().getInputs().isEmpty(),
         "A flow needs an input, whose frontier decides which windows can run");
@@ -157,7 +159,7 @@ final class RunPlanner {
         request.recompute(),
         Objects.requireNonNullElse(request.speed(), 0.0),
         VersionedRecords.encode(
-            RunMetadata.of(flow, requestHash, checker.getNotes(), links, sharedNodeIds)),
+            RunMetadata.of(flow, requestHash, checker.getNotes(), links, sharedNodeIds, sweepId)),
         null,
         request.onSeal() ? Supervision.HELD : links.getSupervision(mode));
   }

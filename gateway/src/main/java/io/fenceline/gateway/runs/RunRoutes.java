@@ -11,6 +11,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.StorageUsage;
@@ -36,6 +37,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Gatherers;
@@ -121,12 +123,22 @@ public final class RunRoutes implements RouteGroup {
     FlowDefinition definition = FlowDefinition.decode(spec.flow().definition());
     FlowSource source = definition.source();
     RunMetadata metadata = RunMetadata.decode(spec.metadata());
+    var upstreams = new TreeMap<String, RunApi.UpstreamFlow>();
+    definition
+        .datasets()
+        .forEach((name, binding) -> {
+          UpstreamBinding upstream = binding.upstream();
+          if (upstream != null) {
+            upstreams.put(name, new RunApi.UpstreamFlow(upstream.reference(), upstream.runId()));
+          }
+        });
     return new RunApi.RunFlow(
         new FlowFiles(source.text(), source.fileName(), source.includes()),
         metadata.params(),
         List.copyOf(definition.datasets().keySet()),
         metadata.columns(),
-        Duration.ofNanos(metadata.windowDuration()));
+        Duration.ofNanos(metadata.windowDuration()),
+        upstreams);
   }
 
   private RunStatus submitAndAwaitRun(Principal user, RunRequest request) {
@@ -266,7 +278,8 @@ public final class RunRoutes implements RouteGroup {
         Objects.requireNonNullElse(metadata.sharedColumns(), List.of()),
         describeTimes(run.taskTimes()),
         SealFollower.isOnSeal(run),
-        previewWindows != null);
+        previewWindows != null,
+        metadata.sweepId());
   }
 
   private static Run.@Nullable TaskTimes describeTimes(@Nullable TaskTimes times) {

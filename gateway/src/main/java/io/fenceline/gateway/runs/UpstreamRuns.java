@@ -222,7 +222,7 @@ final class UpstreamRuns {
         recomputes,
         0,
         VersionedRecords.encode(
-            RunMetadata.of(flow, ContentHash.ZERO, List.of(note), links, List.of())),
+            RunMetadata.of(flow, ContentHash.ZERO, List.of(note), links, List.of(), null)),
         null,
         links.getSupervision(mode));
   }

@@ -1,13 +1,16 @@
 // Calls the gateway's HTTP API. The token lives only as long as the browser tab.
 
+import { encodeQuery } from "./location.js";
+
 const TOKEN_KEY = "fenceline-token";
+const JSON_TIMEOUT_MILLIS = 60_000;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
 export async function fetchJson(segments, query = {}) {
-  return (await sendRequest(segments, query)).json();
+  return (await sendRequest(segments, query, AbortSignal.timeout(JSON_TIMEOUT_MILLIS))).json();
 }
 
 /** Yields the rows of a table as they arrive. `reviver` is that of `JSON.parse`. */
@@ -34,14 +37,16 @@ export function keepExactIntegers(_, value, context) {
   return isInexact ? (context?.source ?? value) : value;
 }
 
-async function sendRequest(segments, query) {
-  const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
-  const response = await fetch(`v1/${segments.map(encodeURIComponent).join("/")}?${parameters}`, {
-    headers: { Authorization: `Bearer ${getToken()}` },
-  });
-  if (!response.ok) {
-    const { code, message } = await response.json();
-    throw new Error(`${code}: ${message}`);
+/** Dispatches `unauthenticated` on the window if the gateway refuses the current token. */
+async function sendRequest(segments, query, signal) {
+  const token = getToken();
+  const url = `v1/${segments.map(encodeURIComponent).join("/")}?${encodeQuery(query)}`;
+  const response = await fetch(url, { headers: { Authorization: `Bearer ${token}` }, signal });
+  if (response.ok) return response;
+  const { code, message, retryable } = await response.json();
+  const text = `${code}: ${message}`;
+  if (code === "UNAUTHENTICATED" && token === getToken()) {
+    dispatchEvent(new CustomEvent("unauthenticated", { detail: text }));
   }
-  return response;
+  throw Object.assign(new Error(text), { code, isRetryable: retryable });
 }

@@ -4,40 +4,30 @@ import { fetchJson } from "./api.js";
 import {
   createBadge,
   createElement,
-  createError,
   createFacts,
-  createPanel,
+  createParameterLink,
   createTable,
+  createWarnings,
 } from "./elements.js";
 import { formatBytes, formatCount } from "./format.js";
+import { createPanel } from "./panel.js";
 
 const ROLES = ["coordinator", "store", "gateway", "worker"];
 
 export function createClusterPage() {
-  const details = createElement("div");
-  let selectedId;
-  return createPanel("Cluster", [], async (_, scheduleRefresh) => {
+  return createPanel("Cluster", [], async ({ node: selectedId }) => {
     const status = await fetchJson(["cluster"]);
-    scheduleRefresh();
-    const selectNode = (nodeId) => {
-      selectedId = nodeId;
-      details.replaceChildren(
-        ...status.nodes.filter((node) => node.id === nodeId).flatMap(describeNode),
-      );
-    };
-    selectNode(selectedId);
     const unhealthy = status.nodes.filter((node) => node.state !== "up");
     return [
       createCounters(status),
-      status.warnings.map(createError),
+      createWarnings(status.warnings),
       ROLES.map((role) =>
         createNodeGrid(
           role,
           status.nodes.filter((node) => node.role === role),
-          selectNode,
         ),
       ),
-      details,
+      status.nodes.filter((node) => node.id === selectedId).map(describeNode),
       unhealthy.length ? [createElement("h3", {}, "Not up"), createNodeTable(unhealthy)] : null,
     ];
   });
@@ -54,17 +44,12 @@ function createCounters(status) {
   });
 }
 
-function createNodeGrid(role, nodes, selectNode) {
+function createNodeGrid(role, nodes) {
   const cells = nodes.map((node) => {
     const title = `${node.id}: ${node.state}, ${node.lease_count} leases`;
     const isIdle = role === "worker" && !node.lease_count;
-    const cell = createElement("button", {
-      title,
-      "data-state": node.state,
-      class: isIdle ? "idle" : "",
-    });
-    cell.addEventListener("click", () => selectNode(node.id));
-    return cell;
+    const attributes = { title, "data-state": node.state, class: isIdle ? "idle" : "" };
+    return createParameterLink(null, { node: node.id }, attributes);
   });
   const upCount = nodes.filter((node) => node.state === "up").length;
   return [

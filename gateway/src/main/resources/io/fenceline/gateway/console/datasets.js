@@ -4,26 +4,27 @@ import { fetchJson, keepExactIntegers, streamRows } from "./api.js";
 import {
   createBadge,
   createElement,
-  createInput,
   createLink,
   createNote,
-  createPanel,
   createTable,
+  createTimeInput,
 } from "./elements.js";
 import { formatCount, formatDuration, formatPairs, formatTime } from "./format.js";
 import { getDelayMillis, summarizeHistory } from "./history.js";
-import { drawTimeline } from "./plot.js";
+import { collectKeys, createInstrumentControl, MAX_SCAN_ROW_COUNT } from "./instruments.js";
+import { createPanel } from "./panel.js";
+import { drawTimeline } from "./timeline.js";
 
 const DEFAULT_SCAN_ROW_COUNT = 2_000_000;
 const LEGEND = { original: "first version", revision: "revision", deletion: "cancellation" };
 
 export function createDatasetListPage() {
-  return createPanel("Datasets", [], async (_, scheduleRefresh) => {
+  return createPanel("Datasets", [], async () => {
     const { datasets } = await fetchJson(["datasets"]);
-    scheduleRefresh();
     if (!datasets.length) return createNote("No datasets.");
     return createTable(datasets, {
       Name: (dataset) => createLink("datasets", dataset.name),
+      Owner: ({ access }) => access.owner + (access.is_private ? " (private)" : ""),
       Feed: (dataset) => (dataset.is_live ? createBadge("running", "live") : null),
       Versions: (dataset) => formatCount(dataset.row_count),
       Columns: (dataset) => dataset.columns.map((column) => column.name).join(", "),
@@ -36,26 +37,39 @@ export function createDatasetListPage() {
 
 export async function createDatasetPage(name) {
   const dataset = await fetchJson(["datasets", name]);
+  const defaultFrom = selectRecentStart(dataset, DEFAULT_SCAN_ROW_COUNT);
+  const { control, suggestKeys } = createInstrumentControl();
   const controls = [
-    createInput("Instrument", "key"),
-    createInput("Events after", "from", { value: selectDefaultStart(dataset) }),
-    createInput("Events up to", "to"),
+    control,
+    createTimeInput("Events after", "from", defaultFrom),
+    createTimeInput("Events up to", "to"),
   ];
-  return createPanel(`Revisions in ${name}`, controls, async ({ key, from, to }) => {
-    if (!key.value) return createNote("Enter an instrument.");
-    const query = { key: key.value, from: from.value, to: to.value };
+  let keys;
+  async function render({ key, from, to }) {
+    keys ??= await fetchRecentKeys(dataset);
+    suggestKeys(keys);
+    key ??= keys[0];
+    if (!key) return createNote("Enter an instrument.");
+    const query = { key, from: from ?? (to ? null : defaultFrom), to };
     const versions = streamRows(["datasets", name, "history"], query, keepExactIntegers);
     return describeHistory(dataset, await summarizeHistory(versions));
-  });
+  }
+  return createPanel(`Revisions in ${name}`, controls, render, { isPolled: false });
 }
 
-/** Limits the first query on a large dataset to its most recent part. */
-function selectDefaultStart(dataset) {
-  if (dataset.row_count <= DEFAULT_SCAN_ROW_COUNT) return "";
+/** Only sealed records can be read without a key. */
+async function fetchRecentKeys(dataset) {
+  if (!dataset.frontier) return [];
+  const query = { as_of: dataset.frontier, from: selectRecentStart(dataset, MAX_SCAN_ROW_COUNT) };
+  return collectKeys(streamRows(["datasets", dataset.name, "records"], query), "symbol");
+}
+
+/** Estimates the event time after which the dataset has `rowCount` rows, if it has more. */
+function selectRecentStart(dataset, rowCount) {
+  if (dataset.row_count <= rowCount) return undefined;
   const end = Date.parse(dataset.max_event_time);
-  return formatTime(
-    end - ((end - Date.parse(dataset.min_event_time)) * DEFAULT_SCAN_ROW_COUNT) / dataset.row_count,
-  );
+  const span = end - Date.parse(dataset.min_event_time);
+  return formatTime(end - 1 - (span * rowCount) / dataset.row_count);
 }
 
 function describeHistory(dataset, { recordCount, revised, delayed }) {
@@ -67,14 +81,14 @@ function describeHistory(dataset, { recordCount, revised, delayed }) {
   const lanes = revised.records.map((record) => createLane(record, formatValues));
   const firstVersions = delayed.records.map(([version]) => version);
   return [
-    createSection("Newest revisions", [
+    createSubsection("Newest revisions", [
       createNote(
         `${formatShare(revised)} were revised. The ${lanes.length} with the newest revisions are shown, by time since their first version.`,
       ),
       lanes.length ? drawTimeline(lanes, formatDuration, LEGEND) : null,
       createVersionTable(revised.records.flat(), formatValues),
     ]),
-    createSection("Late first arrivals", [
+    createSubsection("Late first arrivals", [
       createNote(
         `${formatShare(delayed)} were first known after their event time. The ${firstVersions.length} with the longest delays are shown.`,
       ),
@@ -83,7 +97,7 @@ function describeHistory(dataset, { recordCount, revised, delayed }) {
   ];
 }
 
-function createSection(title, children) {
+function createSubsection(title, children) {
   return createElement("div", { "aria-label": title }, createElement("h3", {}, title), children);
 }
 

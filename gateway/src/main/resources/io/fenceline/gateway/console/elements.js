@@ -1,6 +1,6 @@
 // Builds elements. Strings become text nodes, so users' text is never parsed as markup.
 
-const REFRESH_INTERVAL_MILLIS = 2000;
+import { createFragment } from "./location.js";
 
 export function createElement(tag, attributes = {}, ...children) {
   return fillElement(document.createElement(tag), attributes, children);
@@ -21,16 +21,22 @@ export function createBadge(state, text = state) {
   return createElement("span", { class: "badge", "data-state": state }, text);
 }
 
+export const createPageFragment = (page, id) => `#/${page}/${encodeURIComponent(id)}`;
+
 export function createLink(page, id, text = id) {
-  return createElement("a", { href: `#/${page}/${encodeURIComponent(id)}` }, text);
+  return createElement("a", { href: createPageFragment(page, id) }, text);
 }
 
-/** `columns` maps each heading to a function from an item to its cell. */
-export function createTable(items, columns) {
-  const createRow = (tag, cells) =>
+export function createParameterLink(text, changes, attributes = {}) {
+  return createElement("a", { href: createFragment(changes), ...attributes }, text);
+}
+
+/** `columns` maps each heading to a function from an item to its cell. `getKey` identifies rows. */
+export function createTable(items, columns, getKey = () => "") {
+  const createRow = (tag, cells, key = "") =>
     createElement(
       "tr",
-      {},
+      { "data-key": key },
       cells.map((cell) => createElement(tag, {}, cell)),
     );
   const getCells = (item) => Object.values(columns).map((getCell) => getCell(item));
@@ -38,7 +44,7 @@ export function createTable(items, columns) {
     "table",
     {},
     createRow("th", Object.keys(columns)),
-    items.map((item) => createRow("td", getCells(item))),
+    items.map((item) => createRow("td", getCells(item), getKey(item))),
   );
 }
 
@@ -62,51 +68,25 @@ export function createSelect(label, name, values) {
   return createElement("label", {}, label, createElement("select", { name }, options));
 }
 
-/**
- * Creates a section that shows `await render(fields, scheduleRefresh)`, again whenever a control
- * changes. `fields` are the form's elements. A failure replaces the content.
- */
-export function createPanel(title, controls, render) {
-  const form = createElement("form", {}, controls);
-  const error = createError();
-  const content = createElement("div");
-  const section = createElement(
+export function createTimeInput(label, name, placeholder = "YYYY-MM-DD[Thh:mm:ssZ]") {
+  return createInput(label, name, { placeholder, size: 24 });
+}
+
+export function createSection(title, children) {
+  return createElement(
     "section",
     { "aria-label": title },
     createElement("h2", {}, title),
-    form,
-    error,
-    content,
+    children,
   );
-  let latestRequest = 0;
+}
 
-  async function updateContent() {
-    const request = ++latestRequest;
-    const isCurrent = () => request === latestRequest;
-    const scheduleRefresh = () =>
-      setTimeout(() => {
-        // An animation frame does not run while the tab is hidden.
-        requestAnimationFrame(() => section.isConnected && isCurrent() && updateContent());
-      }, REFRESH_INTERVAL_MILLIS);
-    try {
-      const children = await render(form.elements, scheduleRefresh);
-      if (isCurrent()) {
-        error.textContent = "";
-        content.replaceChildren(createElement("div", {}, children));
-      }
-    } catch (failure) {
-      if (isCurrent()) {
-        error.textContent = failure.message;
-        content.replaceChildren();
-        scheduleRefresh();
-      }
-    }
-  }
-
-  form.addEventListener("change", updateContent);
-  form.addEventListener("submit", (event) => event.preventDefault());
-  updateContent();
-  return section;
+export function createWarnings(warnings) {
+  return createElement(
+    "div",
+    {},
+    warnings.map((warning) => createElement("p", { class: "warning" }, warning)),
+  );
 }
 
 function fillElement(element, attributes, children) {

@@ -3,7 +3,16 @@
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 
 export const formatCount = (count) => count.toLocaleString("en-US");
-export const formatNumber = (value) => String(Number(value.toPrecision(6)));
+
+/** Formats evenly spaced `ticks` with the significant digits that tell them apart. */
+export function formatTicks(ticks) {
+  const magnitude = Math.max(...ticks.map(Math.abs));
+  const step = ticks[1] - ticks[0];
+  const digitCount = step ? Math.min(17, Math.ceil(Math.log10(magnitude / step)) + 2) : 15;
+  const notation = magnitude >= 1e15 || magnitude < 1e-6 ? "scientific" : "standard";
+  const format = new Intl.NumberFormat("en-US", { maximumSignificantDigits: digitCount, notation });
+  return ticks.map(format.format);
+}
 
 export function formatTime(time) {
   return time == null ? null : new Date(time).toISOString().slice(0, 19) + "Z";

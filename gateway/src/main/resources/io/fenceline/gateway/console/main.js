@@ -3,40 +3,58 @@
 import { clearToken, fetchJson, getToken, setToken } from "./api.js";
 import { createClusterPage } from "./cluster.js";
 import { createDatasetListPage, createDatasetPage } from "./datasets.js";
-import { createElement, createError, createInput } from "./elements.js";
-import { createRunListPage, createRunPage } from "./runs.js";
+import { createElement, createError, createInput, createNote, createSection } from "./elements.js";
+import { getPath } from "./location.js";
+import { createRunPage } from "./run.js";
+import { createRunListPage } from "./runs.js";
+import { createStoragePage } from "./storage.js";
 
 const TOKEN_PREFIX = "#token=";
+const TOKEN_CHECK_INTERVAL_MILLIS = 5000;
 
-async function showPage() {
+let shownPath;
+
+function followLocation() {
   if (location.hash.startsWith(TOKEN_PREFIX)) {
     setToken(decodeURIComponent(location.hash.slice(TOKEN_PREFIX.length)));
     history.replaceState(null, "", "#/runs");
+    showPage();
+  } else if (getPath() === shownPath) {
+    for (const section of document.querySelectorAll("section")) {
+      section.dispatchEvent(new Event("parameterchange"));
+    }
+  } else {
+    showPage();
   }
-  const hash = location.hash;
-  const [, name = "runs", id] = hash.split("/");
+}
+
+async function showPage(signInError) {
+  shownPath = getPath();
+  const [, name = "runs", id] = shownPath.split("/");
   for (const link of document.querySelectorAll("nav a")) {
     link.setAttribute("aria-current", link.hash === `#/${name}`);
   }
   document.querySelector("#sign-out").hidden = !getToken();
-  const content = await createPage(name, id).catch((failure) =>
-    createElement("section", {}, createError(failure.message)),
-  );
-  if (hash === location.hash) {
-    document.querySelector("main").replaceChildren(createElement("div", {}, content));
-  }
+  // A later call detaches this element, so a slow page never replaces a newer one.
+  const page = createElement("div", {}, createNote("Loading…"));
+  document.querySelector("main").replaceChildren(page);
+  const content = getToken()
+    ? await createPage(name, id).catch((failure) =>
+        createElement("section", {}, createError(failure.message)),
+      )
+    : createSignInPage(signInError);
+  page.replaceChildren(createElement("div", {}, content));
 }
 
 async function createPage(name, id) {
-  if (!getToken()) return createSignInPage();
   if (name === "cluster") return createClusterPage();
+  if (name === "storage") return createStoragePage();
   if (name === "datasets")
     return id ? createDatasetPage(decodeURIComponent(id)) : createDatasetListPage();
   return id ? createRunPage(decodeURIComponent(id)) : createRunListPage();
 }
 
-function createSignInPage() {
-  const error = createError();
+function createSignInPage(errorText) {
   const form = createElement(
     "form",
     {},
@@ -50,17 +68,24 @@ function createSignInPage() {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     setToken(form.elements.token.value.trim());
-    fetchJson(["ping"]).then(showPage, (failure) => {
-      clearToken();
-      error.textContent = failure.message;
-    });
+    showPage();
   });
-  return createElement("section", {}, createElement("h2", {}, "Sign in"), form, error);
+  return createSection("Sign in", [form, createError(errorText)]);
 }
 
-document.querySelector("#sign-out").addEventListener("click", () => {
+function signOut(errorText) {
   clearToken();
-  showPage();
-});
-addEventListener("hashchange", showPage);
-showPage();
+  showPage(errorText);
+}
+
+/** Notices a revoked token on a page that does not poll. The panels report other failures. */
+async function checkTokenPeriodically() {
+  if (getToken()) await fetchJson(["ping"]).catch(() => {});
+  setTimeout(checkTokenPeriodically, TOKEN_CHECK_INTERVAL_MILLIS);
+}
+
+document.querySelector("#sign-out").addEventListener("click", () => signOut());
+addEventListener("unauthenticated", (event) => signOut(event.detail));
+addEventListener("hashchange", followLocation);
+followLocation();
+checkTokenPeriodically();

@@ -1,38 +1,73 @@
 // The chart of one output for one instrument.
 
 import { fetchJson, streamRows } from "./api.js";
-import { createInput, createNote, createPanel, createSelect } from "./elements.js";
-import { drawLineChart } from "./plot.js";
+import { createLineChart } from "./chart.js";
+import { createInput, createNote, createSelect, createTimeInput } from "./elements.js";
+import { formatCount, formatTime } from "./format.js";
+import { collectKeys, createInstrumentControl } from "./instruments.js";
+import { createPanel } from "./panel.js";
+
+const DEFAULT_WINDOW_COUNT = 300;
+const MAX_WINDOW_COUNT = 100_000;
 
 export function createResultPanel(runId, definition) {
+  const { control, suggestKeys } = createInstrumentControl();
   const controls = [
-    createInput("Instrument", "key"),
+    control,
     createSelect("Output", "column", definition.columns),
-    createSelect("Latest windows", "windowCount", [300, 1500, 10000]),
+    createTimeInput("Windows after", "from"),
+    createTimeInput("Windows up to", "to"),
+    createInput("At most the last", "windows", {
+      type: "number",
+      min: 1,
+      max: MAX_WINDOW_COUNT,
+      placeholder: "windows",
+    }),
   ];
-  return createPanel("Results", controls, async ({ key, column, windowCount }, scheduleRefresh) => {
+  const path = ["results", runId];
+  let keys = [];
+  let series = {};
+
+  async function fetchSeries(key, windows) {
+    if (!keys.length) {
+      keys = await collectKeys(streamRows(path, { ...windows, latest_window_count: 1 }), "key");
+      if (!keys.length) keys = await collectKeys(streamRows(path, windows), "key");
+      suggestKeys(keys);
+    }
+    const selectedKey = key ?? keys[0];
+    const rows = await Array.fromAsync(streamRows(path, { ...windows, key: selectedKey }));
+    return { key: selectedKey, rows };
+  }
+
+  return createPanel("Results", controls, async (parameters) => {
+    const { key, from, to, column = definition.columns[0] } = parameters;
     const run = await fetchJson(["runs", runId]);
-    const rows = run.published_through ? await fetchSeries(run, key, windowCount.value) : [];
-    if (run.state === "running") scheduleRefresh();
-    const points = rows.map((row) => ({
-      time: Date.parse(row.window_end),
-      value: row[column.value],
-    }));
-    return points.some((point) => point.value != null)
-      ? drawLineChart(points)
-      : createNote("No published values for this instrument in these windows.");
+    if (run.preview) return createNote("A preview publishes nothing. Use `results get`.");
+    if (!run.published_through) return createNote("No window is published yet.");
+    const windowCount = Math.min(
+      MAX_WINDOW_COUNT,
+      parameters.windows ?? (from ? MAX_WINDOW_COUNT : DEFAULT_WINDOW_COUNT),
+    );
+    const windows = { from, to: to ?? run.published_through, latest_window_count: windowCount };
+    const cacheKey = JSON.stringify([key, windows, run.published_through]);
+    if (series.cacheKey !== cacheKey) series = { cacheKey, ...(await fetchSeries(key, windows)) };
+    return describeSeries(series, column);
   });
 }
 
-/** Fills an empty `keyInput` with the first key in the windows. */
-async function fetchSeries(run, keyInput, windowCount) {
-  const windows = { to: run.published_through, latest_window_count: windowCount };
-  const path = ["results", run.run_id];
-  if (!keyInput.value) {
-    for await (const row of streamRows(path, windows)) {
-      keyInput.value ||= row.key ?? "";
-      break;
-    }
-  }
-  return Array.fromAsync(streamRows(path, { ...windows, key: keyInput.value }));
+function describeSeries({ key, rows }, column) {
+  const lastRow = rows.findLast((row) => row[column] != null);
+  if (!lastRow) return createNote("No published values for this instrument in these windows.");
+  const label = key ? `${column} of ${key}` : column;
+  return [
+    createLineChart(
+      label,
+      rows.map((row) => Date.parse(row.window_end)),
+      rows.map((row) => row[column]),
+    ),
+    createNote(
+      `${label} in ${formatCount(rows.length)} windows from ${formatTime(rows[0].window_end)}. ` +
+        `Last value at ${formatTime(lastRow.window_end)}: ${lastRow[column]}. Drag to select a range.`,
+    ),
+  ];
 }

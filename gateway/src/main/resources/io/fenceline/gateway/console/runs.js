@@ -1,94 +1,118 @@
-// The list of runs, and one run's page.
+// The list of runs.
 
 import { fetchJson } from "./api.js";
 import {
   createBadge,
   createElement,
   createError,
-  createFacts,
   createInput,
   createLink,
   createNote,
-  createPanel,
+  createParameterLink,
   createSelect,
   createTable,
+  createWarnings,
 } from "./elements.js";
 import { formatCount, formatDuration, formatPairs, formatTime } from "./format.js";
-import { createResultPanel } from "./results.js";
-import { createTaskPanel } from "./tasks.js";
+import { fetchRunGroups } from "./listing.js";
+import { createPanel } from "./panel.js";
+import {
+  createProgress,
+  createStateBadge,
+  formatMode,
+  formatRunDuration,
+  getStateName,
+} from "./status.js";
+import { formatVersion, loadVersions } from "./versions.js";
 
 const STATES = ["", "running", "succeeded", "failed", "cancelled"];
 
 export function createRunListPage() {
-  const controls = [createInput("Owner", "owner"), createSelect("State", "state", STATES)];
-  return createPanel("Runs", controls, async ({ owner, state }, scheduleRefresh) => {
-    const { runs } = await fetchJson(["runs"], {
-      owner: owner.value,
-      state: state.value,
-      limit: 200,
-    });
-    scheduleRefresh();
-    if (!runs.length) return createNote("No runs.");
-    return createTable(runs, {
-      Flow: (run) => [
-        createLink("runs", run.run_id, run.flow_name),
-        createError(run.error?.message),
-      ],
-      Parameters: (run) => formatPairs(run.params),
-      Owner: (run) => run.owner,
-      Mode: (run) => run.mode,
-      State: createStateBadge,
-      Windows: createProgress,
-      "Live lag": (run) => formatDuration(run.lag_millis),
-      Submitted: (run) => formatTime(run.submit_time),
-      Duration: formatRunDuration,
-    });
+  const controls = [
+    createInput("Flow or run id", "search"),
+    createInput("Owner", "owner"),
+    createSelect("State", "state", STATES),
+  ];
+  return createPanel("Runs", controls, async (parameters) => {
+    const { groups, nextBefore } = await fetchRunGroups(parameters);
+    const rows = groups.flatMap((runs) => listRows(runs, parameters.sweep));
+    const hasStreams = groups.flat().some((run) => run.lag_millis != null);
+    const [status] = await Promise.all([
+      hasStreams ? fetchJson(["cluster"]) : null,
+      loadVersions(rows.filter((row) => !row.sweepRuns)),
+    ]);
+    const emptyText = nextBefore ? `No match back to ${formatTime(nextBefore)}.` : "No runs.";
+    return [
+      createWarnings(status?.warnings ?? []),
+      rows.length ? createRunTable(rows) : createNote(emptyText),
+      createElement(
+        "p",
+        { class: "links" },
+        parameters.before && createParameterLink("Newest", { before: "" }),
+        nextBefore && createParameterLink("Older", { before: nextBefore }),
+      ),
+    ];
   });
 }
 
-export async function createRunPage(runId) {
-  const definition = await fetchJson(["runs", runId, "flow"]);
-  return [
-    createPanel(`Run ${runId}`, [], async (_, scheduleRefresh) => {
-      const run = await fetchJson(["runs", runId]);
-      if (run.state === "running") scheduleRefresh();
-      return [createRunFacts(run), createError(run.error?.message)];
-    }),
-    createResultPanel(runId, definition),
-    createTaskPanel(runId),
-    createPanel("Source", [], () => createElement("pre", {}, definition.flow.text)),
-  ];
+/** A sweep has a summary row, which its runs follow if it is expanded. */
+function listRows(runs, expandedSweepId) {
+  if (runs.length === 1) return runs;
+  const isExpanded = runs[0].sweep_id === expandedSweepId;
+  const sumField = (name) => runs.reduce((sum, run) => sum + run[name], 0);
+  const summary = {
+    ...runs.at(-1),
+    state: runs.every((run) => run.state === runs[0].state) ? runs[0].state : "running",
+    published_window_count: sumField("published_window_count"),
+    window_count: sumField("window_count"),
+    lag_millis: null,
+    finish_time: null,
+    sweepRuns: runs,
+    isExpanded,
+  };
+  return isExpanded ? [summary, ...runs] : [summary];
 }
 
-function createRunFacts(run) {
-  return createFacts({
-    Flow: `${run.flow_name} ${formatPairs(run.params)}`,
-    State: createStateBadge(run),
-    Waiting: run.wait_reason,
-    Stopped: run.stop_time && formatTime(run.stop_time),
-    "Stopped by": run.stopped_by,
-    Mode: run.mode,
-    Owner: run.owner,
-    Windows: createProgress(run),
-    "Live lag": formatDuration(run.lag_millis),
-    Duration: formatRunDuration(run),
-    Snapshot: run.snapshot_id?.slice(0, 12),
-  });
+function createRunTable(rows) {
+  const columns = {
+    Flow: (row) =>
+      row.sweepRuns
+        ? createSweepLink(row)
+        : [createLink("runs", row.run_id, formatVersion(row)), createError(row.error?.message)],
+    "Run id": (row) => (row.sweepRuns ? null : createElement("code", {}, row.run_id)),
+    Parameters: (row) => formatPairs(row.sweepRuns ? getRanges(row.sweepRuns) : row.params),
+    Owner: (row) => row.owner,
+    Mode: formatMode,
+    State: (row) =>
+      row.sweepRuns
+        ? createStateCounts(row.sweepRuns)
+        : [createStateBadge(row), row.wait_reason && createNote(row.wait_reason)],
+    Windows: createProgress,
+    "Live lag": (row) => formatDuration(row.lag_millis),
+    Submitted: (row) => formatTime(row.submit_time),
+    Duration: formatRunDuration,
+  };
+  return createTable(rows, columns, (row) => (row.sweepRuns ? row.sweep_id : row.run_id));
 }
 
-function createStateBadge(run) {
-  return createBadge(run.stop_time ? "stopped" : run.state);
-}
-
-function createProgress({ published_window_count: value, window_count: max, state }) {
-  return [
-    createElement("progress", { value, max, "data-state": state }),
-    ` ${formatCount(value)} / ${formatCount(max)}`,
-  ];
-}
-
-function formatRunDuration(run) {
-  return (
-    run.finish_time && formatDuration(Date.parse(run.finish_time) - Date.parse(run.submit_time))
+function createSweepLink({ flow_name: name, sweep_id: sweepId, sweepRuns, isExpanded }) {
+  return createParameterLink(
+    `${isExpanded ? "▾" : "▸"} ${name}: sweep of ${formatCount(sweepRuns.length)}`,
+    { sweep: isExpanded ? "" : sweepId },
   );
+}
+
+function createStateCounts(runs) {
+  return [...Map.groupBy(runs, getStateName)].map(([state, { length }]) => [
+    createBadge(state, `${formatCount(length)} ${state}`),
+    " ",
+  ]);
+}
+
+function getRanges(runs) {
+  const entries = Object.keys(runs[0].params).map((name) => {
+    const values = runs.map((run) => run.params[name]);
+    return [name, [...new Set([Math.min(...values), Math.max(...values)])].join("…")];
+  });
+  return Object.fromEntries(entries);
 }

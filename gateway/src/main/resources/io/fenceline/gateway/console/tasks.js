@@ -1,9 +1,10 @@
 // The timeline of a run's leases, and the zombie writes that were rejected.
 
 import { fetchJson } from "./api.js";
-import { createNote, createPanel, createTable } from "./elements.js";
+import { createNote, createTable } from "./elements.js";
 import { formatDuration, formatTime } from "./format.js";
-import { drawTimeline } from "./plot.js";
+import { createPanel } from "./panel.js";
+import { drawTimeline } from "./timeline.js";
 
 const LEGEND = {
   running: "lease held",
@@ -13,10 +14,8 @@ const LEGEND = {
 };
 
 export function createTaskPanel(runId) {
-  return createPanel("Tasks", [], async (_, scheduleRefresh) => {
+  return createPanel("Tasks", [], async () => {
     const { attempts } = await fetchJson(["runs", runId, "attempts"]);
-    // A zombie can write long after its run has ended.
-    scheduleRefresh();
     const started = attempts.filter((attempt) => attempt.start_time);
     if (!started.length) return createNote("No recorded task attempts.");
     const origin = Math.min(...started.map(getStartMillis));

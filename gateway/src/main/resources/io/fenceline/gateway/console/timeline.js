@@ -1,43 +1,12 @@
-// Draws line charts and timelines as SVG.
+// Draws timelines as SVG.
 
 import { createBadge, createElement, createSvgElement } from "./elements.js";
-import { formatNumber, formatTime } from "./format.js";
 
 const WIDTH = 1160;
 const RIGHT_MARGIN = 70;
 const AXIS_HEIGHT = 24;
-const CHART_HEIGHT = 190;
 const LANE_HEIGHT = 15;
 const TICK_FRACTIONS = [0, 0.25, 0.5, 0.75, 1];
-
-/** Draws `points` of {time, value}. A null value leaves a gap. */
-export function drawLineChart(points) {
-  const validPoints = points.filter((point) => point.value != null);
-  const x = createScale(
-    points.map((point) => point.time),
-    90,
-    WIDTH - RIGHT_MARGIN,
-  );
-  const y = createScale(
-    validPoints.map((point) => point.value),
-    CHART_HEIGHT - 4,
-    8,
-  );
-  const commands = points.map(({ time, value }, index) => {
-    if (value == null) return "";
-    return `${points[index - 1]?.value == null ? "M" : "L"}${x.map(time)} ${y.map(value)}h0`;
-  });
-  const labels = y.ticks.map((value) => drawLabel(82, y.map(value), formatNumber(value), "end"));
-  const tooltips = validPoints.map(({ time, value }) =>
-    drawMark(
-      "circle",
-      { cx: x.map(time), cy: y.map(value), r: 6, fill: "transparent" },
-      `${formatTime(time)}: ${value}`,
-    ),
-  );
-  const series = createSvgElement("path", { class: "series", d: commands.join("") });
-  return drawFrame(x, CHART_HEIGHT, formatTime, [labels, series, tooltips]);
-}
 
 /** Draws `lanes` of {label, marks}. A mark is {start, end, state, title}; without `end`, a point. */
 export function drawTimeline(lanes, formatTick, legend) {

@@ -1,0 +1,104 @@
+// A line chart, drawn by uPlot. Dragging across it sets the URL's `from` and `to`.
+
+import { formatTicks, formatTime } from "./format.js";
+import { setParameters } from "./location.js";
+import uPlot from "./uplot.js";
+
+const HEIGHT = 240;
+const LABEL_CHARACTER_WIDTH = 7;
+const MAX_MARKED_POINT_COUNT = 100;
+
+/** `times` are in milliseconds. A null in `values` leaves a gap. */
+export function createLineChart(label, times, values) {
+  return Object.assign(new LineChart(), { label, data: [times, values] });
+}
+
+class LineChart extends HTMLElement {
+  #plot;
+  #resizeObserver = new ResizeObserver(() => this.#plot.setSize(this.#getSize()));
+
+  connectedCallback() {
+    this.#plot = new uPlot(this.#createOptions(), this.data, this);
+    this.#resizeObserver.observe(this);
+  }
+
+  disconnectedCallback() {
+    this.#resizeObserver.disconnect();
+    this.#plot.destroy();
+  }
+
+  update({ label, data }) {
+    this.data = data;
+    if (label === this.label) {
+      this.#plot.setData(data);
+    } else {
+      this.label = label;
+      this.disconnectedCallback();
+      this.connectedCallback();
+    }
+  }
+
+  #getSize() {
+    return { width: this.clientWidth, height: HEIGHT };
+  }
+
+  #createOptions() {
+    const { color, accentColor, borderTopColor } = getComputedStyle(this);
+    const grid = { stroke: borderTopColor, width: 1 };
+    const axis = { stroke: color, grid, ticks: grid };
+    return {
+      ...this.#getSize(),
+      ms: 1,
+      tzDate: (time) => uPlot.tzDate(new Date(time), "Etc/UTC"),
+      cursor: { drag: { setScale: false } },
+      hooks: { setSelect: [selectRange] },
+      axes: [
+        { ...axis, values: formatTimeTicks, space: 100 },
+        { ...axis, values: (_, ticks) => formatTicks(ticks), size: measureLabels },
+      ],
+      series: [
+        { label: "Window end", value: (_, time) => formatTime(time) ?? "–" },
+        {
+          label: this.label,
+          value: (_, value) => String(value ?? "–"),
+          stroke: accentColor,
+          width: 1.6,
+          points: { show: true, size: 4, fill: accentColor, filter: selectMarkedPoints },
+        },
+      ],
+    };
+  }
+}
+
+customElements.define("line-chart", LineChart);
+
+/** Shows dates, or times of day with the date below where it changes. */
+function formatTimeTicks(_, ticks) {
+  const labels = ticks.map((tick) => new Date(tick).toISOString().split(/T|(?:\.000)?Z/));
+  const hasTimes = labels.some(([, time]) => time !== "00:00:00");
+  return labels.map(([date, time], index) => {
+    if (!hasTimes) return date;
+    return date === labels[index - 1]?.[0] ? time : `${time}\n${date}`;
+  });
+}
+
+function measureLabels(_, labels) {
+  return 20 + LABEL_CHARACTER_WIDTH * Math.max(4, ...(labels ?? []).map((text) => text.length));
+}
+
+/** In a long series, marks only the values that no line touches. */
+function selectMarkedPoints({ data: [, values] }) {
+  const isIsolated = (index) => values[index - 1] == null && values[index + 1] == null;
+  return [...values.keys()].filter(
+    (index) =>
+      values[index] != null && (values.length <= MAX_MARKED_POINT_COUNT || isIsolated(index)),
+  );
+}
+
+function selectRange(plot) {
+  const { left, width } = plot.select;
+  if (!width) return;
+  const getTime = (position) => formatTime(plot.posToVal(position, "x"));
+  setParameters({ from: getTime(left), to: getTime(left + width) });
+  plot.setSelect({ width: 0, height: 0 }, false);
+}

@@ -1,0 +1,215 @@
+"""The web console's navigation, and what it shows when the cluster changes under it."""
+
+import json
+import os
+import signal
+from datetime import UTC, datetime, timedelta
+
+import pandas as pd
+import pytest
+from console_browser import enter_text, get_texts, get_value, sign_in, wait_for_text
+from local_cluster import start_cluster, wait_until
+from selenium.webdriver.common.by import By
+
+import fenceline
+
+RESULTS = "[aria-label=Results] .note"
+
+
+def add_analyst(cluster, name, directory, *options):
+    config_file = directory / f"{name}.json"
+    cluster.run_cli("user", "add", name, "--role=analyst", "--output", config_file, *options)
+    return config_file
+
+
+def get_console_url(config_file, gateway_index=0):
+    config = json.loads(config_file.read_text())
+    return f"{config['gateways'][gateway_index]}/#token={config['token']}"
+
+
+def click_link(browser, text):
+    browser.find_element(By.PARTIAL_LINK_TEXT, text).click()
+
+
+@pytest.fixture(scope="module")
+def silent_stream(cluster):
+    """A stream whose only record is ten minutes old."""
+    client = fenceline.connect(cluster.config_file)
+    time = datetime.now(UTC) - timedelta(minutes=10)
+    client.import_frame(
+        "silent", pd.DataFrame({"symbol": ["A"], "event_time": time, "known_time": time, "x": 1.0})
+    )
+    client.open_dataset("silent")
+    stream = client.start_live("flow silent\ninput silent\nbar 1s\noutput x = latest(silent.x, 1h)")
+    yield stream
+    stream.stop()
+
+
+@pytest.mark.parametrize("page", ["runs", "datasets/prices"])
+def test_replaced_token_removes_the_data(cluster, browser, run, tmp_path, page):
+    name = f"revoked-{page.partition('/')[0]}"
+    sign_in(browser, get_console_url(add_analyst(cluster, name, tmp_path)))(page)
+    wait_for_text(browser, "td", "Z")
+
+    token = cluster.run_cli("user", "token", name).strip()
+
+    wait_for_text(browser, "h2", "Sign in")
+    assert get_texts(browser, "td") == []
+    browser.refresh()
+    enter_text(browser, "token", token)
+    wait_for_text(browser, "td", "Z")
+    assert browser.current_url.endswith(page)
+
+
+def test_groups_a_sweep_and_finds_an_earlier_run(cluster, browser, flow, snapshot, tmp_path):
+    config_file = add_analyst(cluster, "sweeper", tmp_path)
+    client = fenceline.connect(config_file)
+    first_run = client.run_flow(flow.replace("flow total", "flow first"), snapshot=snapshot)
+    client.run_sweep(flow, {"n": range(101, 301)}, snapshot=snapshot)
+
+    sign_in(browser, get_console_url(config_file))("runs?owner=sweeper")
+
+    wait_until(lambda: get_texts(browser, "td a") == ["▸ total: sweep of 200", "first@1"])
+    assert "n=101…300" in get_texts(browser, "td")
+    click_link(browser, "sweep of 200")
+    wait_until(lambda: len(set(get_texts(browser, "td code"))) == 201)
+    for search in ["FIRS", first_run.run_id]:
+        enter_text(browser, "search", "absent")
+        wait_for_text(browser, ".note", "No runs.")
+        enter_text(browser, "search", search)
+        wait_until(lambda: get_texts(browser, "td code") == [first_run.run_id])
+
+
+def test_pages_list_every_run_once(cluster, browser, flow, snapshot, tmp_path):
+    config_file = add_analyst(cluster, "pager", tmp_path)
+    client = fenceline.connect(config_file)
+    run_ids = [client.run_flow(flow, snapshot=snapshot).run_id for _ in range(53)]
+
+    sign_in(browser, get_console_url(config_file))("runs?owner=pager")
+
+    wait_until(lambda: get_texts(browser, "td code") == run_ids[:2:-1])
+    click_link(browser, "Older")
+    wait_until(lambda: get_texts(browser, "td code") == run_ids[2::-1])
+    assert get_texts(browser, ".links a") == ["Newest"]
+
+
+def test_keeps_choices_across_reload_and_back(browser, open_page, run):
+    open_page(f"runs/{run.run_id}")
+    enter_text(browser, "key", "NA")
+    wait_for_text(browser, RESULTS, "total of NA")
+
+    browser.refresh()
+    wait_for_text(browser, RESULTS, "total of NA")
+    assert get_value(browser, "key") == "NA"
+
+    browser.back()
+    wait_for_text(browser, RESULTS, "total of A")
+    assert get_value(browser, "key") == ""
+
+
+def test_refresh_keeps_input_focus_and_selection(browser, open_page, silent_stream):
+    def wait_for_refresh():
+        previous = get_texts(browser, RESULTS)
+        wait_until(lambda: get_texts(browser, RESULTS) != previous)
+
+    open_page(f"runs/{silent_stream.run_id}")
+    wait_for_text(browser, RESULTS, "x of A")
+    field = browser.find_element(By.NAME, "key")
+
+    field.send_keys("unfinished")
+    wait_for_refresh()
+
+    assert get_value(browser, "key") == "unfinished"
+    assert browser.switch_to.active_element == field
+    assert "x of A" in get_texts(browser, RESULTS)[0]
+
+    browser.refresh()
+    wait_for_text(browser, RESULTS, "x of A")
+    browser.execute_script(
+        "getSelection().selectAllChildren(arguments[0])", browser.find_element(By.TAG_NAME, "dd")
+    )
+    previous_facts = get_texts(browser, "dd")
+    wait_until(lambda: get_texts(browser, "dd") != previous_facts)
+
+    assert browser.execute_script("return String(getSelection())").strip() == "silent@1"
+
+
+def test_new_run_keeps_the_focused_link(browser, open_page, client, flow, snapshot, run):
+    link = browser.find_element(By.CSS_SELECTOR, f"[href$='{run.run_id}']")
+    browser.execute_script("arguments[0].focus()", link)
+
+    new_run = client.run_flow(flow, snapshot=snapshot)
+
+    wait_for_text(browser, "td code", new_run.run_id)
+    assert browser.switch_to.active_element.get_attribute("href").endswith(run.run_id)
+
+
+def test_warns_of_a_silent_feed(browser, open_page, silent_stream):
+    for page in ["runs", f"runs/{silent_stream.run_id}"]:
+        open_page(page)
+
+        wait_for_text(browser, "h2", "Runs" if page == "runs" else silent_stream.run_id)
+        wait_for_text(browser, ".warning", "Live dataset 'silent' has had no row for")
+
+
+def test_follows_a_cancelled_run_that_is_retried(browser, open_page, silent_stream):
+    silent_stream.cancel()
+    open_page(f"runs/{silent_stream.run_id}")
+    wait_for_text(browser, "dd .badge", "cancelled")
+
+    silent_stream.retry()
+
+    wait_for_text(browser, "dd .badge", "running")
+
+
+def test_marks_data_stale_while_its_gateway_is_paused(cluster, browser, open_page):
+    open_page("cluster")
+    wait_for_text(browser, "h3", "gateways: 2 of 2 up")
+    first_tab = browser.current_window_handle
+    gateway_pid = cluster.get_pid("gateway-1")
+
+    os.kill(gateway_pid, signal.SIGSTOP)
+    try:
+        wait_for_text(browser, ".error", "The data is stale")
+        assert get_texts(browser, ".stale")
+        browser.switch_to.new_window()
+        sign_in(browser, get_console_url(cluster.config_file, gateway_index=1))("cluster")
+        wait_for_text(browser, "h3", "gateways: 1 of 2 up")
+        browser.close()
+    finally:
+        os.kill(gateway_pid, signal.SIGCONT)
+        browser.switch_to.window(first_tab)
+
+    wait_until(lambda: get_texts(browser, ".stale") == [])
+    wait_for_text(browser, "h3", "gateways: 2 of 2 up")
+
+
+def test_shows_storage_and_quota(cluster, browser, open_page, price_frame, snapshot, tmp_path):
+    config_file = add_analyst(cluster, "storer", tmp_path, "--max-stored-bytes=5GB")
+    client = fenceline.connect(config_file)
+    client.import_frame("stored", price_frame)
+    byte_count = wait_until(lambda: client.list_usage()[0]["dataset_bytes"])
+    size = f"{byte_count} B" if byte_count < 1000 else f"{round(byte_count / 1000, 1):g} kB"
+
+    open_page("storage")
+    wait_until(lambda: {"admin", "storer"} <= set(get_texts(browser, "td")))
+
+    sign_in(browser, get_console_url(config_file))("storage")
+    wait_until(lambda: get_texts(browser, "td") == ["storer", size, "0 B", size, " 5 GB"])
+
+
+def test_charts_over_tls(browser, price_frame, flow, tmp_path):
+    options = ["--coordinators=1", "--gate-shards=1", "--workers=1"]
+    with start_cluster(tmp_path / "cluster", *options) as cluster:
+        cluster.run_cli("cluster", "down", "--dir", cluster.directory)
+        cluster.run_cli("cluster", "certificates", "--dir", cluster.directory)
+        cluster.start_nodes()
+        client = fenceline.connect(cluster.config_file)
+        client.import_frame("prices", price_frame)
+        run = client.run_flow(flow, snapshot=client.seal_snapshot(frontier="2024-01-04"))
+
+        sign_in(browser, cluster.run_cli("console").strip())(f"runs/{run.run_id}")
+
+        wait_for_text(browser, RESULTS, "2024-01-04T00:00:00Z: 31")
+        assert browser.current_url.startswith("https://")
+        assert get_texts(browser, "line-chart canvas")
