@@ -25,8 +25,8 @@ A page that is read wrongly, evicted, and read correctly again within one use wo
 
 ## Reusing the cache after a restart
 
-Not built. The files would need names, and any process could then change or truncate them without a page
-fault. Each would also need a full verification at its first use.
+Not built at first: the files would need names, and any process could then change or truncate them without a page
+fault. [worker-memory](worker-memory.md) added it, with a check of the modification time.
 
 ## Pages that change
 
