@@ -1,0 +1,45 @@
+# The first run, and new expressions
+
+## Problem
+
+With cold JVMs and caches the main job ran at 0.3 to 0.6 times the speed of Polars, and the target is 1. With a new record
+expression in each run, timed through the command line, it ran at 1.6 to 2.6 times, and the target is 5. **Both were missed.**
+
+## Where a cold run's time went
+
+A cold `daily` run cost the workers 17 CPU-seconds in a profile, against 1.4 warm: 8 in the compilers, 1.5 in SHA-256, 1.2
+receiving, 0.9 writing the cache, and 3.5 in scans and tasks. The stores spent 1.9 sending 1.9 GB.
+
+## Changes
+
+| Change | Its own gain |
+|---|---|
+| Fetch only a segment's parts that the scan reads, verified by CRC-32C under a hashed index (e92fe57) | About 1.4 GB instead of 1.9, and no SHA-256 of them. Times are 8 of a tick's 18 bytes, so the gain is small here. One of six random columns is under 30% |
+| Sample flows at a worker's start (2359cbd) | The workers' CPU time in the first run fell from 18.3 s to 6.3 s, for 10 s on each idle worker. One run each |
+| 40 rounds of them instead of 12 | None: 8.2 s under the profiler, of which the compilers still took 2.8 |
+
+The ahead-of-time cache was not tried again. It holds no compiled code, and saved 0.2 to 0.5 s in
+[node-jvm-options](node-jvm-options.md).
+
+`benchmarks/main_job.py --rounds 5 --warm-ups 5` on a quiet machine, with both cases at once on 8 vCPUs each and one disk. These are
+ratios to Polars in alternating trials; one trial of 0.3.0 timed out. Other changes of the release are included.
+
+| Case | `intraday` 0.3.0 | 63de140 | `daily` 0.3.0 | 63de140 |
+|---|---|---|---|---|
+| cold | 0.35, 0.21 | 0.72, 0.60, 0.74 | 0.38, 0.39 | 0.40, 0.53, 0.47 |
+| new expression | 2.05, 1.32 | 1.90, 2.13, 1.84 | 1.74, 1.18 | 1.72, 1.58, 1.53 |
+| the same, from submission to finish | 3.33, 1.69 | 2.99, 3.67, 3.48 | 3.80, 1.93 | 3.85, 3.87, 3.56 |
+| no cached bars | 3.35, 3.41 | 4.02, 3.91, 3.85 | 3.68, 2.52 | 4.61, 4.29, 4.48 |
+
+## Why a new expression is slow
+
+I expected the JIT to compile each expression's kernels anew. It does not: expressions share their kernels. The command's own
+JVM takes 0.28 to 0.40 s, which alone exceeds a fifth of Polars' time for `daily` and about equals it for `intraday`.
+[cli-startup](cli-startup.md) puts the floor of any JVM at 0.15 s. The rest is that runs 3 to 7 still share the cores with the
+compilers, and that the new aggregate needs a scan of all rows. Only a native command could meet this target.
+
+## What is left
+
+A cold run still costs about 10 CPU-seconds: 2.4 in the stores, about 2 receiving and caching, 2.5 compiling, and 1.1 in the
+gateway and coordinators, whose first request runs in the interpreter. `daily` has 7.6 at the speed of Polars. Not built: sending
+with `sendfile`, receiving straight into the cache's file, and a warm-up of the gateway.

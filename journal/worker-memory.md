@@ -1,0 +1,79 @@
+# A worker's memory
+
+## Problem
+
+Every worker had a 950 MB heap, whatever its machine, and trusted the gateway's estimate of a flow's keys. Three ordinary
+datasets made that estimate 25 to 400 times too low, and one run then ended every worker. Blocks had 22% of the heap, which
+is eight sessions of one minute aggregate, and a task with more than 38 MB of them restarted its evaluator. A restart lost
+all cached segments, and caches once filled a coordinator's disk.
+
+## The pool (af986f2)
+
+An evaluator knows its keys once its blocks are loaded, and has allocated nothing by then. So it reserves at that point,
+and never waits for a block while it holds a reservation. Only streams and replays grow later, and a request that would
+need their memory fails at once. No cycle of waits can form, on one worker or among several.
+
+| Option after a shortage | Outcome |
+|---|---|
+| Count every allocation of a row | Not built. A task would hold memory while it waits for more, and fail halfway |
+| Return the true key count from a remote column in its error | Not built. An error carries only a code and a text |
+| Plan again for 8 times the keys, or the count seen, and then for an eighth of the windows | Chosen. Tasks of one run reach the same plans, and so share their columns |
+
+With 950 MB heaps, and before the catalog counted distinct keys:
+
+| Case | 0.3.0 | af986f2 |
+|---|---|---|
+| 500,000 contracts, estimated at 20,000 | both workers ended | 5.8 s, against 2.6 s for 20,000 reused keys |
+| 20 runs over 8,000 keys, estimated at 20 | both workers ended | all succeeded in 4 s |
+| a stream of 8,000 keys, estimated at 200 | both workers ended | it failed with its need of 1,357 MiB; another stream's lag stayed under 33 ms |
+
+## Where blocks live
+
+| Option | Outcome |
+|---|---|
+| Mapped files, with the page cache as the memory | Not built. Each block would be written on a run's critical path, to the disk that stores sync |
+| Native memory that the garbage collector frees | Not built for blocks: nothing says how much is in use. It was the first fallback for segments on a full disk, and exhausted the JVM's direct memory under load. 0a4c277 bounds it |
+| An allocator of our own with reference counts | Not built. One counting error would be a wrong result |
+| A shared arena for each block, with pins | Chosen. A read after the release throws. Closing one stops each thread briefly: with all blocks dropped before every run, up to 5% of a profile |
+
+The disk tier is written in the background, after 2 s or at once when the memory is three quarters full. It was 2 to 3% of a
+profile in which every block was new. Eviction is Greedy-Dual-Size-Frequency on measured CPU time. I did not compare it with
+the earlier policy on a trace.
+
+Named files can be changed without a page fault, which [mapped-files](mapped-files.md) relied on. So each file's modification time
+is set to the epoch, and any other time causes a checksum. A truncation must be seen first, because the CRC instruction
+would end the process past a file's end.
+
+## Few large workers or many small ones
+
+`DeskBenchmark --classes interactive,risk --rate-factor 0.7 --seconds 20 --warm-up 15 --faults none` on 16 shared vCPUs with
+6.4 GB of heaps in all. The load average was 20 to 60, so only the CPU and memory say much.
+
+| Workers | Their busy cores | Their resident GB | Interactive p50, p99 in s |
+|---|---|---|---|
+| 2 | 3.7; 3.7 | 10.8; 10.8 | 0.34, 1.9; 0.29, 1.0 |
+| 4 | 6.5; 4.0 | 13.6; 13.3 | 0.49, 4.5; 0.24, 0.8 |
+| 8 | 6.1 | 16.9 | 0.40, 1.4 |
+
+Each JVM compiles the same code and keeps its own copy of the blocks, so fewer are cheaper. The default is one for every 8
+cores, which leaves two of four when one is dead and one paused. Faults were not measured.
+
+## The desk on 8 cores
+
+Two workers with 2,047 MiB heaps and 2,048 MiB for blocks, as on 16 GB, with one store, on 8 vCPUs of a machine with a load
+average of 50. The host's memory was not limited. Each worker ended with 4.8 GB of anonymous memory. No task was planned again.
+
+| Flow, in this order from cold caches | Seconds |
+|---|---|
+| two 60-session lookbacks over minute bars of 8,000 keys, 5 sessions | 25 |
+| `seasonal`, 20 sessions; `pooled`, 60 sessions | 8; 53 |
+| `positions`, `performance` and `tail_risk`, 5 years | 2.2; 1.2; 5.6 |
+
+After both workers were killed and started, `positions` took 4.4 s on that machine, in JVMs that had not warmed up.
+
+## What is left
+
+- A reservation is the plan's model for the true key count, and not a count of allocations.
+- Blocks in transit are on the heap, outside the pool, until they are copied.
+- Streams have no part of the memory for blocks.
+- A worker keeps its own copy of each block that it reads, even if the owner is on the same host.
