@@ -61,10 +61,37 @@ def main() -> None:
         model = lightgbm.train(parameters, lightgbm.Dataset(training, labels), TREE_COUNT)
         model.save_model(DIRECTORY / name)
         predictions[name] = np.asarray(model.predict(features)).tolist()
+    write_expected("expected.json", features, predictions)
+
+
+def write_expected(name: str, features: Matrix, predictions: dict[str, Any]) -> None:
     rows = [["NaN" if np.isnan(value) else value for value in row] for row in features.tolist()]
     expected = {"features": rows, "predictions": predictions}
-    (DIRECTORY / "expected.json").write_text(json.dumps(expected) + "\n")
+    (DIRECTORY / name).write_text(json.dumps(expected) + "\n")
+
+
+def write_categorical_cases() -> None:
+    """The first feature has 40 categories. Predictions also get values that are none of them."""
+    random = np.random.default_rng(2)
+    training, features = generate_features(random, 4000), generate_features(random, 150)
+    codes = random.integers(40, size=len(training))
+    is_missing = np.isnan(training[:, 0])
+    labels = np.where(is_missing, 0.5, random.random(40)[codes]) + (training[:, 1] > 0) / 4
+    training[:, 0] = np.where(is_missing, np.nan, codes)
+    features[:, 0] = np.resize([*range(44), np.nan, np.nan, -0.5, -1, -3, 2.7, 31.5, 1e9], 150)
+    data = xgboost.DMatrix(training, labels, feature_types=["c", "q", "q"], enable_categorical=True)
+    booster = xgboost.train({"max_depth": 3, "nthread": 1}, data, TREE_COUNT)
+    booster.save_model(DIRECTORY / "xgboost_categorical.json")
+    dataset = lightgbm.Dataset(training, labels, categorical_feature=[0])
+    model = lightgbm.train({"num_leaves": 8, "verbose": -1, "num_threads": 1}, dataset, TREE_COUNT)
+    model.save_model(DIRECTORY / "lightgbm_categorical.txt")
+    predictions = {
+        "xgboost_categorical.json": booster.inplace_predict(features).tolist(),
+        "lightgbm_categorical.txt": np.asarray(model.predict(features)).tolist(),
+    }
+    write_expected("expected_categorical.json", features, predictions)
 
 
 if __name__ == "__main__":
     main()
+    write_categorical_cases()

@@ -1,5 +1,8 @@
 package io.fenceline.flow.model;
 
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,7 +27,7 @@ final class LightGbmReader {
       "|tree|version|num_(class|tree_per_iteration)|label_index|max_feature_idx|objective|average_output|feature_(names|infos)|monotone_constraints|tree_sizes";
   // A tree's section starts with its number.
   private static final String TREE_FIELDS =
-      "\\d*|num_(leaves|cat)|split_(feature|gain)|threshold|decision_type|(left|right)_child|(leaf|internal)_(value|weight|count)|is_linear|shrinkage";
+      "\\d*|num_(leaves|cat)|split_(feature|gain)|cat_(boundaries|threshold)|threshold|decision_type|(left|right)_child|(leaf|internal)_(value|weight|count)|is_linear|shrinkage";
 
   private record Section(Map<String, String> fields) {
     static Section parse(String text) {
@@ -64,7 +67,8 @@ final class LightGbmReader {
     TreeModel.requireSupported(
         header.getText("num_class").equals("1"), "a model with several outputs");
     List<List<TreeNode>> trees = sections.stream().skip(1).map(LightGbmReader::readNodes).toList();
-    TreeModel.requireKnownFields("the header", header.fields().keySet(), HEADER_FIELDS);
+    CategoricalSplit.requirePlainCodes(!text.contains("\ncat_threshold=") || !text.contains("\npandas_categorical:[["));
+TreeModel.requireKnownFields("the header", header.fields().keySet(), HEADER_FIELDS);
     String objective = header.getText("objective");
     boolean isBinary = objective.startsWith(BINARY_OBJECTIVE);
     double sigmoidScale =
@@ -107,11 +111,12 @@ final class LightGbmReader {
     int[] decisionTypes = tree.getIntegers("decision_type");
     int[] leftChildren = tree.getIntegers("left_child");
     int[] rightChildren = tree.getIntegers("right_child");
-    IntUnaryOperator toIndex = child -> child < 0 ? features.length + ~child : child;
+    List<BitSet> categorySets = readCategorySets(tree);
+IntUnaryOperator toIndex = child -> child < 0 ? features.length + ~child : child;
     List<TreeNode> nodes = new ArrayList<>();
+ Map<Integer, CategoricalSplit> splits = new HashMap<>();
     for (int index = 0; index < features.length; index++) {
-      TreeModel.requireSupported(
-          (decisionTypes[index] & CATEGORICAL_FLAG) == 0, "a categorical split");
+      
       int missingType = decisionTypes[index] >> MISSING_TYPE_SHIFT;
       // A feature that was never missing in training treats null as 0.
       boolean missingIsLeft =
@@ -120,6 +125,11 @@ final class LightGbmReader {
               : (decisionTypes[index] & DEFAULT_LEFT_FLAG) != 0;
       int left = toIndex.applyAsInt(leftChildren[index]);
       int right = toIndex.applyAsInt(rightChildren[index]);
+ if ((decisionTypes[index] & CATEGORICAL_FLAG) != 0) {
+   // LightGBM truncates a value, so category 0 starts above -1.
+   List<Double> bounds = CategoricalSplit.listBounds(categorySets.get((int) thresholds[index]).stream(), -1);
+   splits.put(index, new CategoricalSplit(bounds, left, right, false));
+ }
       nodes.add(
           new TreeNode(
               features[index],
@@ -131,6 +141,21 @@ final class LightGbmReader {
     }
     TreeModel.requireKnownFields("a tree", tree.fields().keySet(), TREE_FIELDS);
     Arrays.stream(tree.getNumbers("leaf_value")).mapToObj(TreeNode::createLeaf).forEach(nodes::add);
-    return nodes;
-  }
+ return CategoricalSplit.expandSplits(nodes, splits);
+ }
+
+ /** Each set is a range of unsigned 32-bit words. */
+ private static List<BitSet> readCategorySets(Section tree) {
+   if (!tree.fields().containsKey("cat_threshold")) { return List.of(); }
+   double[] words = tree.getNumbers("cat_threshold");
+   int[] starts = tree.getIntegers("cat_boundaries");
+   List<BitSet> sets = new ArrayList<>();
+   for (int index = 1; index < starts.length; index++) {
+     double[] setWords = Arrays.stream(words, starts[index - 1], starts[index]).toArray();
+     ByteBuffer bytes = ByteBuffer.allocate(setWords.length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+     Arrays.stream(setWords).forEach(word -> bytes.putInt((int) (long) word));
+     sets.add(BitSet.valueOf(bytes.array()));
+   }
+   return sets;
+ }
 }

@@ -21,15 +21,16 @@ class TreeModelTest {
 
   private record Expected(double[][] features, Map<String, double[]> predictions) {}
 
-  @Test
-  void matchesThePredictionsOfTheLibraries() throws IOException {
-    Expected expected = Codec.fromJson(readFile("expected.json"), Expected.class);
+  @ParameterizedTest
+ @CsvSource({"expected.json, 12", "expected_categorical.json, 2"})
+ void matchesThePredictionsOfTheLibraries(String fileName, int modelCount) throws IOException {
+ Expected expected = Codec.fromJson(readFile(fileName), Expected.class);
     double[][] columns =
         IntStream.range(0, 3)
             .mapToObj(feature ->
                 Arrays.stream(expected.features()).mapToDouble(row -> row[feature]).toArray())
             .toArray(double[][]::new);
-    assertThat(expected.predictions()).hasSize(12);
+    assertThat(expected.predictions()).hasSize(modelCount);
 
     for (var entry : expected.predictions().entrySet()) {
       TreeModel model = TreeModel.decode(TreeModel.parseFile(readFile(entry.getKey())).encode());
@@ -60,6 +61,7 @@ class TreeModelTest {
           lightgbm_regression.txt | shrinkage=        | offset=            | unknown field 'offset'
           lightgbm_regression.txt | is_linear=0       | is_linear=1        | linear_tree
           lightgbm_regression.txt | =regression       | =regression sqrt   | objective=regression sqrt
+          lightgbm_categorical.txt | categorical:null | categorical:[[7]]  | own category codes
           lightgbm_regression.txt | end of trees      | end                | ends before
           lightgbm_regression.txt | max_feature_idx=2 | max_feature_idx=0  | of a tree is invalid
           """)
