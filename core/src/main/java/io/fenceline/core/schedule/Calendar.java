@@ -5,6 +5,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -63,6 +64,12 @@ public record Calendar(long[] opens, long[] closes) {
   public int findSession(long time) {
     int index = Arrays.binarySearch(closes, time);
     return index >= 0 ? index : -index - 1;
+  }
+
+  /** Returns the UTC date of the middle of a session. */
+  LocalDate getDate(int session) {
+    long middle = opens[session] + (closes[session] - opens[session]) / 2;
+    return LocalDate.ofEpochDay(Math.floorDiv(middle, Times.DAY));
   }
 
   public boolean isInSession(long time) {

@@ -23,8 +23,8 @@ public enum DateField {
     Calendar calendar = schedule.getCalendar();
     LocalDate date =
         calendar == null
-            ? toDate(schedule.getBarEnd(bar) - 1)
-            : getDate(calendar, schedule.getSession(bar));
+            ? LocalDate.ofEpochDay(Math.floorDiv(schedule.getBarEnd(bar) - 1, Times.DAY))
+            : calendar.getDate(schedule.getSession(bar));
     return switch (this) {
       case MONTH -> date.getMonthValue();
       case DAY_OF_WEEK -> date.getDayOfWeek().getValue();
@@ -38,22 +38,13 @@ public enum DateField {
 
   private static double countSessionsThrough(Calendar calendar, int session, LocalDate lastDate) {
     int sessionCount = calendar.getSessionCount();
-    if (getDate(calendar, sessionCount - 1).isBefore(lastDate)) {
+    if (calendar.getDate(sessionCount - 1).isBefore(lastDate)) {
       return Double.NaN;
     }
     int end = session + 1;
-    while (end < sessionCount && !getDate(calendar, end).isAfter(lastDate)) {
+    while (end < sessionCount && !calendar.getDate(end).isAfter(lastDate)) {
       end++;
     }
     return end - session - 1;
-  }
-
-  private static LocalDate getDate(Calendar calendar, int session) {
-    long open = calendar.opens()[session];
-    return toDate(open + (calendar.closes()[session] - open) / 2);
-  }
-
-  private static LocalDate toDate(long time) {
-    return LocalDate.ofEpochDay(Math.floorDiv(time, Times.DAY));
   }
 }

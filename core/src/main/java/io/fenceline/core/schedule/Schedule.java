@@ -4,6 +4,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class Schedule {
   private final TimeGrid bars;
   private final TimeGrid windows;
   private final int maxBarsPerSession;
+  private final int maxBarsPerWindow;
 
   public Schedule(@Nullable Calendar calendar, long barDuration, long windowDuration, long delay) {
     this(calendar, barDuration, windowDuration, delay, true);
@@ -42,7 +44,11 @@ public final class Schedule {
       long windowDuration,
       long delay,
       boolean hasWholeSessionDays) {
-    if (barDuration <= 0 || windowDuration <= 0 || windowDuration % barDuration != 0 || delay < 0) {
+    Period period = calendar == null ? null : Period.findByDuration(windowDuration).orElse(null);
+    if (barDuration <= 0
+        || windowDuration <= 0
+        || (period == null && windowDuration % barDuration != 0)
+        || delay < 0) {
       throw new IllegalArgumentException(
           "Invalid schedule: barDuration=%d, windowDuration=%d, delay=%d"
               .formatted(barDuration, windowDuration, delay));
@@ -53,15 +59,36 @@ public final class Schedule {
     this.delay = delay;
     this.hasWholeSessionDays = hasWholeSessionDays;
     this.bars = createGrid(calendar, barDuration, hasWholeSessionDays);
-    this.windows =
-        windowDuration == barDuration
-            ? bars
-            : createGrid(calendar, windowDuration, hasWholeSessionDays);
+    if (calendar != null && period != null) {
+      this.windows = new TimeGrid.Table(-windowDuration, period.listEnds(calendar));
+    } else {
+      this.windows =
+          windowDuration == barDuration
+              ? bars
+              : createGrid(calendar, windowDuration, hasWholeSessionDays);
+    }
     this.maxBarsPerSession =
         IntStream.range(0, calendar == null ? 0 : calendar.getSessionCount())
             .map(this::getBarCount)
             .max()
             .orElse(0);
+    this.maxBarsPerWindow =
+        period != null
+            ? countMaxBarsPerPeriod()
+            : Math.clamp(
+                windowDuration / barDuration,
+                1,
+                calendar == null ? Integer.MAX_VALUE : Math.max(1, maxBarsPerSession));
+  }
+
+  private int countMaxBarsPerPeriod() {
+    long maxCount =
+        LongStream.rangeClosed(0, windows.getLastIndex())
+            .map(window ->
+                getLastBarOfWindow(window) - (window == 0 ? -1 : getLastBarOfWindow(window - 1)))
+            .max()
+            .orElseThrow();
+    return Math.clamp(maxCount, 1, Integer.MAX_VALUE);
   }
 
   private static TimeGrid createGrid(
@@ -98,7 +125,7 @@ public final class Schedule {
     return bars.step();
   }
 
-  /** Equals {@link #getBarStep} for the windows. */
+  /** Equals {@link #getBarStep} for the windows. It is negative for a {@link Period}. */
   public long getWindowStep() {
     return windows.step();
   }
@@ -182,10 +209,7 @@ public final class Schedule {
   }
 
   public int getMaxBarsPerWindow() {
-    return Math.clamp(
-        windowDuration / barDuration,
-        1,
-        calendar == null ? Integer.MAX_VALUE : Math.max(1, maxBarsPerSession));
+    return maxBarsPerWindow;
   }
 
   private TimeGrid.Sessions getSessionGrid() {

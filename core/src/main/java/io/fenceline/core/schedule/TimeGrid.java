@@ -39,6 +39,30 @@ sealed interface TimeGrid {
     }
   }
 
+  /** The ascending {@code ends}. {@code step} only identifies the rule that gave them. */
+  record Table(long step, long[] ends) implements TimeGrid {
+    @Override
+    public long getFirstIndex() {
+      return 0;
+    }
+
+    @Override
+    public long getLastIndex() {
+      return ends.length - 1L;
+    }
+
+    @Override
+    public long getEnd(long index) {
+      return ends[Math.toIntExact(index)];
+    }
+
+    @Override
+    public long findIndexAtOrBefore(long time) {
+      int found = Arrays.binarySearch(ends, time);
+      return found >= 0 ? found : -found - 2L;
+    }
+  }
+
   /**
    * In each session: open + step, open + 2 * step, ... and the close.
    *

@@ -12,6 +12,7 @@ final class ActiveSlots {
   private long[] lastBarsBySlot = {};
   private int[] slots = {};
   private int count;
+  private boolean isGlobal;
   private long lastFullBar;
   private long lastActiveBar;
 
@@ -25,6 +26,7 @@ final class ActiveSlots {
       lastBarsBySlot = new long[width];
       Arrays.fill(lastBarsBySlot, INACTIVE);
     }
+    isGlobal = width == 1;
     lastFullBar = INACTIVE;
     lastActiveBar = INACTIVE;
   }
@@ -32,7 +34,8 @@ final class ActiveSlots {
   /** Keeps {@code added} active through {@code lastBar}, which never decreases in a pass. */
   void addSlots(SlotSet added, long lastBar) {
     lastActiveBar = lastBar;
-    if (added.isFull()) {
+    // Any key's change reaches a global node.
+    if (added.isFull() || isGlobal) {
       lastFullBar = lastBar;
       return;
     }

@@ -18,6 +18,7 @@ abstract class DerivedState extends NodeState {
   private final boolean readsOtherKeys;
   private final @Nullable DeferredRevisions deferred;
   private final boolean isByTimeOfDay;
+  private final boolean refitsEachSession;
   private int uncomparedRevisionCount;
   private final SlotSet affectedSlots = new SlotSet(selection);
 
@@ -28,6 +29,7 @@ abstract class DerivedState extends NodeState {
         spec.barNumbers() == null ? null : new DeferredRevisions(context.schedule, selection);
     isByTimeOfDay = spec.node().isByTimeOfDay();
     readsOtherKeys = spec.node().readsOtherKeys();
+    refitsEachSession = spec.getMaxFitAge() > 0;
   }
 
   @Override
@@ -253,6 +255,14 @@ abstract class DerivedState extends NodeState {
       }
     }
     return rows;
+  }
+
+  /**
+   * Returns the newest bar of the lookback at {@code bar}: with a refit, the last of the previous
+   * session.
+   */
+  final long findLastFittedBar(long bar) {
+    return refitsEachSession ? bar - context.sessions.getBarOfSession(bar) - 1 : bar;
   }
 
   /** Returns the oldest bar that a lookback of consecutive bars covers at {@code bar}. */

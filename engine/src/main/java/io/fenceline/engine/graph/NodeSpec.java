@@ -1,5 +1,6 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Node;
 import java.util.BitSet;
 import java.util.List;
@@ -22,4 +23,13 @@ record NodeSpec(
     int history,
     int retention,
     int reach,
-    @Nullable BitSet barNumbers) {}
+    @Nullable BitSet barNumbers) {
+  /** See {@link Options#getMaxFitAge}. */
+  int getMaxFitAge() {
+    return switch (node) {
+      case Node.TimeSeries call -> call.options().getMaxFitAge(context.schedule);
+      case Node.Panel call -> call.options().getMaxFitAge(context.schedule);
+      default -> 0;
+    };
+  }
+}

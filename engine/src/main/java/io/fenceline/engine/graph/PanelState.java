@@ -1,6 +1,7 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.Moments;
+import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Regression;
 import io.fenceline.flow.kernel.Workspace;
 import io.fenceline.flow.kernel.panel.BarMoments;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The pooled forecast: merges the moments of each bar's cross-section, from the oldest bar on. */
 final class PanelState extends DerivedState {
+  private static final int FORECAST = -1;
+
   private final PanelKernel kernel;
+  private final int coefficientPosition;
   private final Lookback lookback;
   private final Moments moments;
   private final Regression.Model model;
@@ -24,6 +28,10 @@ final class PanelState extends DerivedState {
   private final double[][] samples;
   private final @Nullable BarMoments[] sums;
 
+  // The newest fit and its last bar, until one of its bars changes.
+  private @Nullable Regression fit;
+  private long fittedBar = Long.MIN_VALUE;
+
   PanelState(NodeSpec spec, PanelKernel kernel, Options options) {
     super(spec);
     this.kernel = kernel;
@@ -31,7 +39,8 @@ final class PanelState extends DerivedState {
     moments = new Moments(arguments.length);
     model = Regression.Model.of(options);
     summarizer = new BucketSummarizer(arguments.length);
-    bars = new long[retention + lookback.barCount()];
+    coefficientPosition = options.contains("i") ? options.getInt("i") : FORECAST;
+    bars = new long[retention + spec.getMaxFitAge() + lookback.barCount()];
     samples = new double[bars.length][];
     sums = new BarMoments[bars.length];
   }
@@ -49,6 +58,9 @@ final class PanelState extends DerivedState {
   }
 
   private void markStale(SlotSet slots, long bar) {
+    if (bar <= fittedBar) {
+      fittedBar = Long.MIN_VALUE;
+    }
     int index = Math.floorMod(bar, bars.length);
     BarMoments barSums = sums[index];
     if (bars[index] != bar) {
@@ -71,16 +83,29 @@ final class PanelState extends DerivedState {
 
   @Override
   void computeRow(long bar, double[] result) {
+    long lastBar = findLastFittedBar(bar);
+    if (fittedBar != lastBar) {
+      fit = fitRegression(lastBar);
+      fittedBar = lastBar;
+    }
+    if (fit == null) {
+      Arrays.fill(result, Double.NaN);
+    } else if (coefficientPosition == FORECAST) {
+      fit.predictFromFirstSample(getKeyRows(bar, 0), result, result.length);
+    } else {
+      result[0] = Nulls.toFiniteOrNull(fit.computeCoefficients(coefficientPosition)[0]);
+    }
+  }
+
+  /** Returns null if there are too few rows. */
+  private @Nullable Regression fitRegression(long lastBar) {
     double[] merged = new double[moments.getComponentCount()];
-    for (long each = bar - lookback.barCount() + 1; each <= bar; each++) {
+    for (long each = lastBar - lookback.barCount() + 1; each <= lastBar; each++) {
       moments.mergeSample(merged, getSample(each));
     }
-    if (merged[0] < lookback.minCount()) {
-      Arrays.fill(result, Double.NaN);
-    } else {
-      new Regression(model, moments, Moments.createState(merged), Workspace.createScalar())
-          .predictFromFirstSample(getKeyRows(bar, 0), result, result.length);
-    }
+    return merged[0] < lookback.minCount()
+        ? null
+        : new Regression(model, moments, Moments.createState(merged), Workspace.createScalar());
   }
 
   private double[] getSample(long bar) {

@@ -26,7 +26,7 @@ class ReductionState extends DerivedState {
   private final double[][] state;
 
   ReductionState(NodeSpec spec, ReductionKernel kernel, Lookback lookback) {
-    this(spec, kernel, lookback, spec.retention());
+    this(spec, kernel, lookback, spec.retention() + spec.getMaxFitAge());
   }
 
   /** Caches the blocks of the bars up to {@code maxMergedAge}. */
@@ -62,7 +62,8 @@ class ReductionState extends DerivedState {
   @Override
   void prepareRow(long bar) {
     if (lookback.scope() != Scope.TIME_OF_DAY) {
-      refreshBlocks(findFirstBarInScope(bar, lookback), bar + 1, Integer.SIZE);
+      long lastBar = findLastFittedBar(bar);
+      refreshBlocks(findFirstBarInScope(lastBar, lookback), lastBar + 1, Integer.SIZE);
     }
   }
 
@@ -74,7 +75,12 @@ class ReductionState extends DerivedState {
         addBar(findBarOfAge(bar, age, Scope.TIME_OF_DAY));
       }
     } else {
-      listParts(findFirstBarInScope(bar, lookback), bar + 1, Integer.SIZE);
+      long lastBar = findLastFittedBar(bar);
+      if (lastBar < context.schedule.getFirstBar()) {
+        Arrays.fill(result, 0, selection.getCount(), Double.NaN);
+        return;
+      }
+      listParts(findFirstBarInScope(lastBar, lookback), lastBar + 1, Integer.SIZE);
     }
     Arrays.setAll(state, _ -> selection.allocateRow());
     parts.mergeInto(state, kernel, lookback.skipsNulls(), selection);

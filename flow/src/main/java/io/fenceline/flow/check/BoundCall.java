@@ -85,10 +85,15 @@ final class BoundCall {
               "input my_model, then predict(my_model, [x1, x2])");
       case INTEGER, NUMBER -> options.put(name, readNumber(parameter, argument));
       case LIST_POSITION ->
-          options.put(name, readNumber(Parameter.integer(name, 1, operands.size() - 1), argument));
+          options.put(
+              name,
+              readNumber(
+                  Parameter.integer(name, (int) parameter.minimum(), operands.size() - 1),
+                  argument));
       case DURATION -> options.put(name, readDuration(name, argument));
       case TEXT -> options.put(name, argument.requireText(name));
       case SCOPE -> options.put(name, readScope(argument));
+      case REFIT -> options.put(name, readRefit(argument));
     }
   }
 
@@ -174,6 +179,18 @@ final class BoundCall {
           .createError(name + " is 0, which no record satisfies", "Write at least 1ms.");
     }
     return nanos;
+  }
+
+  private static String readRefit(Argument argument) {
+    String text = argument.requireText("refit");
+    if (!text.equals("session")) {
+      throw argument
+          .position()
+          .createError(
+              "Unknown refit \"%s\"".formatted(text),
+              "Write \"session\", or omit it to refit at every bar.");
+    }
+    return text;
   }
 
   private static Scope readScope(Argument argument) {

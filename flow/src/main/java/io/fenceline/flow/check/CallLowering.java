@@ -52,6 +52,7 @@ final class CallLowering {
   }
 
   Value lowerCall(BoundCall call) {
+    call.findArgument("refit").ifPresent(refit -> requireCalendar(refit.position(), "refit"));
     Value value = lowerByFamily(call);
     if (!(value instanceof Value.Bars bars)
         || !declarations.getVersion().isAtLeast(LanguageVersion.V2)) {

@@ -5,6 +5,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.Period;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowEnvironment;
@@ -27,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -218,13 +220,13 @@ final class Declarations {
           .position()
           .createError(
               "With a calendar, bars and windows are at most 1d",
-              "Write 1d for one in each session.");
+              "Write 1d for one in each session, or 'window week' or 'window month'.");
     }
     Expression.DurationLiteral delay = durations.get("delay");
     return new Schedule(
         calendarName == null ? null : resolveCalendar(calendarName),
         bar.nanos(),
-        window.nanos(),
+        resolvePeriod().map(Period::getDuration).orElse(window.nanos()),
         delay == null ? 0 : delay.nanos(),
         version.isAtLeast(LanguageVersion.V2));
   }
@@ -261,6 +263,22 @@ final class Declarations {
       throw start.position().createError(e.getMessage(), "Change the start.");
     }
     throw start.position().createError("No window ends after the start", "Write an earlier time.");
+  }
+
+  private Optional<Period> resolvePeriod() {
+    Token period = names.get("window");
+    if (period != null && durations.containsKey("window")) {
+      throw period.position().createError("The flow has two 'window' statements", "Remove one.");
+    }
+    if (period != null && !names.containsKey("calendar")) {
+      throw period
+          .position()
+          .createError(
+              "'window %s' needs a calendar".formatted(period.text()),
+              "Add a statement such as 'calendar XNYS'.");
+    }
+    return Optional.ofNullable(period)
+        .map(name -> name.text().equals("week") ? Period.WEEK : Period.MONTH);
   }
 
   private Calendar resolveCalendar(Token name) {

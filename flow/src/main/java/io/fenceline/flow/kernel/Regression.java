@@ -111,6 +111,16 @@ public final class Regression {
     return slopes[position - 1][0];
   }
 
+  /** Returns each sample's slope at {@code position}, from 1, or its intercept for 0. */
+  public double[] computeCoefficients(int position) {
+    if (position > 0) {
+      return slopes[position - 1];
+    }
+    double[][] origin = new double[means.length][];
+    Arrays.fill(origin, workspace.getConstantRow(0));
+    return predictForEachSample(origin);
+  }
+
   /** Applies each sample's fit to that sample's element of the variables after the first. */
   public double[] predictForEachSample(double[][] variables) {
     double[] result = workspace.allocateFilledRow(0);

@@ -1,16 +1,18 @@
 package io.fenceline.flow.model;
 
-import java.util.List;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+
 /**
  * A split that tests whether a feature is one of some categories. It is stored as a binary search
  * over the intervals that alternately exclude and include them, so scoring needs only thresholds.
  *
  * @param bounds the greatest value of each interval but the last. The odd intervals are included
  */
-record CategoricalSplit(List<Double> bounds, int includedChild, int excludedChild, boolean isMissingIncluded) {
+record CategoricalSplit(
+    List<Double> bounds, int includedChild, int excludedChild, boolean isMissingIncluded) {
   /**
    * Category c is the values in [c, c + 1).
    *
@@ -18,16 +20,19 @@ record CategoricalSplit(List<Double> bounds, int includedChild, int excludedChil
    */
   static List<Double> listBounds(IntStream categories, double belowZero) {
     List<Double> bounds = new ArrayList<>();
-    categories.distinct().sorted().forEachOrdered(category -> {
-      TreeModel.requireSupported(category >= 0, "category=" + category);
-      double start = category == 0 ? belowZero : Math.nextDown((double) category);
-      if (!bounds.isEmpty() && bounds.getLast() == start) {
-        bounds.removeLast();
-      } else {
-        bounds.add(start);
-      }
-      bounds.add(Math.nextDown(category + 1.0));
-    });
+    categories
+        .distinct()
+        .sorted()
+        .forEachOrdered(category -> {
+          TreeModel.requireSupported(category >= 0, "category=" + category);
+          double start = category == 0 ? belowZero : Math.nextDown((double) category);
+          if (!bounds.isEmpty() && bounds.getLast() == start) {
+            bounds.removeLast();
+          } else {
+            bounds.add(start);
+          }
+          bounds.add(Math.nextDown(category + 1.0));
+        });
     TreeModel.requireSupported(!bounds.isEmpty(), "a categorical split without categories");
     return bounds;
   }
@@ -48,7 +53,14 @@ record CategoricalSplit(List<Double> bounds, int includedChild, int excludedChil
       } else if (node.isLeaf()) {
         nodes.add(node);
       } else {
-        nodes.add(new TreeNode(node.feature(), node.value(), newIndexes[node.left()], newIndexes[node.right()], newIndexes[node.missing()], node.zeroIsMissing()));
+        nodes.add(
+            new TreeNode(
+                node.feature(),
+                node.value(),
+                newIndexes[node.left()],
+                newIndexes[node.right()],
+                newIndexes[node.missing()],
+                node.zeroIsMissing()));
       }
     }
     return nodes;
@@ -66,14 +78,23 @@ record CategoricalSplit(List<Double> bounds, int includedChild, int excludedChil
     int left = addSearch(feature, first, middle, newIndexes, nodes);
     int right = addSearch(feature, middle + 1, last, newIndexes, nodes);
     int missingInterval = isMissingIncluded ? 1 : 0;
-    nodes.set(index, new TreeNode(feature, bounds.get(middle), left, right, missingInterval <= middle ? left : right, false));
+    nodes.set(
+        index,
+        new TreeNode(
+            feature,
+            bounds.get(middle),
+            left,
+            right,
+            missingInterval <= middle ? left : right,
+            false));
     return index;
   }
 
   /** A flow passes numbers, which the library would first have mapped to other codes. */
   static void requirePlainCodes(boolean hasPlainCodes) {
     if (!hasPlainCodes) {
-      throw new IllegalArgumentException("it has categorical splits, and was trained on a data frame's own category codes, which a flow does not have. Train it on non-negative integers that are marked as categorical features");
+      throw new IllegalArgumentException(
+          "it has categorical splits, and was trained on a data frame's own category codes, which a flow does not have. Train it on non-negative integers that are marked as categorical features");
     }
   }
 }

@@ -1,10 +1,10 @@
 package io.fenceline.flow.model;
 
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,8 +67,9 @@ final class LightGbmReader {
     TreeModel.requireSupported(
         header.getText("num_class").equals("1"), "a model with several outputs");
     List<List<TreeNode>> trees = sections.stream().skip(1).map(LightGbmReader::readNodes).toList();
-    CategoricalSplit.requirePlainCodes(!text.contains("\ncat_threshold=") || !text.contains("\npandas_categorical:[["));
-TreeModel.requireKnownFields("the header", header.fields().keySet(), HEADER_FIELDS);
+    CategoricalSplit.requirePlainCodes(
+        !text.contains("\ncat_threshold=") || !text.contains("\npandas_categorical:[["));
+    TreeModel.requireKnownFields("the header", header.fields().keySet(), HEADER_FIELDS);
     String objective = header.getText("objective");
     boolean isBinary = objective.startsWith(BINARY_OBJECTIVE);
     double sigmoidScale =
@@ -112,11 +113,11 @@ TreeModel.requireKnownFields("the header", header.fields().keySet(), HEADER_FIEL
     int[] leftChildren = tree.getIntegers("left_child");
     int[] rightChildren = tree.getIntegers("right_child");
     List<BitSet> categorySets = readCategorySets(tree);
-IntUnaryOperator toIndex = child -> child < 0 ? features.length + ~child : child;
+    IntUnaryOperator toIndex = child -> child < 0 ? features.length + ~child : child;
     List<TreeNode> nodes = new ArrayList<>();
- Map<Integer, CategoricalSplit> splits = new HashMap<>();
+    Map<Integer, CategoricalSplit> splits = new HashMap<>();
     for (int index = 0; index < features.length; index++) {
-      
+
       int missingType = decisionTypes[index] >> MISSING_TYPE_SHIFT;
       // A feature that was never missing in training treats null as 0.
       boolean missingIsLeft =
@@ -125,11 +126,12 @@ IntUnaryOperator toIndex = child -> child < 0 ? features.length + ~child : child
               : (decisionTypes[index] & DEFAULT_LEFT_FLAG) != 0;
       int left = toIndex.applyAsInt(leftChildren[index]);
       int right = toIndex.applyAsInt(rightChildren[index]);
- if ((decisionTypes[index] & CATEGORICAL_FLAG) != 0) {
-   // LightGBM truncates a value, so category 0 starts above -1.
-   List<Double> bounds = CategoricalSplit.listBounds(categorySets.get((int) thresholds[index]).stream(), -1);
-   splits.put(index, new CategoricalSplit(bounds, left, right, false));
- }
+      if ((decisionTypes[index] & CATEGORICAL_FLAG) != 0) {
+        // LightGBM truncates a value, so category 0 starts above -1.
+        List<Double> bounds =
+            CategoricalSplit.listBounds(categorySets.get((int) thresholds[index]).stream(), -1);
+        splits.put(index, new CategoricalSplit(bounds, left, right, false));
+      }
       nodes.add(
           new TreeNode(
               features[index],
@@ -141,21 +143,24 @@ IntUnaryOperator toIndex = child -> child < 0 ? features.length + ~child : child
     }
     TreeModel.requireKnownFields("a tree", tree.fields().keySet(), TREE_FIELDS);
     Arrays.stream(tree.getNumbers("leaf_value")).mapToObj(TreeNode::createLeaf).forEach(nodes::add);
- return CategoricalSplit.expandSplits(nodes, splits);
- }
+    return CategoricalSplit.expandSplits(nodes, splits);
+  }
 
- /** Each set is a range of unsigned 32-bit words. */
- private static List<BitSet> readCategorySets(Section tree) {
-   if (!tree.fields().containsKey("cat_threshold")) { return List.of(); }
-   double[] words = tree.getNumbers("cat_threshold");
-   int[] starts = tree.getIntegers("cat_boundaries");
-   List<BitSet> sets = new ArrayList<>();
-   for (int index = 1; index < starts.length; index++) {
-     double[] setWords = Arrays.stream(words, starts[index - 1], starts[index]).toArray();
-     ByteBuffer bytes = ByteBuffer.allocate(setWords.length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-     Arrays.stream(setWords).forEach(word -> bytes.putInt((int) (long) word));
-     sets.add(BitSet.valueOf(bytes.array()));
-   }
-   return sets;
- }
+  /** Each set is a range of unsigned 32-bit words. */
+  private static List<BitSet> readCategorySets(Section tree) {
+    if (!tree.fields().containsKey("cat_threshold")) {
+      return List.of();
+    }
+    double[] words = tree.getNumbers("cat_threshold");
+    int[] starts = tree.getIntegers("cat_boundaries");
+    List<BitSet> sets = new ArrayList<>();
+    for (int index = 1; index < starts.length; index++) {
+      double[] setWords = Arrays.stream(words, starts[index - 1], starts[index]).toArray();
+      ByteBuffer bytes =
+          ByteBuffer.allocate(setWords.length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      Arrays.stream(setWords).forEach(word -> bytes.putInt((int) (long) word));
+      sets.add(BitSet.valueOf(bytes.array()));
+    }
+    return sets;
+  }
 }

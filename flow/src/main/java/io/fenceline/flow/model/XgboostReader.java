@@ -1,12 +1,12 @@
 package io.fenceline.flow.model;
 
-import java.util.Objects;
-import java.util.Arrays;
-import java.util.HashMap;
 import io.fenceline.core.Codec;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -47,7 +47,11 @@ final class XgboostReader {
 
   static TreeModel readModel(String text) {
     // A categorical split has the condition NaN.
- JsonNode file = Codec.getJsonMapper().reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).readTree(text);
+    JsonNode file =
+        Codec.getJsonMapper()
+            .reader()
+            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .readTree(text);
     JsonNode learner = file.required("learner");
     JsonNode parameters = learner.required("learner_model_param");
     TreeModel.requireSupported(
@@ -121,38 +125,48 @@ final class XgboostReader {
       requireKnownFields("tree", tree, TREE_FIELDS);
       TreeModel.requireSupported(
           tree.at("/tree_param/size_leaf_vector").asInt(1) <= 1, "a model with several outputs");
-      CategoricalSplit.requirePlainCodes(tree.path("categories").isEmpty() || ensemble.at("/cats/enc").isEmpty());
+      CategoricalSplit.requirePlainCodes(
+          tree.path("categories").isEmpty() || ensemble.at("/cats/enc").isEmpty());
       double weight = weights.isEmpty() ? 1 : weights.required(trees.size()).asDouble();
-      trees.add(readNodes(Codec.getJsonMapper().treeToValue(tree, Tree.class), readCategories(tree), weight));
+      trees.add(
+          readNodes(
+              Codec.getJsonMapper().treeToValue(tree, Tree.class), readCategories(tree), weight));
     }
     return trees;
   }
 
   /** Returns the bounds of each categorical split, by the index of its node. */
- private static Map<Integer, List<Double>> readCategories(JsonNode tree) {
-   int[] categories = tree.path("categories").valueStream().mapToInt(JsonNode::asInt).toArray();
-   Map<Integer, List<Double>> boundsByNode = new HashMap<>();
-   for (int index = 0; index < tree.path("categories_nodes").size(); index++) {
-     int start = tree.required("categories_segments").required(index).asInt();
-     int end = start + tree.required("categories_sizes").required(index).asInt();
-     boundsByNode.put(tree.required("categories_nodes").required(index).asInt(), CategoricalSplit.listBounds(Arrays.stream(categories, start, end), Math.nextDown(0.0)));
-   }
-   TreeModel.requireSupported(categories.length == 0 || !boundsByNode.isEmpty(), "a categorical split without a node");
-   return boundsByNode;
- }
+  private static Map<Integer, List<Double>> readCategories(JsonNode tree) {
+    int[] categories = tree.path("categories").valueStream().mapToInt(JsonNode::asInt).toArray();
+    Map<Integer, List<Double>> boundsByNode = new HashMap<>();
+    for (int index = 0; index < tree.path("categories_nodes").size(); index++) {
+      int start = tree.required("categories_segments").required(index).asInt();
+      int end = start + tree.required("categories_sizes").required(index).asInt();
+      boundsByNode.put(
+          tree.required("categories_nodes").required(index).asInt(),
+          CategoricalSplit.listBounds(Arrays.stream(categories, start, end), Math.nextDown(0.0)));
+    }
+    TreeModel.requireSupported(
+        categories.length == 0 || !boundsByNode.isEmpty(), "a categorical split without a node");
+    return boundsByNode;
+  }
 
- private static List<TreeNode> readNodes(Tree tree, Map<Integer, List<Double>> boundsByNode, double weight) {
-   Map<Integer, CategoricalSplit> splits = new HashMap<>();
+  private static List<TreeNode> readNodes(
+      Tree tree, Map<Integer, List<Double>> boundsByNode, double weight) {
+    Map<Integer, CategoricalSplit> splits = new HashMap<>();
     List<TreeNode> nodes = new ArrayList<>();
     for (int index = 0; index < tree.leftChildren().length; index++) {
       int left = tree.leftChildren()[index];
       int right = tree.rightChildren()[index];
       float condition = tree.splitConditions()[index];
- if (left >= 0 && tree.splitType() != null && tree.splitType()[index] != 0) {
-   List<Double> bounds = Objects.requireNonNull(boundsByNode.get(index), "a categorical split has no categories");
-   splits.put(index, new CategoricalSplit(bounds, right, left, !tree.defaultLeft()[index]));
- } else {
- TreeModel.requireSupported(Float.isFinite(condition), "split_condition=" + condition); }
+      if (left >= 0 && tree.splitType() != null && tree.splitType()[index] != 0) {
+        List<Double> bounds =
+            Objects.requireNonNull(
+                boundsByNode.get(index), "a categorical split has no categories");
+        splits.put(index, new CategoricalSplit(bounds, right, left, !tree.defaultLeft()[index]));
+      } else {
+        TreeModel.requireSupported(Float.isFinite(condition), "split_condition=" + condition);
+      }
       // XGBoost selects the left child for float32 values strictly below the condition.
       nodes.add(
           left < 0
@@ -163,6 +177,8 @@ final class XgboostReader {
                   left,
                   right,
                   tree.defaultLeft()[index] ? left : right,
-                  false)); } return CategoricalSplit.expandSplits(nodes, splits);
+                  false));
+    }
+    return CategoricalSplit.expandSplits(nodes, splits);
   }
 }

@@ -1,12 +1,16 @@
 package io.fenceline.flow.operator;
 
+import io.fenceline.flow.kernel.CrossSectionKernels;
+import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel.Latest;
 import io.fenceline.flow.kernel.aggregate.CountFold;
 import io.fenceline.flow.kernel.aggregate.EdgeFold;
 import io.fenceline.flow.kernel.aggregate.ExtremeFold;
 import io.fenceline.flow.kernel.aggregate.ProductFold;
+import io.fenceline.flow.kernel.aggregate.SampleFold;
 import io.fenceline.flow.kernel.aggregate.SumFold;
 import java.util.List;
+import java.util.Map;
 
 /** Defines the operators that read records: the aggregates, and the joins used inside them. */
 final class AggregateOperators {
@@ -35,6 +39,20 @@ final class AggregateOperators {
           define("mean", "The mean of e over the bar's records.")
               .values("e")
               .kernel(_ -> SumFold.createMean()),
+          define("median", "The median of e over the bar's records, with linear interpolation.")
+              .values("e")
+              .since(LanguageVersion.V2)
+              .kernel(_ ->
+                  new SampleFold(
+                      CrossSectionKernels.createQuantile(new Options(Map.of("q", 0.5))))),
+          define(
+                  "std",
+                  "The sample standard deviation of e over the bar's records; null below 2 records, exactly 0 if e is constant.")
+              .values("e")
+              .since(LanguageVersion.V2)
+              .kernel(_ ->
+                  new SampleFold(
+                      CrossSectionKernels.createMomentStatistic(MomentStatistic.DEVIATION))),
           define(
                   "count",
                   "The number of the bar's records whose number or string e is not null; null, not 0, if there are none.")

@@ -42,7 +42,7 @@ final class CrossSectionOperators {
                   options.contains("weight")
                       ? WeightedRegressions.createSlope(options)
                       : CrossSectionKernels.createSlope(options))
-              .parameters(Parameter.REGRESSORS, Parameter.of("i", Parameter.Kind.LIST_POSITION))
+              .parameters(Parameter.REGRESSORS, Parameter.listPosition("i", 1))
               .parameters(Parameter.INTERCEPT, Parameter.RIDGE, Parameter.WEIGHT),
           defineTransform("cs_demean", "x - mean.", "x")
               .kernel(_ -> CrossSectionKernels.createCentering(false)),

@@ -1,5 +1,6 @@
 package io.fenceline.flow.operator;
 
+import io.fenceline.core.schedule.Schedule;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,13 @@ public record Options(Map<String, Object> values) {
 
   public String getText(String name) {
     return getValue(name, String.class);
+  }
+
+  /**
+   * Returns the greatest age of the bar at which a forecast's fit ends: 0 unless it has a refit.
+   */
+  public int getMaxFitAge(Schedule schedule) {
+    return contains("refit") ? schedule.getMaxBarsPerSession() : 0;
   }
 
   public Scope getScope() {

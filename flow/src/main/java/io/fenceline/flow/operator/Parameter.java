@@ -39,6 +39,8 @@ public record Parameter(
   public static final Parameter INTERCEPT = integer("intercept", 0, 1).withDefault("1");
   public static final Parameter RIDGE = number("ridge", 0, Double.MAX_VALUE).withDefault("0");
 
+  public static final Parameter REFIT = of("refit", Kind.REFIT).withDefault(null);
+
   /** If it is passed, it is the last argument, and the options contain its name. */
   public static final Parameter WEIGHT = of("weight", Kind.VALUE).withDefault(null);
 
@@ -59,12 +61,14 @@ public record Parameter(
     /** The name of an input. */
     INPUT,
     INTEGER,
-    /** The position, from 1, of an element of the preceding list. */
+    /** The position, from 1, of an element of the preceding list, or 0 if the minimum allows it. */
     LIST_POSITION,
     NUMBER,
     DURATION,
     TEXT,
-    SCOPE
+    SCOPE,
+    /** The string "session". */
+    REFIT
   }
 
   public static Parameter of(String name, Kind kind) {
@@ -77,6 +81,10 @@ public record Parameter(
 
   public static Parameter integer(String name, int minimum, int maximum) {
     return new Parameter(name, Kind.INTEGER, true, minimum, maximum, null);
+  }
+
+  public static Parameter listPosition(String name, int minimum) {
+    return new Parameter(name, Kind.LIST_POSITION, true, minimum, MAX_LIST_LENGTH, null);
   }
 
   public static Parameter number(String name, double minimum, double maximum) {

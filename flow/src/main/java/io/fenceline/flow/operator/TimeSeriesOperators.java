@@ -97,7 +97,20 @@ final class TimeSeriesOperators {
                   "Like `ts_forecast`, with one fit over the rows of all keys. min_count counts rows, and y must be key-bound.")
               .since(LanguageVersion.V2)
               .kernel(_ -> PanelKernel.INTEGER_SUMS)
-              .typing(TypingRule.ANY_REGRESSOR));
+              .typing(TypingRule.ANY_REGRESSOR),
+          defineForecast(
+                  Family.TIME_SERIES,
+                  "ts_coefficient",
+                  "Slope i, from 1, of the fit that `ts_forecast` applies, or its intercept for i = 0.")
+              .since(LanguageVersion.V2)
+              .parameters(Parameter.listPosition("i", 0))
+              .kernel(MomentKernel::forForecast),
+          defineForecast(
+                  Family.PANEL, "panel_coefficient", "The same for `panel_forecast`. It is global.")
+              .since(LanguageVersion.V2)
+              .parameters(Parameter.listPosition("i", 0))
+              .kernel(_ -> PanelKernel.INTEGER_SUMS)
+              .typing(TypingRule.GLOBAL));
 
   private TimeSeriesOperators() {}
 
@@ -120,7 +133,7 @@ final class TimeSeriesOperators {
     return OperatorDefinition.define(family, name, description)
         .values("y")
         .parameters(Parameter.REGRESSORS, Parameter.N, Parameter.HORIZON, Parameter.MIN_COUNT)
-        .parameters(Parameter.INTERCEPT, Parameter.RIDGE)
+        .parameters(Parameter.INTERCEPT, Parameter.RIDGE, Parameter.REFIT)
         .reach(options -> options.getInt("n") - 1 + options.getInt("horizon"));
   }
 }

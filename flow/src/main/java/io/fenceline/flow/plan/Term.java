@@ -44,8 +44,12 @@ public final class Term {
         switch (prototype) {
           case Node.TimeSeries call when call.options().getScope() == Scope.TIME_OF_DAY ->
               (long) call.operator().getReach(call.options()) * schedule.getMaxBarsPerSession();
-          case Node.TimeSeries call -> call.operator().getReach(call.options());
-          case Node.Panel call -> call.operator().getReach(call.options());
+          case Node.TimeSeries call ->
+              (long) call.operator().getReach(call.options())
+                  + call.options().getMaxFitAge(schedule);
+          case Node.Panel call ->
+              (long) call.operator().getReach(call.options())
+                  + call.options().getMaxFitAge(schedule);
           default -> 0;
         };
     revisions = Revisions.derive(prototype, typing, arguments);

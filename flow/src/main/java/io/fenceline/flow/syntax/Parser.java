@@ -74,13 +74,7 @@ public final class Parser {
               keyword, tokens.requireQuotableName("Write '%s NAME'.".formatted(keyword.text())));
       case "include" -> parseInclude();
       case "for" -> parseLoop(keyword);
-      case "bar", "window", "delay" ->
-          new Statement.Timing(
-              keyword,
-              ExpressionParser.parseDuration(
-                  tokens.requireKind(
-                      Token.Kind.DURATION,
-                      "Write an integer and one of the units ms, s, m, h and d, such as 5m.")));
+      case "bar", "window", "delay" -> parseTiming(keyword);
       case "input" -> parseInput();
       case "start" ->
           new Statement.Directive(
@@ -98,6 +92,18 @@ public final class Parser {
                       ? "Write 'let' or 'output' before the name."
                       : Suggestions.suggestOneOf(keyword.text(), KEYWORDS, "statements"));
     };
+  }
+
+  private Statement parseTiming(Token keyword) {
+    if (keyword.text().equals("window") && Set.of("week", "month").contains(tokens.peek().text())) {
+      return new Statement.Directive(keyword, tokens.next());
+    }
+    return new Statement.Timing(
+        keyword,
+        ExpressionParser.parseDuration(
+            tokens.requireKind(
+                Token.Kind.DURATION,
+                "Write an integer and one of the units ms, s, m, h and d, such as 5m.")));
   }
 
   private Statement parseInclude() {

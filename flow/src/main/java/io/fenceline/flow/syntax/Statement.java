@@ -11,7 +11,8 @@ public sealed interface Statement {
   }
 
   /**
-   * {@code flow}, {@code calendar}, {@code plugin} or {@code start}, and the name or time after it.
+   * {@code flow}, {@code calendar}, {@code plugin}, {@code start} or {@code window}, and the name,
+   * time or period after it.
    */
   record Directive(Token keyword, Token name) implements Statement {}
 

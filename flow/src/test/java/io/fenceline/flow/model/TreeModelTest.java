@@ -22,9 +22,9 @@ class TreeModelTest {
   private record Expected(double[][] features, Map<String, double[]> predictions) {}
 
   @ParameterizedTest
- @CsvSource({"expected.json, 12", "expected_categorical.json, 2"})
- void matchesThePredictionsOfTheLibraries(String fileName, int modelCount) throws IOException {
- Expected expected = Codec.fromJson(readFile(fileName), Expected.class);
+  @CsvSource({"expected.json, 12", "expected_categorical.json, 2"})
+  void matchesThePredictionsOfTheLibraries(String fileName, int modelCount) throws IOException {
+    Expected expected = Codec.fromJson(readFile(fileName), Expected.class);
     double[][] columns =
         IntStream.range(0, 3)
             .mapToObj(feature ->

@@ -256,7 +256,7 @@ public final class FlowGenerator {
       if (parameter.required()) {
         arguments.add(generateArgument(parameter, operands));
       } else if (random.nextInt(10) < (parameter.equals(Parameter.MIN_COUNT) ? 8 : 3)
-          && (hasCalendar || !parameter.equals(Parameter.SCOPE))) {
+          && (hasCalendar || !List.of(Parameter.SCOPE, Parameter.REFIT).contains(parameter))) {
         arguments.add(parameter.name() + " = " + generateArgument(parameter, operands));
       }
     }
@@ -282,7 +282,8 @@ public final class FlowGenerator {
         yield Long.toString(
             (long) Math.min(parameter.maximum(), parameter.minimum() + random.nextInt(range)));
       }
-      case LIST_POSITION -> "1";
+      case LIST_POSITION -> choose("1", Long.toString((long) parameter.minimum()));
+      case REFIT -> "\"session\"";
       case NUMBER -> Double.toString(choose(parameter.minimum() == 0 ? 0.0 : 5.0, 0.3, 0.5, 1.0));
       case DURATION -> chooseDuration();
       case SCOPE -> choose("\"session\"", "\"time_of_day\"");

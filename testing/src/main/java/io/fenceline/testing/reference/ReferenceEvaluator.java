@@ -135,6 +135,14 @@ public final class ReferenceEvaluator {
             mapKeys(key ->
                 ReferenceElementwise.evaluateCall(
                     call.operator().getName(), getArguments(node, key, bar)));
+        case Node.TimeSeries call when call.options().contains("horizon") ->
+            mapKeys(key ->
+                applyFit(
+                    fitForecast(call, call.options(), IntStream.of(key), bar),
+                    call,
+                    call.options(),
+                    key,
+                    bar));
         case Node.TimeSeries call ->
             mapKeys(key ->
                 ReferenceTimeSeries.evaluateCall(call, getHistory(node, call.options(), key, bar)));
@@ -169,12 +177,27 @@ public final class ReferenceEvaluator {
     }
 
     private double[] computePanel(Node.Panel call, long bar) {
-      List<IntFunction<double[]>> histories =
-          IntStream.range(0, keys.size())
-              .mapToObj(key -> getHistory(call, call.options(), key, bar))
-              .toList();
-      ReferenceRegression fit = ReferenceTimeSeries.fitForecast(histories, call.options());
-      return mapKeys(key -> fit.predictValue(getArguments(call, key, bar)));
+      ReferenceRegression fit =
+          fitForecast(call, call.options(), IntStream.range(0, keys.size()), bar);
+      return mapKeys(key -> applyFit(fit, call, call.options(), key, bar));
+    }
+
+    private ReferenceRegression fitForecast(
+        Node node, Options options, IntStream keyIndexes, long bar) {
+      long lastBar =
+          options.contains("refit")
+              ? schedule.getFirstBarOfSession(schedule.getSession(bar)) - 1
+              : bar;
+      return ReferenceTimeSeries.fitForecast(
+          keyIndexes.mapToObj(key -> getHistory(node, options, key, lastBar)).toList(), options);
+    }
+
+    private double applyFit(
+        ReferenceRegression fit, Node node, Options options, int key, long bar) {
+      if (!options.contains("i")) {
+        return fit.predictValue(getArguments(node, key, bar));
+      }
+      return options.getInt("i") == 0 ? fit.intercept() : fit.getSlope(options.getInt("i"));
     }
 
     /** Maps an age to the arguments of {@code node} at that age. */

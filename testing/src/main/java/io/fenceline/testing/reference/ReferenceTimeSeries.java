@@ -25,8 +25,7 @@ final class ReferenceTimeSeries {
               .filter(Double::isFinite)
               .findFirst()
               .orElse(Double.NaN);
-      case "ts_forecast" ->
-          fitForecast(List.of(history), call.options()).predictValue(history.apply(0));
+
       default ->
           evaluateRolling(
               call.operator().getName().replaceFirst("^ts_", ""),

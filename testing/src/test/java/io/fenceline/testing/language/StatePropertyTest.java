@@ -84,7 +84,9 @@ class StatePropertyTest {
   private static GeneratedCase generateCase(long seed) {
     GeneratedCase base = GeneratedCase.generate(seed, Precision.QUANTIZED);
     SplittableRandom random = base.random();
-    var text = new StringBuilder(base.text());
+    // A state cannot keep a multiple of the factor itself.
+    String factor = "adjustment_factor(splits.ratio)";
+    var text = new StringBuilder(base.text().replace(factor, "tanh(" + factor + ")"));
     Schedule schedule = base.plan().getSchedule();
     WindowRange windows = base.getWindows();
     long startTime =

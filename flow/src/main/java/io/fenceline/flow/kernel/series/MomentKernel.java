@@ -20,13 +20,16 @@ public abstract class MomentKernel implements ReductionKernel {
     };
   }
 
+  /** With the option {@code i}, the kernel gives that coefficient. */
   public static MomentKernel forForecast(Options options) {
     var model = Regression.Model.of(options);
     return new MomentKernel() {
       @Override
       public double[] computeValues(double[][] state, History history, Workspace workspace) {
-        return new Regression(model, new Moments(history.getArgumentCount()), state, workspace)
-            .predictForEachSample(history.getRows(0));
+        var fit = new Regression(model, new Moments(history.getArgumentCount()), state, workspace);
+        return options.contains("i")
+            ? fit.computeCoefficients(options.getInt("i"))
+            : fit.predictForEachSample(history.getRows(0));
       }
     };
   }
