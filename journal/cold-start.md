@@ -18,6 +18,10 @@ receiving, 0.9 writing the cache, and 3.5 in scans and tasks. The stores spent 1
 | Sample flows at a worker's start (2359cbd) | The workers' CPU time in the first run fell from 18.3 s to 6.3 s, for 10 s on each idle worker. One run each |
 | 40 rounds of them instead of 12 | None: 8.2 s under the profiler, of which the compilers still took 2.8 |
 
+The warm-up competes with whatever starts right after the cluster. An import of 100 million rows on 8 cores went from 11 s to 14 s,
+while the two workers spent 14 and 15 CPU-seconds. Its thread has the lowest priority, but the compilers' threads do not. So a
+script that imports and then runs once gains little or loses, and the cold ratios below omit that cost.
+
 The ahead-of-time cache was not tried again. It holds no compiled code, and saved 0.2 to 0.5 s in
 [node-jvm-options](node-jvm-options.md).
 

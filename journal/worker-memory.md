@@ -19,6 +19,10 @@ need their memory fails at once. No cycle of waits can form, on one worker or am
 | Return the true key count from a remote column in its error | Not built. An error carries only a code and a text |
 | Plan again for 8 times the keys, or the count seen, and then for an eighth of the windows | Chosen. Tasks of one run reach the same plans, and so share their columns |
 
+At first, waiting scans and columns went before tasks, so that a task's inputs would arrive sooner. That was wrong: cold minute
+runs ask for thousands of columns, and no task got memory while any waited. I found it by reading, after the full desk had collapsed from
+cold caches. Research is now served by age, and block computations leave a third to tasks. The gain was not measured alone.
+
 With 950 MB heaps, and before the catalog counted distinct keys:
 
 | Case | 0.3.0 | af986f2 |

@@ -12,6 +12,7 @@ import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.worker.input.InputServices;
+import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.task.TaskContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,6 +99,7 @@ public final class BarLoader {
         service,
         key,
         priority,
+        MemoryPool.Use.TASK,
         maxByteCount,
         future -> task.awaitWork(future, service::getProgressCount),
         task::addProgress);

@@ -37,6 +37,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   private final BlockService service;
   private final FragmentCache.Key key;
   private final BlockService.Priority priority;
+  private final MemoryPool.Use batchUse;
   private final long maxByteCount;
   private final Consumer<CompletableFuture<?>> waiter;
   private final LongConsumer progressReporter;
@@ -50,19 +51,22 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   }
 
   /**
-   * {@code maxByteCount} limits the bar blocks that are neither required nor already in memory.
-   * {@code waiter} returns once a future has succeeded, and throws if it fails.
+   * {@code batchUse} is what its own computations reserve for. {@code maxByteCount} limits the bar
+   * blocks that are neither required nor already in memory. {@code waiter} returns once a future
+   * has succeeded, and throws if it fails.
    */
   BlockFetcher(
       BlockService service,
       FragmentCache.Key key,
       BlockService.Priority priority,
+      MemoryPool.Use batchUse,
       long maxByteCount,
       Consumer<CompletableFuture<?>> waiter,
       LongConsumer progressReporter) {
     this.service = service;
     this.key = key;
     this.priority = priority;
+    this.batchUse = batchUse;
     this.maxByteCount = maxByteCount;
     this.waiter = waiter;
     this.progressReporter = progressReporter;
@@ -111,8 +115,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
 
   @Override
   public BarBlock computeColumnBlock(Column column, ColumnRange range, BarSource source) {
-    var use =
-        priority == BlockService.Priority.BATCH ? MemoryPool.Use.COLUMN : MemoryPool.Use.URGENT;
+    var use = priority == BlockService.Priority.BATCH ? batchUse : MemoryPool.Use.URGENT;
     try (MemoryPool.Reservation reservation =
         service
             .getMemoryPool()

@@ -8,6 +8,7 @@ import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.input.ManifestCache;
+import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.task.BatchThreads;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +83,7 @@ final class ColumnPool implements AutoCloseable {
             service,
             recipe.key(),
             isUrgent ? BlockService.Priority.URGENT : BlockService.Priority.BATCH,
+            MemoryPool.Use.COLUMN,
             Long.MAX_VALUE,
             Futures::await,
             progressCount::add)) {

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryPool {
   private static final int EXCLUSIVE_PART_DIVISOR = 6;
 
-  /** What memory is reserved for. Waiting requests are served in this order, then by age. */
+  /**
+   * What memory is reserved for. Streams are served first, then urgent work, and the rest by age.
+   */
   public enum Use {
     LIVE,
     /** A scan or column that a stream or a retry waits for. */
@@ -36,6 +38,15 @@ public final class MemoryPool {
     /** Tells whether a holder can keep its memory indefinitely, or ask for more. */
     boolean isLasting() {
       return this == LIVE || this == REPLAY;
+    }
+
+    /** Tells whether it computes blocks, of which one cold run can ask for thousands. */
+    boolean computesBlocks() {
+      return this == SCAN || this == COLUMN;
+    }
+
+    int getRank() {
+      return this == LIVE ? 0 : this == URGENT ? 1 : 2;
     }
   }
 
@@ -102,7 +113,7 @@ public final class MemoryPool {
         } else {
           updateWaitTime();
           requests.add(request);
-          requests.sort(Comparator.comparing(each -> each.reservation.use));
+          requests.sort(Comparator.comparingInt(each -> each.reservation.use.getRank()));
           serveRequests();
         }
         return request.grant;
@@ -132,9 +143,13 @@ public final class MemoryPool {
     lastUpdateNanos = nowNanos;
   }
 
-  /** No request overtakes an earlier one, except that a stream never waits for another. */
+  /**
+   * No request overtakes an earlier one, except that a stream never waits for another, and that
+   * tasks pass the block computations that are over their share.
+   */
   private void serveRequests() {
     boolean isBlocked = false;
+    boolean areBlocksOverShare = false;
     for (Request request : List.copyOf(requests)) {
       Reservation reservation = request.reservation;
       boolean isLive = reservation.use == Use.LIVE;
@@ -144,6 +159,9 @@ public final class MemoryPool {
         requests.remove(request);
         request.grant.completeExceptionally(
             createShortage(request, reservation.byteCount + maxGrowth));
+      } else if (reservation.use.computesBlocks()
+          && (areBlocksOverShare || exceedsBlockShare(growth, maxGrowth))) {
+        areBlocksOverShare = true;
       } else if ((isLive || !isBlocked) && growth <= computeFreeBytes(isLive, false)) {
         requests.remove(request);
         reservation.resize(Math.max(request.byteCount, reservation.byteCount));
@@ -152,6 +170,14 @@ public final class MemoryPool {
         isBlocked = true;
       }
     }
+  }
+
+  /**
+   * Block computations leave a third of {@code researchByteCount} to tasks, unless one runs alone.
+   */
+  private boolean exceedsBlockShare(long growth, long researchByteCount) {
+    long byteCount = getByteCount(Use.SCAN) + getByteCount(Use.COLUMN);
+    return byteCount > 0 && byteCount + growth > researchByteCount * 2 / 3;
   }
 
   private long computeFreeBytes(boolean isLive, boolean countsOnlyLasting) {

@@ -28,6 +28,29 @@ class MemoryPoolTest {
   }
 
   @Test
+  void taskPassesColumnsThatAreOverTheirShare() {
+    Reservation running = reserve(Use.COLUMN, 300);
+    CompletableFuture<?> column = open(Use.COLUMN).requestGrowth(100);
+
+    assertThat(open(Use.TASK).requestGrowth(200)).isCompleted();
+    assertThat(column).isNotDone();
+    running.close();
+    assertThat(column).isCompleted();
+  }
+
+  @Test
+  void laterColumnDoesNotOvertakeWaitingTask() {
+    Reservation running = reserve(Use.COLUMN, 200);
+    CompletableFuture<?> task = open(Use.TASK).requestGrowth(450);
+    CompletableFuture<?> column = open(Use.COLUMN).requestGrowth(100);
+
+    running.close();
+
+    assertThat(task).isCompleted();
+    assertThat(column).isNotDone();
+  }
+
+  @Test
   void researchCannotTakeThePartOfLiveWork() {
     reserve(Use.TASK, 500);
 
