@@ -33,7 +33,9 @@ public final class MemoryPool {
     SCAN,
     COLUMN,
     REPLAY,
-    TASK;
+    TASK,
+    /** A scan, column or task of a long run. It is served last, and so delays no other request. */
+    LONG;
 
     /** Tells whether a holder can keep its memory indefinitely, or ask for more. */
     boolean isLasting() {
@@ -46,7 +48,12 @@ public final class MemoryPool {
     }
 
     int getRank() {
-      return this == LIVE ? 0 : this == URGENT ? 1 : 2;
+      return switch (this) {
+        case LIVE -> 0;
+        case URGENT -> 1;
+        case SCAN, COLUMN, REPLAY, TASK -> 2;
+        case LONG -> 3;
+      };
     }
   }
 
@@ -162,6 +169,8 @@ public final class MemoryPool {
       } else if (reservation.use.computesBlocks()
           && (areBlocksOverShare || exceedsBlockShare(growth, maxGrowth))) {
         areBlocksOverShare = true;
+      } else if (reservation.use == Use.LONG && exceedsLongShare(growth, maxGrowth)) {
+        isBlocked = true;
       } else if ((isLive || !isBlocked) && growth <= computeFreeBytes(isLive, false)) {
         requests.remove(request);
         reservation.resize(Math.max(request.byteCount, reservation.byteCount));
@@ -178,6 +187,14 @@ public final class MemoryPool {
   private boolean exceedsBlockShare(long growth, long researchByteCount) {
     long byteCount = getByteCount(Use.SCAN) + getByteCount(Use.COLUMN);
     return byteCount > 0 && byteCount + growth > researchByteCount * 2 / 3;
+  }
+
+  /**
+   * Long runs leave half of {@code researchByteCount} to short ones, unless one holder is alone.
+   */
+  private boolean exceedsLongShare(long growth, long researchByteCount) {
+    long byteCount = getByteCount(Use.LONG);
+    return byteCount > 0 && byteCount + growth > researchByteCount / 2;
   }
 
   private long computeFreeBytes(boolean isLive, boolean countsOnlyLasting) {

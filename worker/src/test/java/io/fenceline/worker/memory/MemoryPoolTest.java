@@ -51,6 +51,19 @@ class MemoryPoolTest {
   }
 
   @Test
+  void longRunsShareHalfAndDelayNoOtherRequest() {
+    Reservation alone = reserve(Use.LONG, 300);
+    CompletableFuture<?> second = open(Use.LONG).requestGrowth(150);
+    CompletableFuture<?> third = open(Use.LONG).requestGrowth(150);
+
+    assertThat(open(Use.TASK).requestGrowth(100)).isCompleted();
+    assertThat(second).isNotDone();
+    alone.close();
+    assertThat(second).isCompleted();
+    assertThat(third).isNotDone();
+  }
+
+  @Test
   void researchCannotTakeThePartOfLiveWork() {
     reserve(Use.TASK, 500);
 
