@@ -1,6 +1,4 @@
 package io.fenceline.testing.language;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,8 @@ import io.fenceline.engine.bars.BarSource;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Checks stage 2 on random nested flows, with enough keys for its sparse and incremental paths. The
@@ -32,22 +32,26 @@ class EvaluatorFuzzTest {
   }
 
   /** Random flows rarely have the options that select these nodes' own ways to revise. */
-@ParameterizedTest
-@ValueSource(strings = {
-"ts_sum(ts_max(x, 90, min_count = 1, scope = \"session\"), 95, min_count = 1)",
-"ts_sum(ts_min(x, 90, min_count = 1, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
-"ts_sum(ffill(x, 4, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
-"ts_sum(cs_top(x, 12, by = sign(last(trades.size))), 30, min_count = 1)",
-"panel_forecast(x, [last(trades.size)], 30, min_count = 3)"})
-void revisedValuesEqualThoseFromScratch(String expression) {
-for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 10; seed++) {
-String text = "input trades\ncalendar TEST\nbar 1m\nwindow %sm\nlet x = last(trades.price)\noutput y = %s".formatted(1 + seed % 3, expression);
-NestedCase test = NestedCase.generate(seed, _ -> text);
-assertTasksEqual(test, test.evaluateLive(), new SplittableRandom(seed));
-}
-}
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ts_sum(ts_max(x, 90, min_count = 1, scope = \"session\"), 95, min_count = 1)",
+        "ts_sum(ts_min(x, 90, min_count = 1, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
+        "ts_sum(ffill(x, 4, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
+        "ts_sum(cs_top(x, 12, by = sign(last(trades.size))), 30, min_count = 1)",
+        "panel_forecast(x, [last(trades.size)], 30, min_count = 3)"
+      })
+  void revisedValuesEqualThoseFromScratch(String expression) {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 10; seed++) {
+      String text =
+          "input trades\ncalendar TEST\nbar 1m\nwindow %sm\nlet x = last(trades.price)\noutput y = %s"
+              .formatted(1 + seed % 3, expression);
+      NestedCase test = NestedCase.generate(seed, _ -> text);
+      assertTasksEqual(test, test.evaluateLive(), new SplittableRandom(seed));
+    }
+  }
 
-private static void assertTasksEqual(
+  private static void assertTasksEqual(
       NestedCase test, List<WindowResult> expected, SplittableRandom random) {
     BarSource source = test.bars().createBatchSource();
     for (int start = 0, end; start < expected.size(); start = end) {
