@@ -1,5 +1,6 @@
 package io.fenceline.testing.faults.check;
 
+import io.fenceline.testing.faults.history.Event.SharedColumns;
 import io.fenceline.testing.faults.history.Event;
 import io.fenceline.testing.faults.history.Event.Append;
 import io.fenceline.testing.faults.history.Event.Attempt;
@@ -99,10 +100,12 @@ public record Report(
         case Outage _ -> counter.accept("outages", 1);
         case Export export -> counter.accept("input versions compared", export.versions().size());
         case Delivery _ -> counter.accept("windows delivered and recomputed", 1);
-        case RowsRead read ->
-            counter.accept(
-                "windows downloaded and recomputed",
-                (read.to() - read.from()) / read.flow().getBarNanos());
+        case RowsRead read -> {
+          long windowCount = (read.to() - read.from()) / read.flow().getBarNanos();
+          counter.accept("windows downloaded and recomputed", windowCount);
+          counter.accept("windows downloaded by shape: " + read.flow().shape(), windowCount);
+        }
+        case SharedColumns _ -> counter.accept("runs with shared columns", 1);
         case HashesRead read -> counter.accept("window hashes read", read.hashes().size());
         case Attempt attempt ->
             attempt

@@ -97,12 +97,11 @@ final class ResultChecks {
           oracles.computeIfAbsent(
               flow.dataset(),
               dataset -> new WindowOracle(ExpectedInputs.listVersions(history, dataset)));
-      List<ResultRow> expected = new ArrayList<>();
-      for (long end = read.from() + flow.getBarNanos();
-          end <= read.to();
-          end += flow.getBarNanos()) {
-        expected.addAll(oracle.computeRows(flow, end));
-      }
+      List<ResultRow> expected =
+          listWindowEnds(flow, read.from(), (read.to() - read.from()) / flow.getBarNanos())
+              .parallelStream()
+              .flatMap(windowEnd -> oracle.computeRows(flow, windowEnd).stream())
+              .toList();
       ListComparison.compareLists(
           "The rows of run %s of %s".formatted(read.runId(), flow),
           expected,

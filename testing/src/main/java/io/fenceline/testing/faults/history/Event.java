@@ -59,6 +59,9 @@ public sealed interface Event {
     }
   }
 
+  /** The expressions that a run shares with other flows. */
+  record SharedColumns(String runId, List<String> expressions) implements Event {}
+
   record HashesRead(
       Span span,
       String runId,

@@ -32,6 +32,8 @@ enum FaultKind {
   FLIPPED_BITS,
   TRUNCATED_FILE,
   DELETED_FILE,
+  /** Flips a bit in every block that a worker has on its disk, and restarts it. */
+  DAMAGED_BLOCKS,
   OLD_DISK,
   EMPTY_DISK,
   CRASH_AT_STEP,
@@ -53,16 +55,17 @@ enum FaultKind {
           role == COORDINATOR ? 1 : 0;
       case STALLED_DISK -> role == STORE ? 1 : 0;
       case FAILING_DISK -> role == COORDINATOR ? 0 : 1;
-      // The other roles read no file that they wrote before their start.
+      case DAMAGED_BLOCKS -> role == NodeRole.WORKER ? 2 : 0;
+      // A gateway reads no file that it wrote before its start.
       case FLIPPED_BITS, TRUNCATED_FILE, DELETED_FILE, OLD_DISK ->
-          role == COORDINATOR || role == STORE ? 1 : 0;
+          role == NodeRole.GATEWAY ? 0 : 1;
       default -> 1;
     };
   }
 
   boolean destroysData() {
     return switch (this) {
-      case FLIPPED_BITS, TRUNCATED_FILE, DELETED_FILE, OLD_DISK, EMPTY_DISK -> true;
+      case FLIPPED_BITS, TRUNCATED_FILE, DELETED_FILE, DAMAGED_BLOCKS, OLD_DISK, EMPTY_DISK -> true;
       default -> false;
     };
   }

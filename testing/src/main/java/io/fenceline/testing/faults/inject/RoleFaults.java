@@ -87,6 +87,11 @@ final class RoleFaults {
       case FLIPPED_BITS -> damageFiles(node, FileDamage.FLIPPED_BIT);
       case TRUNCATED_FILE -> damageFiles(node, FileDamage.TRUNCATION);
       case DELETED_FILE -> damageFiles(node, FileDamage.DELETION);
+      case DAMAGED_BLOCKS -> {
+        if (!DiskDamage.damageBlocks(node.getDataDirectory(), random.split())) {
+          return Optional.empty();
+        }
+      }
       case OLD_DISK -> restoreOldDisk(node);
       case KILL_ROLE_WITH_OLD_DISK -> {
         restoreOldDisk(node);

@@ -41,6 +41,10 @@ final class Analyst {
                 150L * random.nextInt(3),
                 random.nextInt(1, 200),
                 random.nextInt(1_000));
+    runRandomRange(dataset, snapshot, flow, firstEventTime);
+  }
+
+  void runRandomRange(DatasetClient dataset, Seal snapshot, FlowSpec flow, long firstEventTime) {
     long barNanos = flow.getBarNanos();
     long to =
         flow.alignTime(snapshot.frontier() - flow.getDelayNanos())
@@ -76,6 +80,27 @@ final class Analyst {
       run.readProvenance(readTo);
       run.readAttempts(to);
     });
+  }
+
+  /** Runs the windows that end at the frontier, and reads the last {@code readWindowCount}. */
+  void runLastWindows(DatasetClient dataset, Seal snapshot, FlowSpec flow, int windowCount, int readWindowCount) {
+    long to = flow.alignTime(snapshot.frontier() - flow.getDelayNanos());
+    long readFrom = to - readWindowCount * flow.getBarNanos();
+    long from = to - windowCount * flow.getBarNanos();
+    var run = new RunClient(dataset, flow, from, to, Map.of("snapshot_id", snapshot.snapshotId()));
+    run.awaitSuccess();
+    run.readSharedColumns();
+    run.readHashes(readFrom, to);
+    run.readRows(readFrom, to);
+    finalReads.add(() -> {
+      run.readHashes(readFrom, to);
+      run.readAttempts(to);
+    });
+    if (random.nextInt(3) == 0) {
+      // It compares every window, without shared columns and masks.
+      new RunClient(dataset, flow, from, to, Map.of("snapshot_id", snapshot.snapshotId(), "recompute", true))
+          .awaitSuccess();
+    }
   }
 
   /** Sweeps new flows that differ only in their offset, so that workers evaluate them together. */

@@ -1,5 +1,6 @@
 package io.fenceline.testing.faults.load;
 
+import io.fenceline.testing.faults.history.FlowSpec;
 import static io.fenceline.testing.faults.load.JsonFields.getLong;
 import static io.fenceline.testing.faults.load.JsonFields.getText;
 import static io.fenceline.testing.faults.load.JsonFields.getTime;
@@ -23,8 +24,11 @@ record DatasetClient(HttpApi api, HistoryWriter history, String name) {
   /** Makes every second import so large that the gateway writes it to its disk. */
   private static final int PADDING_BYTE_COUNT = 9 << 20;
 
+  /** An import, and whether a copy of its request can still be in transit. */
+  record ImportResult(List<Version> versions, boolean wasRepeated) {}
+
   /** Imports versions that became known in (startTime, endTime]. */
-  void importPeriod(VersionGenerator generator, long startTime, long endTime) {
+  ImportResult importPeriod(VersionGenerator generator, long startTime, long endTime) {
     List<Version> versions = new ArrayList<>();
     for (long time = startTime; time < endTime; time += IMPORT_ROW_INTERVAL_NANOS) {
       versions.add(generator.createVersion(time + IMPORT_ROW_INTERVAL_NANOS));
@@ -36,10 +40,14 @@ record DatasetClient(HttpApi api, HistoryWriter history, String name) {
     Response response = api.upload(getPath("import"), text);
     response.requireBody();
     history.writeEvent(new Import(response.span(), name, versions));
+    return new ImportResult(versions, response.wasRepeated());
   }
 
   Seal sealSnapshot() {
-    Response response = api.post("snapshots", Map.of("datasets", List.of(name)));
+    return recordSeal(api.post("snapshots", Map.of("datasets", List.of(FlowSpec.getName(name)))));
+  }
+
+  Seal recordSeal(Response response) {
     JsonNode snapshot = response.parseJson();
     JsonNode dataset = snapshot.required("datasets").required(0);
     return history.writeEvent(
@@ -57,14 +65,18 @@ record DatasetClient(HttpApi api, HistoryWriter history, String name) {
   }
 
   void exportVersions() {
+    exportSnapshot(sealSnapshot());
+  }
+
+  void exportSnapshot(Seal snapshot) {
     Response response =
-        api.get(getPath("export?format=jsonl&snapshot_id=" + sealSnapshot().snapshotId()));
+        api.get(getPath("export?format=jsonl&snapshot_id=" + snapshot.snapshotId()));
     history.writeEvent(
         new Export(name, response.parseJsonLines().map(DatasetClient::parseVersion).toList()));
   }
 
   String getPath(String suffix) {
-    return "datasets/" + name + "/" + suffix;
+    return "datasets/" + FlowSpec.getName(name) + "/" + suffix;
   }
 
   private static Version parseVersion(JsonNode row) {

@@ -45,7 +45,7 @@ final class HttpApi {
   private static final int MAX_READ_TIMEOUT_MILLIS = 30_000;
 
   /** A definite answer: a success, or an error that is not retryable. */
-  record Response(String request, Span span, Outcome outcome, String body) {
+  record Response(String request, Span span, Outcome outcome, String body, boolean wasRepeated) {
     boolean isSuccess() {
       return outcome == Outcome.ACKNOWLEDGED;
     }
@@ -141,7 +141,8 @@ final class HttpApi {
               path,
               new Span(sendTime, history.getTime()),
               status < 300 ? Outcome.ACKNOWLEDGED : refusal,
-              body);
+              body,
+ retryCount > 0);
         }
         if (status == 500) {
           history.writeEvent(new ServerError(path, body));

@@ -1,5 +1,6 @@
 package io.fenceline.testing.faults.load;
 
+import io.fenceline.testing.faults.history.Event.SharedColumns;
 import static io.fenceline.testing.faults.load.JsonFields.findTime;
 import static io.fenceline.testing.faults.load.JsonFields.getLong;
 import static io.fenceline.testing.faults.load.JsonFields.getText;
@@ -146,6 +147,14 @@ final class RunClient {
         throw new IllegalStateException(
             "No success within %s: %s".formatted(HttpApi.RETRY_TIMEOUT, status));
       }
+    }
+  }
+
+  void readSharedColumns() {
+    List<String> expressions =
+        api.get("runs/" + runId).parseJson().path("shared_columns").valueStream().map(JsonNode::asString).toList();
+    if (!expressions.isEmpty()) {
+      history.writeEvent(new SharedColumns(runId, expressions));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.testing.faults.load;
 
+import java.util.stream.IntStream;
 import io.fenceline.core.Times;
 import io.fenceline.testing.faults.history.Version;
 import java.util.ArrayList;
@@ -17,9 +18,27 @@ final class VersionGenerator {
   private final AtomicLong lastRecordId;
   private final List<Version> recentRecords = new ArrayList<>();
 
+  private final List<Version> oldRecords = new ArrayList<>();
+  private final List<String> keys;
+
   VersionGenerator(SplittableRandom random, AtomicLong lastRecordId) {
+    this(random, lastRecordId, KEYS.size());
+  }
+
+  VersionGenerator(SplittableRandom random, AtomicLong lastRecordId, int keyCount) {
+    keys = IntStream.range(0, keyCount).mapToObj(index -> index < KEYS.size() ? KEYS.get(index) : "K" + index).toList();
     this.random = random;
     this.lastRecordId = lastRecordId;
+  }
+
+  /**
+   * Returns a generator with new records for {@link #KEYS} only. Half of its revisions are of this
+   * generator's last records, and of some of its own at any age.
+   */
+  VersionGenerator createSuccessor() {
+    var successor = new VersionGenerator(random.split(), lastRecordId);
+    successor.oldRecords.addAll(recentRecords);
+    return successor;
   }
 
   /** Keys are skewed. Some records are late, early, or exactly at the end of a bar. */
@@ -32,12 +51,15 @@ final class VersionGenerator {
               case 2 -> knownTime % (500 * Times.MILLISECOND);
               default -> random.nextLong(50 * Times.MILLISECOND);
             };
-    String key = KEYS.get(random.nextInt(1 + random.nextInt(KEYS.size())));
+    String key = keys.get(random.nextInt(1 + random.nextInt(keys.size())));
     var version =
         new Version(key, eventTime, lastRecordId.incrementAndGet(), knownTime, false, drawValue());
     recentRecords.add(version);
     if (recentRecords.size() > REVISABLE_RECORD_COUNT) {
-      recentRecords.removeFirst();
+      Version oldest = recentRecords.removeFirst();
+      if (!oldRecords.isEmpty() && random.nextInt(20) == 0) {
+        oldRecords.add(oldest);
+      }
     }
     return version;
   }
@@ -46,7 +68,8 @@ final class VersionGenerator {
     if (recentRecords.isEmpty() || random.nextInt(4) > 0) {
       return createRecord(knownTime);
     }
-    Version original = recentRecords.get(random.nextInt(recentRecords.size()));
+    List<Version> candidates = !oldRecords.isEmpty() && random.nextBoolean() ? oldRecords : recentRecords;
+    Version original = candidates.get(random.nextInt(candidates.size()));
     boolean deleted = random.nextInt(4) == 0;
     return new Version(
         original.key(),
