@@ -1,5 +1,6 @@
 package io.fenceline.client.datasets;
 
+import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.TableFormat;
 import io.fenceline.client.http.ByteStream;
 import io.fenceline.client.http.Empty;
@@ -75,9 +76,14 @@ public final class DatasetApi {
     }
   }
 
-  /** {@code to} is a snapshot's id, or {@link #EMPTY}. */
-  public record RevertRequest(String dataset, String to, boolean stopStreams) {
+  /** {@code to} is a snapshot's id, or {@link #EMPTY}. A repeat with the same {@code idempotencyKey} returns the first snapshot, and changes nothing. */
+  public record RevertRequest(String dataset, String to, boolean stopStreams, @Nullable String idempotencyKey) {
     public static final String EMPTY = "empty";
+
+    /** Generates the idempotency key. */
+    public RevertRequest(String dataset, String to, boolean stopStreams) {
+      this(dataset, to, stopStreams, IdempotencyKeys.generateKey());
+    }
   }
 
   public static final Endpoint<AccessChange, Access> CHANGE_ACCESS =

@@ -27,6 +27,7 @@ final class CatalogKeys {
   static final Key AUDIT_ENTRIES = Key.of(43);
   static final Key OPEN_AUDIT_ENTRIES = Key.of(44);
   static final Key LAST_REVERTS = Key.of(45);
+  static final Key REVERT_RESULTS = Key.of(46);
 
   private CatalogKeys() {}
 

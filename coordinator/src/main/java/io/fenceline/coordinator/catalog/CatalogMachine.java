@@ -88,8 +88,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules, files);
     producers = new ProducerTable(records, datasets, leases, blobs, repeatRules);
     snapshots = new SnapshotTable(records, datasets);
-    reverts = new Reverts(datasets, snapshots, producers, repeatRules, blobs);
     holds = new LiveHoldTable(records, datasets);
+    reverts = new Reverts(records, holds, datasets, snapshots, producers, repeatRules, blobs);
     registry = new Registry(records);
     nodes = new NodeTable(records);
   }
@@ -156,6 +156,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case GetAccess request -> access.getAccess(request.datasetName());
       case ListAccess request -> access.listAccess(request.onlyPrivate());
       case CatalogQuery.CountBytesByOwner _ -> access.countBytesByOwner();
+      case CatalogQuery.FindRevert request -> reverts.findResult(request.datasetName(), request.idempotencyKey()).stream().toList();
       case GetRevertTarget request ->
           reverts.checkTarget(request.datasetName(), request.snapshotId());
       case ListAuditEntries request -> audit.listEntries(request.beforeTime());
@@ -212,7 +213,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               request.lease(),
               time,
               Snapshot.class,
-              () -> holds.followRevert(request.datasetName(), reverts.applyRevert(request, time)));
+              () -> reverts.applyRevert(request, time));
       case ChangeAccess request -> access.changeAccess(request);
       case StartAuditEntry request -> audit.startEntry(request, time);
       case FinishAuditEntry request -> audit.finishEntry(request);

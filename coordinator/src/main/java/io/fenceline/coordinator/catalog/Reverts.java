@@ -1,5 +1,8 @@
 package io.fenceline.coordinator.catalog;
 
+import java.util.Optional;
+import io.fenceline.coordinator.state.Key;
+import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ContentHash;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * its state machine.
  */
 final class Reverts {
+  private final RecordStore records;
+  private final LiveHoldTable holds;
   private final DatasetTable datasets;
   private final SnapshotTable snapshots;
   private final ProducerTable producers;
@@ -29,11 +34,14 @@ final class Reverts {
   private final BlobLedger blobs;
 
   Reverts(
+ RecordStore records, LiveHoldTable holds,
       DatasetTable datasets,
       SnapshotTable snapshots,
       ProducerTable producers,
       RepeatRuleTable repeatRules,
       BlobLedger blobs) {
+    this.records = records;
+    this.holds = holds;
     this.datasets = datasets;
     this.snapshots = snapshots;
     this.producers = producers;
@@ -67,8 +75,29 @@ final class Reverts {
     return target;
   }
 
-  /** Also seals the generation, so that no run reads the dropped rows by default. */
+  Optional<Snapshot> findResult(String name, String idempotencyKey) {
+    return records.find(createKey(name, idempotencyKey), ContentHash.class).map(snapshots::getSnapshot);
+  }
+
+  /** A delayed repeat changes nothing, or it would drop the imports that followed the revert. */
   Snapshot applyRevert(RevertDataset revert, LogTime time) {
+    String name = revert.datasetName();
+    return findResult(name, revert.idempotencyKey())
+        .orElseGet(() -> {
+          Snapshot snapshot = holds.followRevert(name, startGeneration(revert, time));
+          records.put(createKey(name, revert.idempotencyKey()), snapshot.snapshotId());
+          return snapshot;
+        });
+  }
+
+  private static Key createKey(String name, String idempotencyKey) {
+    CatalogKeys.checkName("dataset", name);
+    CatalogKeys.checkName("idempotency_key", idempotencyKey);
+    return CatalogKeys.REVERT_RESULTS.add(name).add(idempotencyKey);
+  }
+
+  /** Also seals the generation, so that no run reads the dropped rows by default. */
+  private Snapshot startGeneration(RevertDataset revert, LogTime time) {
     String name = revert.datasetName();
     DatasetInfo target = checkTarget(name, revert.snapshotId());
     Dataset source = datasets.getGeneration(target.datasetId());

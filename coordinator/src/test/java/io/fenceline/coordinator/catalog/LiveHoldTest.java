@@ -52,7 +52,7 @@ class LiveHoldTest {
   void releaseAfterARevertLeavesTheRevertedFrontier() {
     LiveHold hold = holdDataset();
     catalog.call(
-        new CatalogCommand.RevertDataset(catalog.acquireLease(), name, null, 0, List.of()));
+        new CatalogCommand.RevertDataset(catalog.acquireLease(), name, null, 0, List.of(), "key"));
 
     releaseDataset(hold);
 

@@ -69,6 +69,18 @@ class RevocationTest {
   }
 
   @Test
+  void assignmentThatReportingWorkerNeverReceivesMovesWhenItsLeaseExpires() {
+    victim.isPolling = false;
+    cluster.finishTask(victim.assignments.values().iterator().next());
+
+    cluster.advanceMillis(2_500);
+    assertThat(cluster.countRevocations()).isZero();
+    cluster.advanceMillis(Lease.DURATION.toMillis() - 2_000);
+
+    assertThat(cluster.listRetries()).hasSize(1);
+  }
+
+  @Test
   void failoverOfSchedulerAndShardKeepsHealthyLeases() {
     List<Lease> leases = cluster.listAssignments().stream().map(Assignment::lease).toList();
 

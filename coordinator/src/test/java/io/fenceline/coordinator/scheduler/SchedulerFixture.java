@@ -51,6 +51,7 @@ final class SchedulerFixture {
     long incarnation;
     int warmUpCount;
     boolean isPaused;
+    boolean isPolling = true;
     boolean isDraining;
     long workUnitsPerTick = 1_000;
     private final Map<Lease, Long> workUnitCounts = new HashMap<>();
@@ -230,7 +231,7 @@ final class SchedulerFixture {
 
   private void pollWorkers() {
     for (Worker worker : workers) {
-      if (!worker.isPaused) {
+      if (!worker.isPaused && worker.isPolling) {
         scheduler.recordPoll(
             new PollDirectives(
                 worker.workerId,

@@ -36,7 +36,11 @@ public final class Reverter {
    * @param beforeCommit called once the revert is known to be valid; it can refuse it
    */
   public Snapshot revertDataset(
-      String name, @Nullable ContentHash snapshotId, Runnable beforeCommit) {
+      String name, @Nullable ContentHash snapshotId, String idempotencyKey, Runnable beforeCommit) {
+    List<Snapshot> earlierResults = context.catalog().call(new CatalogQuery.FindRevert(name, idempotencyKey));
+    if (!earlierResults.isEmpty()) {
+      return earlierResults.getFirst();
+    }
     for (int attemptCount = 1; ; attemptCount++) {
       DatasetInfo target =
           context.catalog().call(new CatalogQuery.GetRevertTarget(name, snapshotId));
@@ -46,7 +50,7 @@ public final class Reverter {
         beforeCommit.run();
         return session.commitSegments(segments ->
             new CatalogCommand.RevertDataset(
-                session.getLease(), name, snapshotId, manifest.compactionCount(), segments));
+                session.getLease(), name, snapshotId, manifest.compactionCount(), segments, idempotencyKey));
       } catch (FencelineException e) {
         boolean isCompacted =
             e.getErrorCode() == ErrorCode.SEQUENCE_CONFLICT || e.getErrorCode().isMissingBlob();

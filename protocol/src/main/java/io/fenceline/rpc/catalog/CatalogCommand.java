@@ -233,6 +233,7 @@ public sealed interface CatalogCommand {
    *
    * @param compactionCount that of the manifest from which {@code segments} were made
    * @param segments the snapshot's rows of the segments that also hold later ones
+   * @param idempotencyKey a repeat with the same key returns the first snapshot
    */
   @TypeTag(20)
   record RevertDataset(
@@ -240,7 +241,7 @@ public sealed interface CatalogCommand {
       String datasetName,
       @Nullable ContentHash snapshotId,
       long compactionCount,
-      List<StagedSegment> segments)
+      List<StagedSegment> segments, String idempotencyKey)
       implements CatalogCommand, CatalogRequest<Snapshot>, BlobCommit {
     @Override
     public List<StagedBlob> listBlobs() {

@@ -5,6 +5,7 @@ import static io.fenceline.testing.api.ApiCluster.runCliAs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.datasets.Dataset;
@@ -119,6 +120,20 @@ class OwnershipIT {
       assertThatThrownBy(() -> subscription.forEachRemaining(_ -> {}))
           .hasFieldOrPropertyWithValue("errorCode", ErrorCode.PERMISSION_DENIED);
     }
+  }
+
+  @Test
+  void delayedRepeatOfARevertKeepsALaterImport() {
+    cluster.runCli("import", "repeated", writeDays(1)).requireOutput();
+    var request = new DatasetApi.RevertRequest("repeated", DatasetApi.RevertRequest.EMPTY, false);
+    var firstSnapshot = cluster.getClient().revertDataset(request);
+    cluster.runCli("import", "repeated", writeDays(2)).requireOutput();
+    Dataset expected = cluster.getClient().getDataset("repeated");
+
+    assertThat(cluster.getClient().revertDataset(request)).isEqualTo(firstSnapshot);
+
+    assertThat(cluster.getClient().getDataset("repeated")).isEqualTo(expected);
+    assertThat(expected.rowCount()).isPositive();
   }
 
   @Test

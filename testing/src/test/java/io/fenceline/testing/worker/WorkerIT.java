@@ -148,7 +148,7 @@ class WorkerIT {
     var catalog = new CatalogClient(cluster.getContext());
     catalog.call(
         new CatalogCommand.RevertDataset(
-            catalog.acquireImportLease(), "replaced", null, 0, List.of()));
+            catalog.acquireImportLease(), "replaced", null, 0, List.of(), "key"));
 
     await().atMost(TIMEOUT).until(() -> client.getRun(runId).state() == Run.State.FAILED);
     assertThat(client.getRun(runId).error().toException().getErrorCode())

@@ -82,14 +82,13 @@ final class Analyst {
     });
   }
 
-  /** Runs the windows that end at the frontier, and reads the last {@code readWindowCount}. */
-  void runLastWindows(DatasetClient dataset, Seal snapshot, FlowSpec flow, int windowCount, int readWindowCount) {
+  /** Runs the windows that end at the frontier, reads the last {@code readWindowCount}, and returns whether the run shared a column. */
+  boolean runLastWindows(DatasetClient dataset, Seal snapshot, FlowSpec flow, int windowCount, int readWindowCount) {
     long to = flow.alignTime(snapshot.frontier() - flow.getDelayNanos());
     long readFrom = to - readWindowCount * flow.getBarNanos();
     long from = to - windowCount * flow.getBarNanos();
     var run = new RunClient(dataset, flow, from, to, Map.of("snapshot_id", snapshot.snapshotId()));
     run.awaitSuccess();
-    run.readSharedColumns();
     run.readHashes(readFrom, to);
     run.readRows(readFrom, to);
     finalReads.add(() -> {
@@ -101,6 +100,7 @@ final class Analyst {
       new RunClient(dataset, flow, from, to, Map.of("snapshot_id", snapshot.snapshotId(), "recompute", true))
           .awaitSuccess();
     }
+    return run.readSharedColumns();
   }
 
   /** Sweeps new flows that differ only in their offset, so that workers evaluate them together. */

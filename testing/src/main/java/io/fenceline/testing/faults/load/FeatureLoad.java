@@ -19,6 +19,7 @@ final class FeatureLoad {
   static final int WIDE_KEY_COUNT = 400;
   private static final int QUIET_KEY_COUNT = 40;
   private static final int SPLIT_BAR_COUNT = 40_000;
+  private static final int MAX_UNSHARED_RUN_COUNT = 30;
   private static final long START_TIME = Times.parse("2024-01-02T00:00:00Z");
 
   /** A reader names its input by the offset, which no other flow may have. */
@@ -56,6 +57,7 @@ final class FeatureLoad {
     var endTime = new AtomicLong(START_TIME + 70 * Times.MINUTE);
     dataset.importPeriod(generator, START_TIME, endTime.get());
     List<Seal> snapshots = new CopyOnWriteArrayList<>(List.of(dataset.sealSnapshot()));
+    requireSharing(dataset, snapshots.getFirst());
     clients.startLoop(
         Duration.ofSeconds(8),
         () -> {
@@ -76,6 +78,16 @@ final class FeatureLoad {
         snapshots,
         (analyst, snapshot, choices) ->
             analyst.runLastWindows(dataset, snapshot, drawSplitFlow(dataset.name(), choices), 200, 5));
+  }
+
+  private void requireSharing(DatasetClient dataset, Seal snapshot) {
+    Analyst analyst = clients.createAnalyst(random.split());
+    for (int index = 0; index < MAX_UNSHARED_RUN_COUNT; index++) {
+      if (analyst.runLastWindows(dataset, snapshot, drawUniverseFlow(dataset.name(), random), 500, 1)) {
+        return;
+      }
+    }
+    throw new IllegalStateException("None of %d similar runs has shared_columns, so the load would not test them".formatted(MAX_UNSHARED_RUN_COUNT));
   }
 
   /** Most keys have been quiet for 10 minutes, and the feed revises and deletes their records. */
@@ -119,12 +131,12 @@ final class FeatureLoad {
     boolean wasRepeated = original.importPeriod(generator, keptTime, endTime).wasRepeated();
     checkGeneration(original, original.sealSnapshot(), choices);
 
-    Response response = original.api().post(original.getPath("revert"), Map.of("to", target.snapshotId()));
+    Response response = original.api().post(original.getPath("revert"), Map.of("to", target.snapshotId(), "idempotency_key", "first"));
     var reverted = new DatasetClient(original.api(), original.history(), original.name() + "#");
     Seal snapshot = reverted.recordSeal(response);
     reverted.history().writeEvent(new Import(response.span(), reverted.name(), keptVersions));
-    // A delayed copy of either request can take effect again, and so change the newest generation.
-    if (!wasRepeated && !response.wasRepeated()) {
+    // A delayed copy of the reverted import can add its file to the new generation.
+    if (!wasRepeated) {
       reverted.importPeriod(generator, keptTime, endTime);
       snapshot = reverted.sealSnapshot();
     }

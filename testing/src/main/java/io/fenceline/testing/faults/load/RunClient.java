@@ -150,12 +150,14 @@ final class RunClient {
     }
   }
 
-  void readSharedColumns() {
+  /** Returns whether the run shares any. */
+  boolean readSharedColumns() {
     List<String> expressions =
         api.get("runs/" + runId).parseJson().path("shared_columns").valueStream().map(JsonNode::asString).toList();
     if (!expressions.isEmpty()) {
       history.writeEvent(new SharedColumns(runId, expressions));
     }
+    return !expressions.isEmpty();
   }
 
   void readHashes(long rangeFrom, long rangeTo) {
