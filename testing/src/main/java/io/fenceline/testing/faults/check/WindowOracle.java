@@ -95,20 +95,20 @@ final class WindowOracle {
     }
     Map<String, Double> totals = new HashMap<>();
     for (long age = 0; age < flow.lookback(); age++) {
-      for (String key : selectUniverse(volumesByAge, age).keySet()) {
+      for (String key : selectUniverse(flow, volumesByAge, age).keySet()) {
         Double volume = Objects.requireNonNull(volumesByAge.get(key)).get(age);
         if (volume != null) {
           totals.merge(key, volume, Double::sum);
         }
       }
     }
-    Map<String, Double> liquidities = selectUniverse(volumesByAge, 0);
+    Map<String, Double> liquidities = selectUniverse(flow, volumesByAge, 0);
     counts.keySet().retainAll(liquidities.keySet());
     return new Outputs(totals, counts, liquidities);
   }
 
   /** Returns the liquidity of the members at {@code age}. The sort is stable, as ties require. */
-  private static Map<String, Double> selectUniverse(Map<String, NavigableMap<Long, Double>> volumesByAge, long age) {
+  private static Map<String, Double> selectUniverse(FlowSpec flow, Map<String, NavigableMap<Long, Double>> volumesByAge, long age) {
     Map<String, Double> liquidities = new TreeMap<>();
     volumesByAge.forEach((key, volumes) -> {
       double[] sorted =
@@ -123,7 +123,7 @@ final class WindowOracle {
     });
     return liquidities.entrySet().stream()
         .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
-        .limit(FlowShape.UNIVERSE_KEY_COUNT)
+        .limit(flow.getUniverseKeyCount())
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 

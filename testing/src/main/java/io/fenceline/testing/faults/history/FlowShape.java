@@ -15,6 +15,5 @@ public enum FlowShape {
 
   public static final int MAX_AGE_LOOKBACK_COUNT = 4;
   public static final int LIQUIDITY_BAR_COUNT = 200;
-  public static final int UNIVERSE_KEY_COUNT = 20;
   public static final int READER_BAR_COUNT = 3;
 }

@@ -34,6 +34,11 @@ public record FlowSpec(
     return new FlowSpec(dataset, barMillis, delayMillis, lookback, offset, keys, FlowShape.STATE, newStartTime);
   }
 
+  /** Half of the flows have the same universe, and the others only the same liquidity. */
+  public int getUniverseKeyCount() {
+    return offset % 2 == 0 ? 20 : 5 + offset / 10;
+  }
+
   public boolean readsKey(String key) {
     return keys.isEmpty() || keys.contains(key);
   }
@@ -104,7 +109,7 @@ public record FlowSpec(
           output record_count = inside(count(d.value))
           output last_value = inside(liquidity)
           """
-              .formatted(FlowShape.LIQUIDITY_BAR_COUNT, FlowShape.UNIVERSE_KEY_COUNT, lookback);
+              .formatted(FlowShape.LIQUIDITY_BAR_COUNT, getUniverseKeyCount(), lookback);
       case READER ->
           """
           output total = ts_sum(last(d.total), %d, min_count = 1)

@@ -11,6 +11,7 @@ import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
+import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.faults.history.FlowSpec;
 import java.util.List;
@@ -25,21 +26,21 @@ class FeatureLoadTest {
 
   @Test
   void splitFlowIsComputedInBuckets() {
-    Fragment fragment = planFlow(FeatureLoad.drawSplitFlow("d", random), false);
+    Fragment fragment = planFlow(FeatureLoad.drawSplitFlow("d", random));
 
     assertThat(fragment.columns())
         .anyMatch(column -> column.purpose() == Column.Purpose.SPLITTING && column.bucketCount() > 1);
   }
 
   @Test
-  void universeFlowIsNarrowedByItsSharedUniverse() {
-    assertThat(planFlow(FeatureLoad.drawUniverseFlow("d", random), true).isNarrow()).isTrue();
+  void universeFlowIsNarrowedOnceItsLiquidityIsShared() {
+    assertThat(planFlow(FeatureLoad.drawUniverseFlow("d", random)).isNarrow()).isTrue();
   }
 
-  private static Fragment planFlow(FlowSpec flow, boolean sharesUniverse) {
+  private static Fragment planFlow(FlowSpec flow) {
     var binding = new DatasetBinding(ContentHash.ZERO, Schema.of(new Schema.Column("value", ColumnType.INT64)));
     Plan plan = FlowCompiler.compile(FlowSource.of(flow.formatSource()), Map.of(), _ -> Optional.of(binding)).plan();
-    List<Integer> sharedIds = java.util.stream.IntStream.range(0, plan.getNodes().size()).filter(id -> sharesUniverse && plan.getNodes().get(id).toString().contains("cs_top")).boxed().toList();
-    return FragmentPlanner.planFlow(plan, FeatureLoad.WIDE_KEY_COUNT, sharedIds);
+    List<Integer> liquidityIds = plan.getNodes().stream().filter(node -> node instanceof Node.CrossSection call && call.operator().getName().equals("cs_top")).map(node -> node.arguments().getFirst()).toList();
+    return FragmentPlanner.planFlow(plan, FeatureLoad.WIDE_KEY_COUNT, liquidityIds);
   }
 }
