@@ -101,7 +101,7 @@ class Client:
 
     def revert_dataset(self, dataset: str, to: str, *, stop_streams: bool = False) -> str:
         """Return `dataset` to a snapshot or to "empty", and return the id of its new snapshot."""
-        body = {"to": to, "stop_streams": stop_streams}
+        body = {"to": to, "stop_streams": stop_streams, "idempotency_key": str(uuid.uuid4())}
         path = build_path("datasets", dataset, "revert")
         return str(self._transport.post_json(path, body, _SORT_TIMEOUT_SECONDS)["snapshot_id"])
 

@@ -1,10 +1,10 @@
 package io.fenceline.client.datasets;
 
-import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.TableFormat;
 import io.fenceline.client.http.ByteStream;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
+import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.http.Permission;
 import io.fenceline.core.ContentHash;
 import java.time.Duration;
@@ -76,8 +76,12 @@ public final class DatasetApi {
     }
   }
 
-  /** {@code to} is a snapshot's id, or {@link #EMPTY}. A repeat with the same {@code idempotencyKey} returns the first snapshot, and changes nothing. */
-  public record RevertRequest(String dataset, String to, boolean stopStreams, @Nullable String idempotencyKey) {
+  /**
+   * {@code to} is a snapshot's id, or {@link #EMPTY}. A repeat with the same {@code idempotencyKey}
+   * returns the first snapshot, and changes nothing.
+   */
+  public record RevertRequest(
+      String dataset, String to, boolean stopStreams, @Nullable String idempotencyKey) {
     public static final String EMPTY = "empty";
 
     /** Generates the idempotency key. */

@@ -156,7 +156,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case GetAccess request -> access.getAccess(request.datasetName());
       case ListAccess request -> access.listAccess(request.onlyPrivate());
       case CatalogQuery.CountBytesByOwner _ -> access.countBytesByOwner();
-      case CatalogQuery.FindRevert request -> reverts.findResult(request.datasetName(), request.idempotencyKey()).stream().toList();
+      case CatalogQuery.FindRevert request ->
+          reverts.findResult(request.datasetName(), request.idempotencyKey()).stream().toList();
       case GetRevertTarget request ->
           reverts.checkTarget(request.datasetName(), request.snapshotId());
       case ListAuditEntries request -> audit.listEntries(request.beforeTime());
@@ -210,10 +211,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               request.datasetName(), request.author(), () -> commits.commitImport(request, time));
       case RevertDataset request ->
           commits.commitOnce(
-              request.lease(),
-              time,
-              Snapshot.class,
-              () -> reverts.applyRevert(request, time));
+              request.lease(), time, Snapshot.class, () -> reverts.applyRevert(request, time));
       case ChangeAccess request -> access.changeAccess(request);
       case StartAuditEntry request -> audit.startEntry(request, time);
       case FinishAuditEntry request -> audit.finishEntry(request);

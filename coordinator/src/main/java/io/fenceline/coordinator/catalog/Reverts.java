@@ -1,10 +1,9 @@
 package io.fenceline.coordinator.catalog;
 
-import java.util.Optional;
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.coordinator.lease.BlobLedger;
+import io.fenceline.coordinator.state.Key;
 import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -15,6 +14,7 @@ import io.fenceline.rpc.catalog.CatalogCommand.SealSnapshot;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.Snapshot;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,8 @@ final class Reverts {
   private final BlobLedger blobs;
 
   Reverts(
- RecordStore records, LiveHoldTable holds,
+      RecordStore records,
+      LiveHoldTable holds,
       DatasetTable datasets,
       SnapshotTable snapshots,
       ProducerTable producers,
@@ -76,7 +77,9 @@ final class Reverts {
   }
 
   Optional<Snapshot> findResult(String name, String idempotencyKey) {
-    return records.find(createKey(name, idempotencyKey), ContentHash.class).map(snapshots::getSnapshot);
+    return records
+        .find(createKey(name, idempotencyKey), ContentHash.class)
+        .map(snapshots::getSnapshot);
   }
 
   /** A delayed repeat changes nothing, or it would drop the imports that followed the revert. */

@@ -1,8 +1,8 @@
 package io.fenceline.gateway.ingest;
 
-import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotSummary;
+import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
@@ -95,7 +95,7 @@ final class HistoryRoutes implements RouteGroup {
             .revertDataset(
                 request.dataset(),
                 isEmpty ? null : ContentHash.parse(request.to()),
- IdempotencyKeys.getOrGenerate(request.idempotencyKey()),
+                IdempotencyKeys.getOrGenerate(request.idempotencyKey()),
                 () ->
                     streams.releaseDataset(
                         call.getPrincipal(), request.dataset(), request.stopStreams()));

@@ -37,7 +37,8 @@ public final class Reverter {
    */
   public Snapshot revertDataset(
       String name, @Nullable ContentHash snapshotId, String idempotencyKey, Runnable beforeCommit) {
-    List<Snapshot> earlierResults = context.catalog().call(new CatalogQuery.FindRevert(name, idempotencyKey));
+    List<Snapshot> earlierResults =
+        context.catalog().call(new CatalogQuery.FindRevert(name, idempotencyKey));
     if (!earlierResults.isEmpty()) {
       return earlierResults.getFirst();
     }
@@ -50,7 +51,12 @@ public final class Reverter {
         beforeCommit.run();
         return session.commitSegments(segments ->
             new CatalogCommand.RevertDataset(
-                session.getLease(), name, snapshotId, manifest.compactionCount(), segments, idempotencyKey));
+                session.getLease(),
+                name,
+                snapshotId,
+                manifest.compactionCount(),
+                segments,
+                idempotencyKey));
       } catch (FencelineException e) {
         boolean isCompacted =
             e.getErrorCode() == ErrorCode.SEQUENCE_CONFLICT || e.getErrorCode().isMissingBlob();

@@ -241,7 +241,8 @@ public sealed interface CatalogCommand {
       String datasetName,
       @Nullable ContentHash snapshotId,
       long compactionCount,
-      List<StagedSegment> segments, String idempotencyKey)
+      List<StagedSegment> segments,
+      String idempotencyKey)
       implements CatalogCommand, CatalogRequest<Snapshot>, BlobCommit {
     @Override
     public List<StagedBlob> listBlobs() {

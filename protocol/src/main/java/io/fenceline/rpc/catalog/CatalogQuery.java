@@ -49,7 +49,8 @@ public sealed interface CatalogQuery {
   record OwnerBytes(Map<String, Long> byteCountsByOwner) {}
 
   /** Lists the snapshot of the revert with {@code idempotencyKey}, if that has been committed. */
-  record FindRevert(String datasetName, String idempotencyKey) implements CatalogQuery, CatalogRequest<List<Snapshot>> {}
+  record FindRevert(String datasetName, String idempotencyKey)
+      implements CatalogQuery, CatalogRequest<List<Snapshot>> {}
 
   /** Reads the content that a revert would restore, or fails as the revert would. */
   record GetRevertTarget(String datasetName, @Nullable ContentHash snapshotId)

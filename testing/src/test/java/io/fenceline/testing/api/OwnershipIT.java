@@ -5,10 +5,10 @@ import static io.fenceline.testing.api.ApiCluster.runCliAs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.datasets.Dataset;
+import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;

@@ -1,6 +1,5 @@
 package io.fenceline.testing.faults.check;
 
-import io.fenceline.testing.faults.history.Event.SharedColumns;
 import io.fenceline.testing.faults.history.Event;
 import io.fenceline.testing.faults.history.Event.Append;
 import io.fenceline.testing.faults.history.Event.Attempt;
@@ -14,6 +13,7 @@ import io.fenceline.testing.faults.history.Event.RowsRead;
 import io.fenceline.testing.faults.history.Event.RunStatus;
 import io.fenceline.testing.faults.history.Event.Seal;
 import io.fenceline.testing.faults.history.Event.ServerError;
+import io.fenceline.testing.faults.history.Event.SharedColumns;
 import io.fenceline.testing.faults.history.History;
 import io.fenceline.testing.faults.history.Outcome;
 import java.util.HashMap;

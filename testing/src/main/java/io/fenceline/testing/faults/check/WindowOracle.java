@@ -1,28 +1,28 @@
 package io.fenceline.testing.faults.check;
 
 import io.fenceline.testing.faults.history.FlowShape;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.function.BinaryOperator;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.fenceline.testing.faults.history.FlowSpec;
 import io.fenceline.testing.faults.history.ResultRow;
 import io.fenceline.testing.faults.history.Version;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Computes a window of {@link FlowSpec} from scratch. All sums are exact. Thread-safe. */
 final class WindowOracle {
   /** The values that are not null, by key. */
-  private record Outputs(Map<String, Double> totals, Map<String, Double> counts, Map<String, Double> lastValues) {}
+  private record Outputs(
+      Map<String, Double> totals, Map<String, Double> counts, Map<String, Double> lastValues) {}
 
   private final Map<FlowSpec, List<Map<String, Double>>> balancesByBar = new HashMap<>();
 
@@ -65,7 +65,9 @@ final class WindowOracle {
     return switch (flow.shape()) {
       case SUM ->
           new Outputs(
-              sumValues(listBars(flow, windowEnd, flow.lookback())), counts, findLastValues(lastBar));
+              sumValues(listBars(flow, windowEnd, flow.lookback())),
+              counts,
+              findLastValues(lastBar));
       case LATEST ->
           new Outputs(
               sumValues(listBars(flow, windowEnd, flow.lookback())),
@@ -77,7 +79,8 @@ final class WindowOracle {
         Map<String, Double> totals = new HashMap<>();
         for (int age = 0; age < FlowShape.READER_BAR_COUNT; age++) {
           addValues(
-              totals, sumValues(listBars(flow, windowEnd - age * flow.getBarNanos(), flow.lookback())));
+              totals,
+              sumValues(listBars(flow, windowEnd - age * flow.getBarNanos(), flow.lookback())));
         }
         yield new Outputs(totals, counts, findLastValues(lastBar));
       }
@@ -86,12 +89,17 @@ final class WindowOracle {
   }
 
   /** Selects the universe of each bar of the lookback from the records known at the window. */
-  private Outputs computeUniverseOutputs(FlowSpec flow, long windowEnd, Map<String, Double> counts) {
+  private Outputs computeUniverseOutputs(
+      FlowSpec flow, long windowEnd, Map<String, Double> counts) {
     Map<String, NavigableMap<Long, Double>> volumesByAge = new TreeMap<>();
-    for (Version version : listBars(flow, windowEnd, flow.lookback() + FlowShape.LIQUIDITY_BAR_COUNT)) {
+    for (Version version :
+        listBars(flow, windowEnd, flow.lookback() + FlowShape.LIQUIDITY_BAR_COUNT)) {
       volumesByAge
           .computeIfAbsent(version.key(), _ -> new TreeMap<>())
-          .merge((windowEnd - version.eventTime()) / flow.getBarNanos(), (double) version.value(), Double::sum);
+          .merge(
+              (windowEnd - version.eventTime()) / flow.getBarNanos(),
+              (double) version.value(),
+              Double::sum);
     }
     Map<String, Double> totals = new HashMap<>();
     for (long age = 0; age < flow.lookback(); age++) {
@@ -108,7 +116,8 @@ final class WindowOracle {
   }
 
   /** Returns the liquidity of the members at {@code age}. The sort is stable, as ties require. */
-  private static Map<String, Double> selectUniverse(FlowSpec flow, Map<String, NavigableMap<Long, Double>> volumesByAge, long age) {
+  private static Map<String, Double> selectUniverse(
+      FlowSpec flow, Map<String, NavigableMap<Long, Double>> volumesByAge, long age) {
     Map<String, Double> liquidities = new TreeMap<>();
     volumesByAge.forEach((key, volumes) -> {
       double[] sorted =
@@ -133,7 +142,9 @@ final class WindowOracle {
     int barCount = Math.toIntExact((windowEnd - flow.startTime()) / flow.getBarNanos());
     while (balances.size() <= barCount) {
       Map<String, Double> next = new HashMap<>(balances.getLast());
-      addValues(next, sumValues(listBars(flow, flow.startTime() + balances.size() * flow.getBarNanos(), 1)));
+      addValues(
+          next,
+          sumValues(listBars(flow, flow.startTime() + balances.size() * flow.getBarNanos(), 1)));
       balances.add(next);
     }
     return balances.get(barCount);
@@ -154,12 +165,20 @@ final class WindowOracle {
   private static Map<String, Double> reduceByKey(
       List<Version> versions, ToLongFunction<Version> value, BinaryOperator<Double> reducer) {
     return versions.stream()
-        .collect(Collectors.toMap(Version::key, version -> (double) value.applyAsLong(version), reducer, HashMap::new));
+        .collect(
+            Collectors.toMap(
+                Version::key,
+                version -> (double) value.applyAsLong(version),
+                reducer,
+                HashMap::new));
   }
 
   /** Returns the flow's records in a window's last {@code barCount} bars, at its as-of time. */
   private List<Version> listBars(FlowSpec flow, long windowEnd, long barCount) {
-    return records.subMap(windowEnd - barCount * flow.getBarNanos(), false, windowEnd, true).values().stream()
+    return records
+        .subMap(windowEnd - barCount * flow.getBarNanos(), false, windowEnd, true)
+        .values()
+        .stream()
         .flatMap(recordsById -> recordsById.values().stream())
         .flatMap(versions ->
             versions.reversed().stream()

@@ -11,9 +11,22 @@ import java.util.concurrent.TimeUnit;
  * @param startTime where the state of a {@link FlowShape#STATE} begins
  */
 public record FlowSpec(
-    String dataset, long barMillis, long delayMillis, int lookback, int offset, List<String> keys, FlowShape shape, long startTime) {
+    String dataset,
+    long barMillis,
+    long delayMillis,
+    int lookback,
+    int offset,
+    List<String> keys,
+    FlowShape shape,
+    long startTime) {
   /** Creates a {@link FlowShape#SUM}. */
-  public FlowSpec(String dataset, long barMillis, long delayMillis, int lookback, int offset, List<String> keys) {
+  public FlowSpec(
+      String dataset,
+      long barMillis,
+      long delayMillis,
+      int lookback,
+      int offset,
+      List<String> keys) {
     this(dataset, barMillis, delayMillis, lookback, offset, keys, FlowShape.SUM, 0);
   }
 
@@ -23,15 +36,18 @@ public record FlowSpec(
   }
 
   public FlowSpec withOffset(int newOffset) {
-    return new FlowSpec(dataset, barMillis, delayMillis, lookback, newOffset, keys, shape, startTime);
+    return new FlowSpec(
+        dataset, barMillis, delayMillis, lookback, newOffset, keys, shape, startTime);
   }
 
   public FlowSpec withShape(FlowShape newShape) {
-    return new FlowSpec(dataset, barMillis, delayMillis, lookback, offset, keys, newShape, startTime);
+    return new FlowSpec(
+        dataset, barMillis, delayMillis, lookback, offset, keys, newShape, startTime);
   }
 
   public FlowSpec withState(long newStartTime) {
-    return new FlowSpec(dataset, barMillis, delayMillis, lookback, offset, keys, FlowShape.STATE, newStartTime);
+    return new FlowSpec(
+        dataset, barMillis, delayMillis, lookback, offset, keys, FlowShape.STATE, newStartTime);
   }
 
   /** Half of the flows have the same universe, and the others only the same liquidity. */

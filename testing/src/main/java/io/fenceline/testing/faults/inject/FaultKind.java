@@ -57,8 +57,7 @@ enum FaultKind {
       case FAILING_DISK -> role == COORDINATOR ? 0 : 1;
       case DAMAGED_BLOCKS -> role == NodeRole.WORKER ? 2 : 0;
       // A gateway reads no file that it wrote before its start.
-      case FLIPPED_BITS, TRUNCATED_FILE, DELETED_FILE, OLD_DISK ->
-          role == NodeRole.GATEWAY ? 0 : 1;
+      case FLIPPED_BITS, TRUNCATED_FILE, DELETED_FILE, OLD_DISK -> role == NodeRole.GATEWAY ? 0 : 1;
       default -> 1;
     };
   }

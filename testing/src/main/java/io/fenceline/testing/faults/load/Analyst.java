@@ -82,8 +82,12 @@ final class Analyst {
     });
   }
 
-  /** Runs the windows that end at the frontier, reads the last {@code readWindowCount}, and returns whether the run shared a column. */
-  boolean runLastWindows(DatasetClient dataset, Seal snapshot, FlowSpec flow, int windowCount, int readWindowCount) {
+  /**
+   * Runs the windows that end at the frontier, reads the last {@code readWindowCount}, and returns
+   * whether the run shared a column.
+   */
+  boolean runLastWindows(
+      DatasetClient dataset, Seal snapshot, FlowSpec flow, int windowCount, int readWindowCount) {
     long to = flow.alignTime(snapshot.frontier() - flow.getDelayNanos());
     long readFrom = to - readWindowCount * flow.getBarNanos();
     long from = to - windowCount * flow.getBarNanos();
@@ -97,7 +101,12 @@ final class Analyst {
     });
     if (random.nextInt(3) == 0) {
       // It compares every window, without shared columns and masks.
-      new RunClient(dataset, flow, from, to, Map.of("snapshot_id", snapshot.snapshotId(), "recompute", true))
+      new RunClient(
+              dataset,
+              flow,
+              from,
+              to,
+              Map.of("snapshot_id", snapshot.snapshotId(), "recompute", true))
           .awaitSuccess();
     }
     return run.readSharedColumns();

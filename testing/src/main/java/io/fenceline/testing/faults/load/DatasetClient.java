@@ -1,6 +1,5 @@
 package io.fenceline.testing.faults.load;
 
-import io.fenceline.testing.faults.history.FlowSpec;
 import static io.fenceline.testing.faults.load.JsonFields.getLong;
 import static io.fenceline.testing.faults.load.JsonFields.getText;
 import static io.fenceline.testing.faults.load.JsonFields.getTime;
@@ -9,6 +8,7 @@ import io.fenceline.core.Times;
 import io.fenceline.testing.faults.history.Event.Export;
 import io.fenceline.testing.faults.history.Event.Import;
 import io.fenceline.testing.faults.history.Event.Seal;
+import io.fenceline.testing.faults.history.FlowSpec;
 import io.fenceline.testing.faults.history.HistoryWriter;
 import io.fenceline.testing.faults.history.Version;
 import io.fenceline.testing.faults.load.HttpApi.Response;

@@ -46,7 +46,8 @@ final class FeatureLoad {
   }
 
   static FlowSpec drawSplitFlow(String dataset, SplittableRandom choices) {
-    return new FlowSpec(dataset, 100, 0, SPLIT_BAR_COUNT + choices.nextInt(2), choices.nextInt(1_000));
+    return new FlowSpec(
+        dataset, 100, 0, SPLIT_BAR_COUNT + choices.nextInt(2), choices.nextInt(1_000));
   }
 
   /** Runs over old and new snapshots read the same blocks, while the dataset grows. */
@@ -71,23 +72,31 @@ final class FeatureLoad {
           snapshots,
           (analyst, snapshot, choices) ->
               analyst.runLastWindows(
-                  dataset, snapshot, drawUniverseFlow(dataset.name(), choices), choices.nextInt(100, 1_000), 30));
+                  dataset,
+                  snapshot,
+                  drawUniverseFlow(dataset.name(), choices),
+                  choices.nextInt(100, 1_000),
+                  30));
     }
     startAnalyst(
         Duration.ofSeconds(5),
         snapshots,
         (analyst, snapshot, choices) ->
-            analyst.runLastWindows(dataset, snapshot, drawSplitFlow(dataset.name(), choices), 200, 5));
+            analyst.runLastWindows(
+                dataset, snapshot, drawSplitFlow(dataset.name(), choices), 200, 5));
   }
 
   private void requireSharing(DatasetClient dataset, Seal snapshot) {
     Analyst analyst = clients.createAnalyst(random.split());
     for (int index = 0; index < MAX_UNSHARED_RUN_COUNT; index++) {
-      if (analyst.runLastWindows(dataset, snapshot, drawUniverseFlow(dataset.name(), random), 500, 1)) {
+      if (analyst.runLastWindows(
+          dataset, snapshot, drawUniverseFlow(dataset.name(), random), 500, 1)) {
         return;
       }
     }
-    throw new IllegalStateException("None of %d similar runs has shared_columns, so the load would not test them".formatted(MAX_UNSHARED_RUN_COUNT));
+    throw new IllegalStateException(
+        "None of %d similar runs has shared_columns, so the load would not test them"
+            .formatted(MAX_UNSHARED_RUN_COUNT));
   }
 
   /** Most keys have been quiet for 10 minutes, and the feed revises and deletes their records. */
@@ -104,7 +113,9 @@ final class FeatureLoad {
     clients.startLoop(Duration.ofMillis(200), producer::appendNextBatch);
 
     var upstream = new FlowSpec(dataset.name(), 500, 300, 20, PIPELINE_OFFSET);
-    clients.createAnalyst(random.split()).runLastWindows(dataset, dataset.sealSnapshot(), upstream, 1, 1);
+    clients
+        .createAnalyst(random.split())
+        .runLastWindows(dataset, dataset.sealSnapshot(), upstream, 1, 1);
     List<FlowSpec> flows =
         List.of(
             new FlowSpec(dataset.name(), 1_000, 0, 180, 0).withShape(FlowShape.LATEST),
@@ -116,7 +127,12 @@ final class FeatureLoad {
     Analyst analyst = clients.createAnalyst(choices);
     clients.startLoop(
         Duration.ofSeconds(1),
-        () -> analyst.runRandomRange(dataset, dataset.sealSnapshot(), flows.get(choices.nextInt(flows.size())), firstTime));
+        () ->
+            analyst.runRandomRange(
+                dataset,
+                dataset.sealSnapshot(),
+                flows.get(choices.nextInt(flows.size())),
+                firstTime));
     clients.startLoop(Duration.ofSeconds(8), dataset::requestCompaction);
   }
 
@@ -131,7 +147,12 @@ final class FeatureLoad {
     boolean wasRepeated = original.importPeriod(generator, keptTime, endTime).wasRepeated();
     checkGeneration(original, original.sealSnapshot(), choices);
 
-    Response response = original.api().post(original.getPath("revert"), Map.of("to", target.snapshotId(), "idempotency_key", "first"));
+    Response response =
+        original
+            .api()
+            .post(
+                original.getPath("revert"),
+                Map.of("to", target.snapshotId(), "idempotency_key", "first"));
     var reverted = new DatasetClient(original.api(), original.history(), original.name() + "#");
     Seal snapshot = reverted.recordSeal(response);
     reverted.history().writeEvent(new Import(response.span(), reverted.name(), keptVersions));
@@ -145,7 +166,9 @@ final class FeatureLoad {
 
   private void checkGeneration(DatasetClient dataset, Seal snapshot, SplittableRandom choices) {
     clients.addFinalRead(() -> dataset.exportSnapshot(snapshot));
-    clients.createAnalyst(choices).runLastWindows(dataset, snapshot, new FlowSpec(dataset.name(), 1_000, 0, 10, 0), 15, 15);
+    clients
+        .createAnalyst(choices)
+        .runLastWindows(dataset, snapshot, new FlowSpec(dataset.name(), 1_000, 0, 10, 0), 15, 15);
   }
 
   /** Half of the steps get the newest snapshot. */
@@ -154,7 +177,13 @@ final class FeatureLoad {
     Analyst analyst = clients.createAnalyst(choices);
     clients.startLoop(
         interval,
-        () -> step.runFlow(analyst, choices.nextBoolean() ? snapshots.getLast() : snapshots.get(choices.nextInt(snapshots.size())), choices));
+        () ->
+            step.runFlow(
+                analyst,
+                choices.nextBoolean()
+                    ? snapshots.getLast()
+                    : snapshots.get(choices.nextInt(snapshots.size())),
+                choices));
   }
 
   private interface AnalystStep {

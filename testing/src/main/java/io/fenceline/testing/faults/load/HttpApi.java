@@ -142,7 +142,7 @@ final class HttpApi {
               new Span(sendTime, history.getTime()),
               status < 300 ? Outcome.ACKNOWLEDGED : refusal,
               body,
- retryCount > 0);
+              retryCount > 0);
         }
         if (status == 500) {
           history.writeEvent(new ServerError(path, body));

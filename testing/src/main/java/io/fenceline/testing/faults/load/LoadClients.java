@@ -1,18 +1,11 @@
 package io.fenceline.testing.faults.load;
 
-import io.fenceline.client.ClientConfig;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.testing.faults.history.Event.ClientFailure;
-import io.fenceline.testing.faults.history.Event.Counters;
 import io.fenceline.testing.faults.history.Event.FaultsEnd;
-import io.fenceline.testing.faults.history.Event.Outage;
-import io.fenceline.testing.faults.history.Event.Seal;
 import io.fenceline.testing.faults.history.FlowSpec;
 import io.fenceline.testing.faults.history.HistoryWriter;
-import io.fenceline.testing.faults.history.Span;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,13 +13,10 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
-import tools.jackson.databind.JsonNode;
 
 /** The concurrent clients of one recording, and the reads that they repeat after the last fault. */
 final class LoadClients {

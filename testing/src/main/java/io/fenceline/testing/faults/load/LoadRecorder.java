@@ -1,11 +1,8 @@
 package io.fenceline.testing.faults.load;
 
 import io.fenceline.client.ClientConfig;
-import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
-import io.fenceline.testing.faults.history.Event.ClientFailure;
 import io.fenceline.testing.faults.history.Event.Counters;
-import io.fenceline.testing.faults.history.Event.FaultsEnd;
 import io.fenceline.testing.faults.history.Event.Outage;
 import io.fenceline.testing.faults.history.Event.Seal;
 import io.fenceline.testing.faults.history.FlowSpec;
@@ -14,16 +11,10 @@ import io.fenceline.testing.faults.history.Span;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
@@ -31,7 +22,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * Loads a cluster through its public API, and writes what the clients see to a history.
  *
- * <p>One new dataset grows by imports, and another by a feed after one import. {@link FeatureLoad} adds its own.
+ * <p>One new dataset grows by imports, and another by a feed after one import. {@link FeatureLoad}
+ * adds its own.
  */
 public final class LoadRecorder {
   private static final int PRODUCER_COUNT = 4;
@@ -99,13 +91,16 @@ public final class LoadRecorder {
     clients.startLoop(Duration.ofSeconds(2), () -> snapshots.add(importer.get()));
     startAnalysts(importedDataset, snapshots, snapshots::getLast, startTime);
     var sweeper = clients.createAnalyst(random.split());
-    clients.startLoop(Duration.ofSeconds(1), () -> sweeper.runSweep(importedDataset, snapshots.getLast()));
+    clients.startLoop(
+        Duration.ofSeconds(1), () -> sweeper.runSweep(importedDataset, snapshots.getLast()));
   }
 
   private void startLiveLoad() {
     long startTime = history.getTime() - 10 * Times.SECOND;
     liveDataset.importPeriod(
-        clients.createGenerator(random.split(), VersionGenerator.KEYS.size()), startTime - Times.MINUTE, startTime);
+        clients.createGenerator(random.split(), VersionGenerator.KEYS.size()),
+        startTime - Times.MINUTE,
+        startTime);
     api.post(liveDataset.getPath("open"), Map.of()).requireBody();
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       var producer =

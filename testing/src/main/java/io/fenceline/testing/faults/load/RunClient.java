@@ -1,6 +1,5 @@
 package io.fenceline.testing.faults.load;
 
-import io.fenceline.testing.faults.history.Event.SharedColumns;
 import static io.fenceline.testing.faults.load.JsonFields.findTime;
 import static io.fenceline.testing.faults.load.JsonFields.getLong;
 import static io.fenceline.testing.faults.load.JsonFields.getText;
@@ -13,6 +12,7 @@ import io.fenceline.testing.faults.history.Event.HashesRead;
 import io.fenceline.testing.faults.history.Event.Provenance;
 import io.fenceline.testing.faults.history.Event.RowsRead;
 import io.fenceline.testing.faults.history.Event.RunStatus;
+import io.fenceline.testing.faults.history.Event.SharedColumns;
 import io.fenceline.testing.faults.history.FlowSpec;
 import io.fenceline.testing.faults.history.HistoryWriter;
 import io.fenceline.testing.faults.history.ResultRow;
@@ -153,7 +153,12 @@ final class RunClient {
   /** Returns whether the run shares any. */
   boolean readSharedColumns() {
     List<String> expressions =
-        api.get("runs/" + runId).parseJson().path("shared_columns").valueStream().map(JsonNode::asString).toList();
+        api.get("runs/" + runId)
+            .parseJson()
+            .path("shared_columns")
+            .valueStream()
+            .map(JsonNode::asString)
+            .toList();
     if (!expressions.isEmpty()) {
       history.writeEvent(new SharedColumns(runId, expressions));
     }

@@ -1,6 +1,5 @@
 package io.fenceline.testing.faults.load;
 
-import java.util.stream.IntStream;
 import io.fenceline.core.Times;
 import io.fenceline.testing.faults.history.Version;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Generates one writer's records, a quarter of them revisions or deletions. Not thread-safe. */
 final class VersionGenerator {
@@ -26,7 +26,10 @@ final class VersionGenerator {
   }
 
   VersionGenerator(SplittableRandom random, AtomicLong lastRecordId, int keyCount) {
-    keys = IntStream.range(0, keyCount).mapToObj(index -> index < KEYS.size() ? KEYS.get(index) : "K" + index).toList();
+    keys =
+        IntStream.range(0, keyCount)
+            .mapToObj(index -> index < KEYS.size() ? KEYS.get(index) : "K" + index)
+            .toList();
     this.random = random;
     this.lastRecordId = lastRecordId;
   }
@@ -68,7 +71,8 @@ final class VersionGenerator {
     if (recentRecords.isEmpty() || random.nextInt(4) > 0) {
       return createRecord(knownTime);
     }
-    List<Version> candidates = !oldRecords.isEmpty() && random.nextBoolean() ? oldRecords : recentRecords;
+    List<Version> candidates =
+        !oldRecords.isEmpty() && random.nextBoolean() ? oldRecords : recentRecords;
     Version original = candidates.get(random.nextInt(candidates.size()));
     boolean deleted = random.nextInt(4) == 0;
     return new Version(

@@ -29,7 +29,8 @@ class FeatureLoadTest {
     Fragment fragment = planFlow(FeatureLoad.drawSplitFlow("d", random));
 
     assertThat(fragment.columns())
-        .anyMatch(column -> column.purpose() == Column.Purpose.SPLITTING && column.bucketCount() > 1);
+        .anyMatch(
+            column -> column.purpose() == Column.Purpose.SPLITTING && column.bucketCount() > 1);
   }
 
   @Test
@@ -38,9 +39,20 @@ class FeatureLoadTest {
   }
 
   private static Fragment planFlow(FlowSpec flow) {
-    var binding = new DatasetBinding(ContentHash.ZERO, Schema.of(new Schema.Column("value", ColumnType.INT64)));
-    Plan plan = FlowCompiler.compile(FlowSource.of(flow.formatSource()), Map.of(), _ -> Optional.of(binding)).plan();
-    List<Integer> liquidityIds = plan.getNodes().stream().filter(node -> node instanceof Node.CrossSection call && call.operator().getName().equals("cs_top")).map(node -> node.arguments().getFirst()).toList();
+    var binding =
+        new DatasetBinding(
+            ContentHash.ZERO, Schema.of(new Schema.Column("value", ColumnType.INT64)));
+    Plan plan =
+        FlowCompiler.compile(
+                FlowSource.of(flow.formatSource()), Map.of(), _ -> Optional.of(binding))
+            .plan();
+    List<Integer> liquidityIds =
+        plan.getNodes().stream()
+            .filter(node ->
+                node instanceof Node.CrossSection call
+                    && call.operator().getName().equals("cs_top"))
+            .map(node -> node.arguments().getFirst())
+            .toList();
     return FragmentPlanner.planFlow(plan, FeatureLoad.WIDE_KEY_COUNT, liquidityIds);
   }
 }
