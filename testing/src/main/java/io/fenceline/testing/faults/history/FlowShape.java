@@ -13,7 +13,7 @@ public enum FlowShape {
   /** Accumulates each bar's first release in a state. */
   STATE;
 
-  public static final int MAX_AGE_LOOKBACK_COUNT = 4;
+  public static final long MAX_AGE_LOOKBACK_COUNT = 4;
   public static final int LIQUIDITY_BAR_COUNT = 200;
   public static final int READER_BAR_COUNT = 3;
 }
