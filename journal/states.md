@@ -33,6 +33,15 @@ Whether a state is global can depend on later states. Assuming "global" first re
 
 The existing check of adjusted values could not tell a price from a return. `FactorPower` tracks the power of the factor, and of its logarithm, through the operators.
 
+## Measurements
+
+Both were taken on a shared machine with a load of about 70 on 32 cores.
+
+| what | result |
+|---|---|
+| CPU time of a window of 8,000 synthetic keys, with its assembly, in the last four of six alternating rounds | `ts_mean(x, 20)`: 52 to 81 µs. `coalesce(prior(s), 0) + x`: 33 to 51 µs. `coalesce(prior(s), 0) + coalesce(x, 0)`, which needs the hidden state: 54 to 75 µs |
+| A running sum of 2,000 keys over 1,826 daily bars, from Python with two workers | 1.2 s. Each of the next 12 days: median 0.075 s, worst 0.35 s |
+
 ## Not done
 
 A flow with states is not cut, so it shares no columns, and its lookback must fit one worker. A verification or preview that loses its worker starts again from the start or from the last stored checkpoint.

@@ -13,6 +13,7 @@ from fenceline.errors import (
 )
 from fenceline.frames import Rows
 from fenceline.producer import Producer
+from fenceline.report import SignalReport
 from fenceline.results import Results
 from fenceline.run import Run, RunStatus
 from fenceline.subscription import Window
@@ -32,6 +33,7 @@ __all__ = [
     "RunFailedError",
     "RunOptions",
     "RunStatus",
+    "SignalReport",
     "UnavailableError",
     "Window",
     "connect",

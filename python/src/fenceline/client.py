@@ -87,6 +87,12 @@ class Client:
             self._transport, dataset, lambda: encode_bundle(paths), {"bundle": True}, options
         )
 
+    def add_model(self, name: str, file: str | os.PathLike[str], *, known_time: Time) -> Json:
+        """Add an XGBoost or LightGBM file as the version of a model that is known from then on."""
+        path, content = build_path("models", name), Path(file).read_bytes()
+        request = Request(path, {"known_time": known_time}, lambda: content)
+        return self._transport.fetch_json(request)
+
     def seal_snapshot(self, *datasets: str, frontier: Time | None = None) -> str:
         """Seal `datasets` (default: the caller's own), and return the snapshot's id."""
         body = {"datasets": datasets, "frontier": frontier}

@@ -8,6 +8,7 @@ import pyarrow as pa
 from fenceline.encoding import Json, Time, build_path, list_names
 from fenceline.errors import InvalidRequestError
 from fenceline.frames import Rows, convert_to_polars
+from fenceline.report import SignalReport, create_report
 from fenceline.subscription import Window, open_subscription
 from fenceline.transport import Request, Transport
 
@@ -97,6 +98,25 @@ class Results(Rows):
     ) -> Json:
         """Compare up to `limit` published windows with hindsight. Publishes nothing."""
         return self._fetch_report("drift", {"from": start, "to": end, "limit": limit})
+
+    def plot_report(
+        self,
+        signal: str,
+        returns: str,
+        *,
+        lag: int = 2,
+        cost: float = 0.0005,
+        quantile_count: int = 5,
+    ) -> SignalReport:
+        """Plot the rank IC, quantile returns, turnover and profit of the output `signal`.
+
+        The output `returns` is each key's return over the window itself. A signal is known only
+        after its window has ended, so by default it trades at the next window's end, and earns the
+        return `lag` = 2 windows later. `cost` is the fraction of traded value that is lost.
+        """
+        return create_report(
+            self.to_pandas(), signal, returns, lag=lag, cost=cost, quantile_count=quantile_count
+        )
 
     def _fetch_report(self, name: str, query: Json) -> Json:
         path = build_path("results", self._source, name)

@@ -82,6 +82,17 @@ class StateIT {
   }
 
   @Test
+  void weeklyWindowsIncludeTheBarsBetweenThem() {
+    pipelines.importDays("weekly", 1, 15);
+    String text = TOTAL.formatted("weekly") + "calendar XNYS\nwindow week";
+
+    Run run = client.runFlow(RunRequest.builder(text).build());
+
+    assertThat(pipelines.readRows(run.runId())).containsExactly("A,14.0", "A,64.0");
+    assertThat(run.publishedThrough()).isEqualTo("2024-01-12T21:00:00Z");
+  }
+
+  @Test
   void statesReadAndFeedOtherFlows() {
     pipelines.importDays("chain", 1, 6);
     client.runFlow(RunRequest.builder(TOTAL.formatted("chain")).setFrom(getDay(5)).build());

@@ -1,0 +1,99 @@
+"""Evaluates a signal against the returns that followed it. Needs pandas, and Matplotlib to plot."""
+
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from fenceline.errors import InvalidRequestError
+
+if TYPE_CHECKING:
+    import pandas as pd
+    from matplotlib.figure import Figure
+
+
+@dataclass(frozen=True)
+class SignalReport:
+    """`windows` has a row for each window, and `quantile_returns` a mean for each quantile."""
+
+    windows: "pd.DataFrame"
+    quantile_returns: "pd.Series"
+    figure: "Figure"
+
+
+def create_report(
+    rows: "pd.DataFrame", signal: str, returns: str, *, lag: int, cost: float, quantile_count: int
+) -> SignalReport:
+    _check_arguments(rows, [signal, returns], lag, quantile_count)
+    table = rows.pivot(index="window_end", columns="key", values=[signal, returns])
+    signals, realized = table[signal].shift(lag), table[returns]
+    ranks = signals.rank(axis=1)
+    # The positions must not depend on which keys will have a return.
+    centered = ranks.sub(ranks.mean(axis=1), axis=0)
+    positions = centered.div(centered.abs().sum(axis=1), axis=0).fillna(0)
+    turnover = (positions - positions.shift(fill_value=0)).abs().sum(axis=1)
+    net_profit = (positions * realized).sum(axis=1) - cost * turnover
+
+    windows = turnover.to_frame("turnover")
+    windows["rank_ic"] = _correlate_ranks(signals, realized)
+    windows["net_profit"] = net_profit
+    windows["cumulative_profit"] = net_profit.cumsum()
+    quantiles = ((ranks - 0.5) * quantile_count).floordiv(ranks.count(axis=1), axis=0) + 1
+    quantile_returns = _average_by_quantile(realized, quantiles, quantile_count)
+    return SignalReport(windows, quantile_returns, _plot_report(signal, windows, quantile_returns))
+
+
+def _check_arguments(
+    rows: "pd.DataFrame", columns: list[str], lag: int, quantile_count: int
+) -> None:
+    outputs = [name for name in rows.columns if name not in ("window_end", "as_of", "key")]
+    if not set(columns) <= set(outputs) or columns[0] == columns[1]:
+        problem = f"signal and returns are {columns}, but must be two of the outputs {outputs}"
+    elif lag < 1:
+        problem = f"lag={lag} must be at least 1, because a window's return precedes its signal"
+    elif quantile_count < 1:
+        problem = f"quantile_count={quantile_count} must be at least 1"
+    elif rows.empty:
+        problem = "The results have no rows"
+    else:
+        return
+    raise InvalidRequestError("INVALID_ARGUMENT", problem)
+
+
+def _correlate_ranks(signals: "pd.DataFrame", realized: "pd.DataFrame") -> "pd.Series":
+    """Return each row's Spearman correlation over the keys that have both values."""
+    ranks = [
+        each.where(signals.notna() & realized.notna()).rank(axis=1) for each in (signals, realized)
+    ]
+    x, y = (each.sub(each.mean(axis=1), axis=0) for each in ranks)
+    return (x * y).sum(axis=1) / ((x * x).sum(axis=1) * (y * y).sum(axis=1)) ** 0.5
+
+
+def _average_by_quantile(
+    realized: "pd.DataFrame", quantiles: "pd.DataFrame", quantile_count: int
+) -> "pd.Series":
+    import pandas as pd
+
+    return pd.Series(
+        {
+            quantile: realized.where(quantiles == quantile).mean(axis=1).mean()
+            for quantile in range(1, quantile_count + 1)
+        }
+    )
+
+
+def _plot_report(title: str, windows: "pd.DataFrame", quantile_returns: "pd.Series") -> "Figure":
+    import matplotlib.pyplot as plt
+
+    figure, all_axes = plt.subplots(2, 2, figsize=(11, 7), layout="constrained")
+    ic_axes, quantile_axes, turnover_axes, profit_axes = all_axes.flat
+    figure.suptitle(title, parse_math=False)
+    quantile_axes.bar(quantile_returns.index, quantile_returns)
+    quantile_axes.set(title="Mean return by quantile", xticks=quantile_returns.index)
+    for axes, column, label in (
+        (ic_axes, "rank_ic", f"Rank IC (mean {windows['rank_ic'].mean():.3f})"),
+        (turnover_axes, "turnover", f"Turnover (mean {windows['turnover'].mean():.2f})"),
+        (profit_axes, "cumulative_profit", "Cumulative profit after costs"),
+    ):
+        axes.plot(windows[column], linewidth=1)
+        axes.set_title(label)
+        axes.tick_params(axis="x", labelrotation=30)
+    return figure

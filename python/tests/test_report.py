@@ -1,0 +1,45 @@
+import matplotlib.pyplot as plt
+import pandas as pd
+import pytest
+
+import fenceline
+
+FLOW = "input scored\nbar 1d\noutput score = last(scored.score)\noutput ret = last(scored.ret)"
+
+
+@pytest.fixture(scope="module")
+def scored_run(cluster):
+    """The ranking reverses on day 2, and C has no return on day 4."""
+    client = fenceline.connect(cluster.config_file)
+    times = pd.date_range("2024-01-01", periods=4, tz="UTC").repeat(3)
+    frame = pd.DataFrame(
+        {
+            "symbol": ["A", "B", "C"] * 4,
+            "event_time": times,
+            "known_time": times,
+            "score": [1, 2, 3, 3, 2, 1, 3, 2, 1, 3, 2, 1],
+            "ret": [9, 9, 9, 9, 9, 9, -0.02, 0.01, 0.04, -0.02, 0.02, None],
+        }
+    )
+    client.import_frame("scored", frame)
+    client.seal_snapshot("scored")
+    yield client.run_flow(FLOW)
+    plt.close("all")
+
+
+def test_report_trades_a_window_after_its_signal(scored_run):
+    report = scored_run.plot_report("score", "ret", cost=0.001, quantile_count=3)
+
+    assert report.windows["turnover"].tolist() == [0, 0, 1, 2]
+    assert report.windows["rank_ic"].dropna().tolist() == [1, -1]
+    assert report.windows["cumulative_profit"].tolist() == pytest.approx([0, 0, 0.029, 0.017])
+    assert report.quantile_returns.tolist() == pytest.approx([-0.02, 0.015, 0.01])
+    assert len(report.figure.axes) == 4
+
+
+@pytest.mark.parametrize(
+    ("returns", "lag", "message"), [("ret", 0, "at least 1"), ("rets", 2, "two of the outputs")]
+)
+def test_report_refuses_invalid_arguments(scored_run, returns, lag, message):
+    with pytest.raises(fenceline.InvalidRequestError, match=message):
+        scored_run.plot_report("score", returns, lag=lag)
