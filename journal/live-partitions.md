@@ -95,8 +95,15 @@ With 6.5 hours imported at 3,000 events/s, the feed at 150,000 and 21 watchlists
 streams had their first window after 0.55 to 1.04 s, which includes the wait for its as-of time. The last had a
 new aggregate. The cluster's first stream took 7.8 s.
 
+The workers' resident memory was 15 GB, most of it heaps that had grown to their limit. With heaps of 2,000 MiB and
+worker faults, at 3377cc03, workers ran out of heap and 96% of the windows were missing. Streams were also refused
+memory that the steps had reserved. I suspect the buffers of past steps, which no reservation covers: several
+computations ran at once, each with eight threads over 4 million rows. Now two run, over 1 million rows. That
+trial was not repeated.
+
 ## What is left
 
+- The scheduler places streams without knowing the memory of hosts and mirrors.
 - Refolds are 63% of a host's time. A revision of a busy key refolds its whole bar, because `previous` and
   `asof` have no summaries. In a burst both the revisions and the bars are ten times larger: lag reached 1.2 s,
   and lags and appends were under 250 ms after 7.2 s. Refolding only the rows up to the next record would fix it.

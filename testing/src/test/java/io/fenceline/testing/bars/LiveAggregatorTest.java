@@ -7,6 +7,8 @@ import static io.fenceline.testing.bars.AggregatorFixture.createTrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
@@ -14,14 +16,19 @@ import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.live.AggregatorContext;
+import io.fenceline.engine.bars.live.BarUpdate;
+import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.KeyTails;
+import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.PrivateAggregator;
 import io.fenceline.engine.bars.live.Recording;
+import io.fenceline.engine.bars.live.Series;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.testing.bars.BarFollower.Cell;
 import io.fenceline.testing.generator.TestSegments;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -239,6 +246,43 @@ class LiveAggregatorTest {
         .hasMessageContaining("damaged");
     assertThatThrownBy(() -> new BarFollower(plan, aggregator.getSource()).readStep(100))
         .hasMessageContaining("step=100");
+  }
+
+  @Test
+  void continuesTheOtherSeriesWhenAScanFailsWithAUsersError() {
+    var segments = new TestSegments();
+    segments.addSegment("trades", SegmentWriter.write(createTrade(1, 1, 5).build()));
+    Series failing = Series.of(compileOutput("sum(trades.price)"), 0, false);
+    Series working = Series.of(compileOutput("sum(trades.size)"), 0, true);
+    SegmentLoader loader =
+        _ -> {
+          throw new FencelineException(ErrorCode.LIMIT_EXCEEDED, "Too many records");
+        };
+    List<Object> events = new ArrayList<>();
+    var aggregator =
+        new LiveAggregator(
+            AggregatorContext.forCallingThread(loader, Arena.ofAuto()),
+            Map.of(failing, new Demand(null, 200), working, new Demand(null, 0)),
+            Map.of("trades", new Recording(listSegments(segments), SECOND, KeyTails.NONE)),
+            99 * SECOND,
+            new LiveAggregator.Listener() {
+              @Override
+              public void addUpdate(Series series, BarUpdate update) {
+                events.add(List.of(series, update.getStep()));
+              }
+
+              @Override
+              public void failSeries(List<Series> group, FencelineException cause) {
+                events.add(group);
+              }
+            });
+    EncodedSegment late = SegmentWriter.write(createTrade(2, 100, 7).build());
+    aggregator.append("trades", Segment.open(late.bytes(), late.statistics()));
+
+    aggregator.advanceTo(101 * SECOND);
+
+    assertThat(events)
+        .containsExactly(List.of(failing), List.of(working, 100L), List.of(working, 101L));
   }
 
   private static Segment openDamageable(EncodedSegment segment, AtomicBoolean isDamaged) {

@@ -10,19 +10,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 
 /**
  * What the partitions on one worker share.
  *
  * @param stepPool folds the steps that are due
  * @param loadPool folds past steps, and so delays no step that is due
+ * @param loadPermits bounds the computations of past steps, each of which has buffers on the heap
  */
 record HostServices(
     InputServices inputs,
     RecordingCache recordings,
     ViewMemory memory,
     Executor stepPool,
-    Executor loadPool) {
+    Executor loadPool,
+    Semaphore loadPermits) {
   /**
    * Seconds for which records stay in memory for their revisions. At 300 s of 150,000 events a
    * second each host needs 2 GB more: journal/live-partitions.md. Raise it if revisions take too

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -40,6 +41,8 @@ public final class LiveInputs implements AutoCloseable {
    * every batch: journal/live-partitions.md.
    */
   private static final int PARTITION_COUNT = Integer.getInteger("fenceline.live.partitionCount", 2);
+
+  private static final int MAX_LOAD_COUNT = 2;
 
   /** A worker that loses its streams during a pause gets their standbys soon after it. */
   private static final Executor AFTER_LINGER_TIME =
@@ -72,7 +75,8 @@ public final class LiveInputs implements AutoCloseable {
             new RecordingCache(inputs, peers),
             memory,
             createPool("live-step", threadCount),
-            createPool("live-load", Math.ceilDiv(threadCount, 2)));
+            createPool("live-load", Math.ceilDiv(threadCount, 2)),
+            new Semaphore(MAX_LOAD_COUNT, true));
     partitions = new PartitionService(context.getRouter(), services, plans);
     context.getMetrics().registerGauge("live_partition_count", partitions::getPartitionCount);
     context.getMetrics().registerGauge("live_record_bytes", memory::getUsedByteCount);

@@ -192,6 +192,7 @@ record StepServer(PartitionHost host, Interest interest) {
       List<HostedSeries> group,
       CompletableFuture<Boolean> computation) {
     HostServices services = host.services;
+    services.loadPermits().acquireUninterruptibly();
     try (var allocator = services.memory().openAllocator()) {
       RecordingLoader.Loaded loaded =
           loader.loadRecordings(
@@ -217,6 +218,8 @@ record StepServer(PartitionHost host, Interest interest) {
     } catch (RuntimeException | Error e) {
       loader.invalidateManifests();
       computation.completeExceptionally(e);
+    } finally {
+      services.loadPermits().release();
     }
     synchronized (host) {
       host.notifyAll();

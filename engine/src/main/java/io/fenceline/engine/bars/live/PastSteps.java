@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PastSteps {
   /** Bounds the rows of one key that are loaded together. */
-  private static final int MAX_RANGE_ROW_COUNT = 4 << 20;
+  private static final int MAX_RANGE_ROW_COUNT = 1 << 20;
 
   private static final int MAX_RANGE_BAR_COUNT = 256;
   private static final int MAX_TASK_COUNT = 16;
