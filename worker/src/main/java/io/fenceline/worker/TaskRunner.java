@@ -31,7 +31,7 @@ record TaskRunner(
       RunSpec run = attempt.getAssignment().run();
       MemoryPool.Use use =
           switch (run.mode()) {
-            case BATCH -> MemoryPool.Use.TASK;
+            case BATCH -> run.isLong() ? MemoryPool.Use.LONG : MemoryPool.Use.TASK;
             case REPLAY -> MemoryPool.Use.REPLAY;
             case LIVE -> MemoryPool.Use.LIVE;
           };

@@ -61,7 +61,7 @@ public final class WorkerNode implements AutoCloseable {
     memory = new WorkerMemory(context, options);
     memory.getDiskCache().adjustLimit();
     InputServices inputs = createInputServices(context, memory.getDiskCache());
-    blockService = new BlockService(context, plans, inputs, memory);
+    blockService = new BlockService(context, plans, inputs, memory, options.slotCount());
     var barLoader =
         new BarLoader(blockService, inputs, memory.getBlockByteLimit() / 2 / options.slotCount());
     liveInputs =

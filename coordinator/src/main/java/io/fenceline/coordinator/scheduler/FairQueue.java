@@ -43,6 +43,7 @@ final class FairQueue {
 
   private long nextSequence;
   private int longSlotCount;
+  private int bucketWaiterSlotCount;
   private long contendedUntilNanos = Long.MIN_VALUE;
 
   RunDemand addRun(RunSpec spec, long nowNanos) {
@@ -52,7 +53,11 @@ final class FairQueue {
     owner.runCount++;
     burst.runs.add(run);
     if (!spec.isStream()) {
-      addWork(burst, run.estimateTaskNanos(spec.windows()), 0);
+      addWork(
+          burst,
+          run.estimateTaskNanos(spec.windows())
+              + spec.flow().cost().estimateBucketNanos(spec.windows()),
+          0);
     }
     return run;
   }
@@ -76,6 +81,7 @@ final class FairQueue {
     run.burst.slotCount += count;
     run.burst.owner.slotCount += count;
     longSlotCount += run.burst.isLong() ? count : 0;
+    bucketWaiterSlotCount += run.waitsForBuckets() ? count : 0;
     changedRuns.add(run);
   }
 
@@ -112,7 +118,8 @@ final class FairQueue {
     offerRuns(
         () -> findFirstPosition(longSlotCount < longLimit ? ownerLimit : 0),
         maxTaskCount,
-        placeTask);
+        run ->
+            (!run.waitsForBuckets() || bucketWaiterSlotCount < ownerLimit) && placeTask.test(run));
   }
 
   /** As {@link #drainRuns}, for only the short bursts of owners that have no slot. */

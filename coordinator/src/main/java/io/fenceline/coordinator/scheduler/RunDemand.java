@@ -18,6 +18,8 @@ final class RunDemand {
   /** Standbys report at least every 300 ms. */
   private static final long STANDBY_REPORT_TIMEOUT_NANOS = 400 * Times.MILLISECOND;
 
+  private static final double MAX_BRIEF_BUCKET_NANOS = 2e9;
+
   final RunSpec spec;
 
   /** When a worker last reported a standby of this run that has caught up. */
@@ -85,6 +87,12 @@ final class RunDemand {
   /** Returns whether a completed task has corrected its estimates. */
   boolean isCalibrated() {
     return isCalibrated;
+  }
+
+  /** Returns whether its tasks hold their slots for seconds while buckets are computed. */
+  boolean waitsForBuckets() {
+    return !spec.isStream()
+        && spec.flow().cost().estimateBucketNanos(spec.windows()) > MAX_BRIEF_BUCKET_NANOS;
   }
 
   double estimateTaskNanos(WindowRange windows) {

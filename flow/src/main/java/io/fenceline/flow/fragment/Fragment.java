@@ -72,6 +72,18 @@ public record Fragment(
             .sum();
   }
 
+  /** Estimates the CPU nanoseconds of the lookbacks of the columns that have several buckets. */
+  public long estimateBucketWarmUpCost() {
+    return streamBucketedFragments().mapToLong(Fragment::estimateWarmUpCost).sum();
+  }
+
+  /** Estimates the CPU nanoseconds that those columns spend on each window of this fragment. */
+  public long estimateBucketWindowCost() {
+    return streamBucketedFragments()
+        .mapToLong(input -> input.estimateWindowCost() * countWindowsPerWindow(input))
+        .sum();
+  }
+
   /** Estimates the heap of a task, which computes its masks before the rest. */
   public long estimateMemoryBytes() {
     return streamMasks()
@@ -109,6 +121,12 @@ public record Fragment(
   private long countWindowsPerWindow(Fragment input) {
     return plan.getSchedule().getMaxBarsPerWindow()
         / input.plan.getSchedule().getMaxBarsPerWindow();
+  }
+
+  private Stream<Fragment> streamBucketedFragments() {
+    return indexColumns().values().stream()
+        .filter(column -> column.bucketCount() > 1)
+        .map(Column::fragment);
   }
 
   private Stream<Fragment> streamMasks() {

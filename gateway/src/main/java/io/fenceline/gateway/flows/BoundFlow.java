@@ -101,7 +101,12 @@ public record BoundFlow(
                 ? (long) (lookbackWindowCount * recordCount * REPLAY_LOOKBACK_NANOS_PER_RECORD)
                 : 0);
     return new CostEstimate(
-        setupNanos, evaluationNanos + scanNanos, fragment.estimateMemoryBytes(), plan.hasStates());
+        setupNanos,
+        evaluationNanos + scanNanos,
+        fragment.estimateMemoryBytes(),
+        plan.hasStates(),
+        fragment.estimateBucketWarmUpCost(),
+        fragment.estimateBucketWindowCost());
   }
 
   private long estimateRecordsPerWindow(DatasetStatistics statistics) {

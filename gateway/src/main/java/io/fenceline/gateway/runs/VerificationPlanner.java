@@ -81,7 +81,9 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
             flow.cost().setupNanos(),
             Math.max(flow.cost().windowNanos(), fragment.estimateWindowCost()),
             fragment.estimateMemoryBytes(),
-            flow.cost().isSequential());
+            flow.cost().isSequential(),
+            fragment.estimateBucketWarmUpCost(),
+            fragment.estimateBucketWindowCost());
     return new FlowDescriptor(
         flow.flowId(),
         flow.definition(),

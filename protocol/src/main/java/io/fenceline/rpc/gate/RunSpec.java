@@ -32,6 +32,8 @@ public record RunSpec(
     @Nullable Address previewGateway) {
   public static final int MAX_OPAQUE_BYTE_COUNT = 4 << 20;
 
+  private static final double MAX_SHORT_RUN_NANOS = 3e9;
+
   /** Creates a run that publishes. */
   public RunSpec(
       RunId runId,
@@ -83,6 +85,13 @@ public record RunSpec(
   /** Returns whether a clock paces the run, so that it is one long task that takes no slot. */
   public boolean isStream() {
     return mode == RunMode.LIVE || (mode == RunMode.REPLAY && replaySpeed > 0);
+  }
+
+  /** Returns whether its work takes seconds, so that workers let shorter runs go first. */
+  public boolean isLong() {
+    return !isStream()
+        && flow.cost().estimateTaskNanos(windows) + flow.cost().estimateBucketNanos(windows)
+            > MAX_SHORT_RUN_NANOS;
   }
 
   /** Returns whether windows that other runs published count as finished. */

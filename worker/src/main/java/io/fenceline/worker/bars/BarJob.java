@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /** One scan of segments. */
-record BarJob(FlowDescriptor flow, BarBlockGroup group, ScanPool batchScans, ScanPool urgentScans)
+record BarJob(FlowDescriptor flow, BarBlockGroup group, Map<BlockPriority, ScanPool> scanPools)
     implements BlockJob {
   /** Scanning fewer rows costs less than two round trips. */
   private static final long MIN_SHARED_ROW_COUNT = 50_000;
@@ -37,8 +37,7 @@ record BarJob(FlowDescriptor flow, BarBlockGroup group, ScanPool batchScans, Sca
     return new BarJob(
         flow,
         group.withAggregates(indexes.stream().map(group.aggregates()::get).toList()),
-        batchScans,
-        urgentScans);
+        scanPools);
   }
 
   @Override
@@ -59,7 +58,7 @@ record BarJob(FlowDescriptor flow, BarBlockGroup group, ScanPool batchScans, Sca
   }
 
   @Override
-  public Result computeBlocks(boolean isUrgent) {
-    return (isUrgent ? urgentScans : batchScans).computeBlocks(flow.flowId(), group);
+  public Result computeBlocks(BlockPriority priority) {
+    return requireNonNull(scanPools.get(priority)).computeBlocks(flow.flowId(), group);
   }
 }

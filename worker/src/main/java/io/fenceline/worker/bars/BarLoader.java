@@ -80,7 +80,7 @@ public final class BarLoader {
     Plan plan = task.getPlan();
     long asOfTime = plan.getSchedule().getAsOfTime(window);
     var key = new FragmentCache.Key(task.getRun().flow(), null);
-    BlockFetcher fetcher = openFetcher(task, key, BlockService.Priority.URGENT);
+    BlockFetcher fetcher = openFetcher(task, key, BlockPriority.URGENT);
     try {
       BarSource source =
           new FragmentLoader(fetcher, inputs.manifests().getSegments(plan, asOfTime), asOfTime)
@@ -94,7 +94,7 @@ public final class BarLoader {
   }
 
   private BlockFetcher openFetcher(
-      TaskContext task, FragmentCache.Key key, BlockService.Priority priority) {
+      TaskContext task, FragmentCache.Key key, BlockPriority priority) {
     return new BlockFetcher(
         service,
         key,
@@ -175,10 +175,13 @@ public final class BarLoader {
             bounds);
   }
 
-  private static BlockService.Priority choosePriority(TaskContext task, long windowCount) {
+  private static BlockPriority choosePriority(TaskContext task, long windowCount) {
     if (task.getRun().mode() == RunMode.LIVE && windowCount < MAX_URGENT_WINDOW_COUNT) {
-      return BlockService.Priority.LOCAL;
+      return BlockPriority.LOCAL;
     }
-    return task.isRecovering() ? BlockService.Priority.URGENT : BlockService.Priority.BATCH;
+    if (task.getRun().isLong()) {
+      return BlockPriority.LONG;
+    }
+    return task.isRecovering() ? BlockPriority.URGENT : BlockPriority.BATCH;
   }
 }

@@ -29,15 +29,10 @@ final class BlockCache implements AutoCloseable {
 
   /**
    * How a missing block is obtained. A computation never joins a fetch, because two workers that
-   * each take the other for a block's owner would then wait for each other. An urgent load never
-   * joins one that is queued.
+   * each take the other for a block's owner would then wait for each other. A load never joins one
+   * of another priority, whose queue can be longer.
    */
-  enum Origin {
-    COMPUTATION,
-    URGENT_COMPUTATION,
-    FETCH,
-    URGENT_FETCH
-  }
+  record Origin(boolean isFetch, BlockPriority priority) {}
 
   private record LoadKey(ContentHash blockId, Origin origin) {}
 

@@ -36,7 +36,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
 
   private final BlockService service;
   private final FragmentCache.Key key;
-  private final BlockService.Priority priority;
+  private final BlockPriority priority;
   private final MemoryPool.Use batchUse;
   private final long maxByteCount;
   private final Consumer<CompletableFuture<?>> waiter;
@@ -58,7 +58,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   BlockFetcher(
       BlockService service,
       FragmentCache.Key key,
-      BlockService.Priority priority,
+      BlockPriority priority,
       MemoryPool.Use batchUse,
       long maxByteCount,
       Consumer<CompletableFuture<?>> waiter,
@@ -84,7 +84,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
       if (nextIndex < groups.size()
           && pendingGroups.size() < MAX_PENDING_GROUP_COUNT
           && (groups.get(nextIndex).extent().firstBar() <= lastRequiredBar
-              || (byteCount < maxByteCount && pins.allowsReadAhead()))) {
+              || (byteCount < maxByteCount && pins.allowsReadAhead(priority)))) {
         PendingGroup pending = requestGroup(groups.get(nextIndex), lastRequiredBar);
         pendingGroups.add(pending);
         byteCount += pending.assumedByteCount;
@@ -115,7 +115,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
 
   @Override
   public BarBlock computeColumnBlock(Column column, ColumnRange range, BarSource source) {
-    var use = priority == BlockService.Priority.BATCH ? batchUse : MemoryPool.Use.URGENT;
+    var use = priority.selectMemoryUse(batchUse);
     try (MemoryPool.Reservation reservation =
         service
             .getMemoryPool()
@@ -140,9 +140,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
             service.getBarBlocks(
                 key.flow(),
                 group,
-                isRequired || priority == BlockService.Priority.LOCAL
-                    ? priority
-                    : BlockService.Priority.BATCH,
+                isRequired || priority != BlockPriority.URGENT ? priority : BlockPriority.BATCH,
                 pins),
             0);
     return isRequired || pending.isDone()

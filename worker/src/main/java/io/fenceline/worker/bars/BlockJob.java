@@ -30,6 +30,6 @@ interface BlockJob {
 
   BlockRecipe getRecipe();
 
-  /** Computes the blocks on this worker. Urgent ones wait behind no batch work. */
-  Result computeBlocks(boolean isUrgent);
+  /** Computes the blocks on this worker. They wait behind no work of another priority. */
+  Result computeBlocks(BlockPriority priority);
 }

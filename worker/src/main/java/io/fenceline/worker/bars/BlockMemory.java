@@ -103,8 +103,9 @@ final class BlockMemory {
     }
 
     /** Tells whether the worker's readers together leave room to pin blocks ahead of need. */
-    boolean allowsReadAhead() {
-      return getPinnedByteCount() < maxByteCount * 3 / 4;
+    boolean allowsReadAhead(BlockPriority priority) {
+      return getPinnedByteCount()
+          < (priority == BlockPriority.LONG ? maxByteCount / 2 : maxByteCount);
     }
 
     @Override

@@ -24,9 +24,12 @@ import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.BatchThreads;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -42,30 +45,22 @@ public final class BlockService implements AutoCloseable {
 
   private static final Duration DISK_WRITE_DELAY = Duration.ofSeconds(2);
 
-  /** How soon a requester needs a block. */
-  public enum Priority {
-    BATCH,
-
-    /** Its computation waits behind no batch work. */
-    URGENT,
-
-    /** Urgent, and computed by the requester, which then depends on no other worker. */
-    LOCAL
-  }
-
   private final PlanCache plans;
   private final FragmentCache fragments;
   private final SegmentCache segments;
   private final MemoryPool memoryPool;
   private final BlockCache cache;
   private final BlockOwners owners;
-  private final ScanPool batchScans;
-  private final ScanPool urgentScans;
+  private final Map<BlockPriority, ScanPool> scanPools = new EnumMap<>(BlockPriority.class);
   private final ColumnPool columns;
   private final LongAdder fetchedBlockCount;
 
   public BlockService(
-      NodeContext context, PlanCache plans, InputServices inputs, WorkerMemory memory) {
+      NodeContext context,
+      PlanCache plans,
+      InputServices inputs,
+      WorkerMemory memory,
+      int slotCount) {
     this.plans = plans;
     segments = inputs.segments();
     fragments = new FragmentCache(plans);
@@ -81,27 +76,24 @@ public final class BlockService implements AutoCloseable {
         Math.clamp(
             runtime.maxMemory() / HEAP_BYTES_PER_SCAN_THREAD, 1, runtime.availableProcessors());
     LongAdder computedBlockCount = context.getMetrics().getCounter("computed_bar_block_count");
-    batchScans =
-        new ScanPool(
-            segments,
-            memoryPool,
-            MemoryPool.Use.SCAN,
-            threadCount,
-            BatchThreads.createFactory("scan-"),
-            computedBlockCount);
-    urgentScans =
-        new ScanPool(
-            segments,
-            memoryPool,
-            MemoryPool.Use.URGENT,
-            Math.ceilDiv(threadCount, 2),
-            Thread.ofPlatform().daemon().name("urgent-scan-", 0).factory(),
-            computedBlockCount);
+    for (BlockPriority priority :
+        List.of(BlockPriority.LONG, BlockPriority.BATCH, BlockPriority.URGENT)) {
+      scanPools.put(
+          priority,
+          new ScanPool(
+              segments,
+              memoryPool,
+              priority.selectMemoryUse(MemoryPool.Use.SCAN),
+              priority.isUrgent() ? Math.ceilDiv(threadCount, 2) : threadCount,
+              createScanThreadFactory(priority),
+              computedBlockCount));
+    }
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
     columns =
         new ColumnPool(
             this,
             inputs.manifests(),
+            slotCount,
             context.getMetrics().getCounter("computed_column_block_count"));
     context.getMetrics().registerGauge("bar_cache_bytes", cache.getMemory()::getByteCount);
     context.getMetrics().registerGauge("pinned_block_bytes", cache.getMemory()::getPinnedByteCount);
@@ -114,12 +106,12 @@ public final class BlockService implements AutoCloseable {
    * blocks.
    */
   List<CompletableFuture<Entry>> getBarBlocks(
-      FlowDescriptor flow, BarBlockGroup group, Priority priority, Pins pins) {
-    return getBlocks(new BarJob(flow, group, batchScans, urgentScans), priority, pins);
+      FlowDescriptor flow, BarBlockGroup group, BlockPriority priority, Pins pins) {
+    return getBlocks(new BarJob(flow, group, scanPools), priority, pins);
   }
 
   CompletableFuture<Entry> getColumnBlock(
-      Column column, BlockRecipe.ColumnBlock recipe, Priority priority, Pins pins) {
+      Column column, BlockRecipe.ColumnBlock recipe, BlockPriority priority, Pins pins) {
     return getBlocks(new ColumnJob(column, recipe, columns), priority, pins).getFirst();
   }
 
@@ -149,44 +141,54 @@ public final class BlockService implements AutoCloseable {
 
   @Override
   public void close() {
-    batchScans.close();
-    urgentScans.close();
+    scanPools.values().forEach(ScanPool::close);
     columns.close();
     cache.close();
   }
 
-  private List<CompletableFuture<Entry>> getBlocks(BlockJob job, Priority priority, Pins pins) {
-    boolean isUrgent = priority != Priority.BATCH;
-    return priority == Priority.LOCAL || job.findPlacementKey().isEmpty()
-        ? getLocalBlocks(job, isUrgent, pins)
+  private List<CompletableFuture<Entry>> getBlocks(
+      BlockJob job, BlockPriority priority, Pins pins) {
+    BlockPriority queuePriority = priority.getQueuePriority();
+    return priority == BlockPriority.LOCAL || job.findPlacementKey().isEmpty()
+        ? getLocalBlocks(job, queuePriority, pins)
         : cache.getBlocks(
             job,
-            isUrgent ? Origin.URGENT_FETCH : Origin.FETCH,
+            new Origin(true, queuePriority),
             pins,
-            (missing, loadPins) -> fetchOrComputeBlocks(missing, isUrgent, loadPins));
+            (missing, loadPins) -> fetchOrComputeBlocks(missing, queuePriority, loadPins));
   }
 
-  private List<CompletableFuture<Entry>> getLocalBlocks(BlockJob job, boolean isUrgent, Pins pins) {
+  private List<CompletableFuture<Entry>> getLocalBlocks(
+      BlockJob job, BlockPriority priority, Pins pins) {
     return cache.getBlocks(
         job,
-        isUrgent ? Origin.URGENT_COMPUTATION : Origin.COMPUTATION,
+        new Origin(false, priority),
         pins,
         (missing, loadPins) ->
-            cache.addComputedBlocks(missing, missing.computeBlocks(isUrgent), loadPins));
+            cache.addComputedBlocks(missing, missing.computeBlocks(priority), loadPins));
+  }
+
+  private static ThreadFactory createScanThreadFactory(BlockPriority priority) {
+    return switch (priority) {
+      case LONG -> BatchThreads.createLongRunFactory("long-scan-");
+      case BATCH -> BatchThreads.createFactory("scan-");
+      case URGENT, LOCAL -> Thread.ofPlatform().daemon().name("urgent-scan-", 0).factory();
+    };
   }
 
   private long getScanProgressCount() {
-    return batchScans.getCpuMillis() + urgentScans.getCpuMillis() + segments.getDownloadCount();
+    return scanPools.values().stream().mapToLong(ScanPool::getCpuMillis).sum()
+        + segments.getDownloadCount();
   }
 
-  private List<Entry> fetchOrComputeBlocks(BlockJob job, boolean isUrgent, Pins pins) {
+  private List<Entry> fetchOrComputeBlocks(BlockJob job, BlockPriority priority, Pins pins) {
     Optional<List<Payload>> payloads =
         owners.fetchBlocks(
             job.findPlacementKey().orElseThrow(),
             job.listBlockIds(),
-            new GetBlocks.Definition(job.getRecipe(), isUrgent));
+            new GetBlocks.Definition(job.getRecipe(), priority));
     if (payloads.isEmpty()) {
-      return getLocalBlocks(job, isUrgent, pins).stream().map(Futures::await).toList();
+      return getLocalBlocks(job, priority, pins).stream().map(Futures::await).toList();
     }
     fetchedBlockCount.add(payloads.get().size());
     return cache.addBlocks(
@@ -224,7 +226,7 @@ public final class BlockService implements AutoCloseable {
             .orElseThrow(() ->
                 new FencelineException(
                     ErrorCode.UNSUPPORTED_FORMAT, "This release defines other ids for the blocks"));
-    List<CompletableFuture<Entry>> blocks = getLocalBlocks(job, definition.isUrgent(), pins);
+    List<CompletableFuture<Entry>> blocks = getLocalBlocks(job, definition.priority(), pins);
     return Futures.await(
         CompletableFuture.allOf(blocks.toArray(CompletableFuture<?>[]::new))
             .thenApply(_ -> blocks.stream().map(CompletableFuture::resultNow).toList())
@@ -236,10 +238,7 @@ public final class BlockService implements AutoCloseable {
       case BlockRecipe.Bars bars ->
           Optional.of(
               new BarJob(
-                  bars.flow(),
-                  BarJob.rebuildGroup(bars, plans.getPlan(bars.flow())),
-                  batchScans,
-                  urgentScans));
+                  bars.flow(), BarJob.rebuildGroup(bars, plans.getPlan(bars.flow())), scanPools));
       case BlockRecipe.ColumnBlock block ->
           Optional.ofNullable(fragments.getFragments(block.key()).columns().get(block.columnId()))
               .map(column -> new ColumnJob(column, block, columns));

@@ -34,7 +34,7 @@ record ColumnJob(Column column, BlockRecipe.ColumnBlock recipe, ColumnPool pool)
   }
 
   @Override
-  public Result computeBlocks(boolean isUrgent) {
-    return pool.computeBlock(column, recipe, isUrgent);
+  public Result computeBlocks(BlockPriority priority) {
+    return pool.computeBlock(column, recipe, priority);
   }
 }

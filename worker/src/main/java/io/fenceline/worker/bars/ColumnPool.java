@@ -27,34 +27,39 @@ import java.util.concurrent.atomic.LongAdder;
 final class ColumnPool implements AutoCloseable {
   private static final long HEAP_BYTES_PER_PERMIT = 256 << 20;
 
-  private record QueueKey(int height, boolean isUrgent) {}
+  private record QueueKey(int height, BlockPriority priority) {}
 
   private final BlockService service;
   private final ManifestCache manifests;
+  private final int slotCount;
   private final LongAdder computedBlockCount;
   private final LongAdder progressCount = new LongAdder();
   private final Map<QueueKey, ScanQueue> queues = new ConcurrentHashMap<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(BatchThreads.createFactory("column-"));
-  private final ExecutorService bucketThreads =
-      Executors.newCachedThreadPool(BatchThreads.createLongRunFactory("bucket-"));
+  private final ExecutorService longRunThreads =
+      Executors.newCachedThreadPool(BatchThreads.createLongRunFactory("long-column-"));
 
-  ColumnPool(BlockService service, ManifestCache manifests, LongAdder computedBlockCount) {
+  ColumnPool(
+      BlockService service, ManifestCache manifests, int slotCount, LongAdder computedBlockCount) {
     this.service = service;
     this.manifests = manifests;
+    this.slotCount = slotCount;
     this.computedBlockCount = computedBlockCount;
   }
 
-  BlockJob.Result computeBlock(Column column, BlockRecipe.ColumnBlock recipe, boolean isUrgent) {
+  BlockJob.Result computeBlock(
+      Column column, BlockRecipe.ColumnBlock recipe, BlockPriority priority) {
     ScanQueue queue =
         queues.computeIfAbsent(
-            new QueueKey(column.fragment().height(), isUrgent), _ -> new ScanQueue(countPermits()));
+            new QueueKey(column.fragment().height(), priority),
+            _ -> new ScanQueue(countPermits(priority)));
     queue.acquirePermit(recipe.key().flow().flowId(), recipe.range().firstWindow()).join();
     try {
       return Futures.await(
-          (column.bucketCount() == 1 || isUrgent ? threads : bucketThreads)
+          (priority == BlockPriority.LONG ? longRunThreads : threads)
               .submit(() ->
-                  BlockJob.Result.measure(() -> List.of(evaluateBlock(column, recipe, isUrgent)))));
+                  BlockJob.Result.measure(() -> List.of(evaluateBlock(column, recipe, priority)))));
     } catch (FencelineException e) {
       // Compaction may have retired a segment.
       manifests.invalidateManifests(column.fragment().plan());
@@ -72,17 +77,18 @@ final class ColumnPool implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
-    bucketThreads.shutdownNow();
+    longRunThreads.shutdownNow();
   }
 
-  private BarBlock evaluateBlock(Column column, BlockRecipe.ColumnBlock recipe, boolean isUrgent) {
+  private BarBlock evaluateBlock(
+      Column column, BlockRecipe.ColumnBlock recipe, BlockPriority priority) {
     Plan plan = column.fragment().plan();
     long asOfTime = plan.getSchedule().getAsOfTime(recipe.range().lastWindow());
     try (var fetcher =
         new BlockFetcher(
             service,
             recipe.key(),
-            isUrgent ? BlockService.Priority.URGENT : BlockService.Priority.BATCH,
+            priority,
             MemoryPool.Use.COLUMN,
             Long.MAX_VALUE,
             Futures::await,
@@ -99,9 +105,12 @@ final class ColumnPool implements AutoCloseable {
     }
   }
 
-  private static int countPermits() {
+  /** Long computations pin many blocks, so no more of them start than keep the cores busy. */
+  private int countPermits(BlockPriority priority) {
     Runtime runtime = Runtime.getRuntime();
     return Math.clamp(
-        runtime.maxMemory() / HEAP_BYTES_PER_PERMIT, 1, runtime.availableProcessors());
+        runtime.maxMemory() / HEAP_BYTES_PER_PERMIT,
+        1,
+        priority == BlockPriority.LONG ? slotCount : runtime.availableProcessors());
   }
 }

@@ -56,7 +56,7 @@ record GetBlocks(
   }
 
   /** What the owner should compute. */
-  record Definition(BlockRecipe recipe, boolean isUrgent) {
+  record Definition(BlockRecipe recipe, BlockPriority priority) {
     /** Returns the time that another worker would need to download the segments. */
     Duration estimateDownloadTime() {
       if (!(recipe instanceof BlockRecipe.Bars bars)) {

@@ -1,6 +1,5 @@
 package io.fenceline.worker.task;
 
-import io.fenceline.core.Times;
 import io.fenceline.rpc.gate.RunSpec;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -12,7 +11,6 @@ import java.util.concurrent.Executors;
  * Thread-safe.
  */
 public final class TaskThreads implements AutoCloseable {
-  private static final long MAX_SHORT_RUN_NANOS = 3 * Times.SECOND;
 
   private final ExecutorService streamThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
@@ -25,9 +23,7 @@ public final class TaskThreads implements AutoCloseable {
     if (run.isStream()) {
       return streamThreads;
     }
-    return run.flow().cost().estimateTaskNanos(run.windows()) > MAX_SHORT_RUN_NANOS
-        ? longRunThreads
-        : shortRunThreads;
+    return run.isLong() ? longRunThreads : shortRunThreads;
   }
 
   @Override

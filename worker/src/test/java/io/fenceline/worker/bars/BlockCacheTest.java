@@ -108,7 +108,7 @@ class BlockCacheTest {
           cache
               .getBlocks(
                   new CountedJob(),
-                  BlockCache.Origin.COMPUTATION,
+                  new BlockCache.Origin(false, BlockPriority.BATCH),
                   pins,
                   (job, loadPins) ->
                       cache.addComputedBlocks(job, job.computeBlocks(false), loadPins))
@@ -175,7 +175,7 @@ class BlockCacheTest {
     }
 
     @Override
-    public Result computeBlocks(boolean isUrgent) {
+    public Result computeBlocks(BlockPriority priority) {
       computationCount.incrementAndGet();
       return new Result(List.of(createBlock(7)), Times.SECOND);
     }
