@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * have left the memory by then, so no computation waits for the disk. Thread-safe.
  */
 final class BlockFiles implements AutoCloseable {
+  /** 10 MB/s. A store can be on the same disk, and its syncs wait behind all dirty pages. */
+  private static final long WRITE_NANOS_PER_BYTE = 100;
+
   private final DiskCache disk;
   private final BlockMemory memory;
   private final Duration writeDelay;
@@ -80,12 +84,15 @@ final class BlockFiles implements AutoCloseable {
   }
 
   private void writeBlock(ContentHash id) {
+    long byteCount = 0;
     try (Pins pins = memory.openPins()) {
       Entry entry = pins.pinBlock(id);
       if (entry != null && disk.findFile(createKey(id)).isEmpty()) {
         disk.writeFile(createKey(id), entry.block.getMemory(), entry.checksum);
+        byteCount = entry.block.getByteCount();
       }
     }
+    LockSupport.parkNanos(byteCount * WRITE_NANOS_PER_BYTE);
   }
 
   private static MemorySegment readFile(CachedFile file, Arena arena) {

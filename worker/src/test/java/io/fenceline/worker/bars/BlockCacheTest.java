@@ -111,7 +111,8 @@ class BlockCacheTest {
                   new BlockCache.Origin(false, BlockPriority.BATCH),
                   pins,
                   (job, loadPins) ->
-                      cache.addComputedBlocks(job, job.computeBlocks(false), loadPins))
+                      cache.addComputedBlocks(
+                          job, job.computeBlocks(BlockPriority.BATCH), loadPins))
               .getFirst()
               .join();
       assertThat(entry.block.getMemory().mismatch(createBlock(7).getMemory())).isEqualTo(-1);

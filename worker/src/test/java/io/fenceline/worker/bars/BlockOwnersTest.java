@@ -133,7 +133,7 @@ class BlockOwnersTest {
         new GetBlocks.Definition(
             new BlockRecipe.Bars(
                 null, List.of(), new BarBlockGroup.Extent(0, 1, 1, KeyBucket.ALL, Map.of())),
-            false));
+            BlockPriority.BATCH));
   }
 
   private BlockOwners createFailingOwners(int localRank, ErrorCode errorCode) {
