@@ -98,8 +98,11 @@ new aggregate. The cluster's first stream took 7.8 s.
 The workers' resident memory was 15 GB, most of it heaps that had grown to their limit. With heaps of 2,000 MiB and
 worker faults, at 3377cc03, workers ran out of heap and 96% of the windows were missing. Streams were also refused
 memory that the steps had reserved. I suspect the buffers of past steps, which no reservation covers: several
-computations ran at once, each with eight threads over 4 million rows. Now two run, over 1 million rows. That
-trial was not repeated.
+computations ran at once, each with eight threads over 4 million rows. Now two run, over 1 million rows.
+
+A shorter trial with that change and the same heaps, 10.4 GB resident, had first windows after 5 s (p50) and 12 s
+(maximum), and lag p99 of 102 ms until a worker was killed. The other three then refused streams for lack of memory,
+one still ran out of heap, and 15% of the windows were missing. So this load does not survive a fault in 12 GB.
 
 ## What is left
 
