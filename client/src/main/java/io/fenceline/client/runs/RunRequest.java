@@ -1,5 +1,6 @@
 package io.fenceline.client.runs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.core.ContentHash;
@@ -35,7 +36,7 @@ public record RunRequest(
     @Nullable Double speed,
     @Nullable String idempotencyKey,
     long waitMillis,
-    boolean onSeal,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onSeal,
     boolean preview) {
 
   public static Builder builder(String flowText) {
