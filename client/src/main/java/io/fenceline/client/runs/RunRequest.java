@@ -37,7 +37,7 @@ public record RunRequest(
     @Nullable String idempotencyKey,
     long waitMillis,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onSeal,
-    boolean preview) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean preview) {
 
   public static Builder builder(String flowText) {
     return builder(FlowFiles.of(flowText));
