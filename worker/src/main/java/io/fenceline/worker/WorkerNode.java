@@ -76,8 +76,11 @@ public final class WorkerNode implements AutoCloseable {
     session =
         WorkerSession.start(
             context,
-            new WorkerCapacity(
-                options.slotCount(), memory.getPool().getLimit(), Set.of(Plan.KERNEL_VERSION)),
+            () ->
+                new WorkerCapacity(
+                    options.slotCount(),
+                    Math.max(0, memory.getPool().getLimit() - liveInputs.getReservedByteCount()),
+                    Set.of(Plan.KERNEL_VERSION)),
             this::startAttempt);
     context
         .getMetrics()

@@ -44,6 +44,21 @@ class FairnessTest {
   }
 
   @Test
+  void runsThatWaitForBucketsTogetherTakeHalfOfSlots() {
+    cluster.addWorkers(2, 4);
+    var cost = new CostEstimate(0, 1000, 0, false, 10 * Times.SECOND, 0);
+    for (int index = 0; index < 20; index++) {
+      cluster.submitRun("user-" + index, RunMode.BATCH, new WindowRange(0, 100), "input", cost);
+    }
+
+    assertThat(cluster.listAssignments()).hasSize(4);
+
+    cluster.submitBatch("heavy", 100_000);
+
+    assertThat(listTasks("heavy")).isNotEmpty();
+  }
+
+  @Test
   void competingLongRunsTogetherLeaveQuarterOfSlots() {
     cluster.addWorkers(2, 4);
     for (int index = 0; index < 20; index++) {

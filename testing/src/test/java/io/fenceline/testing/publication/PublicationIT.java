@@ -196,7 +196,7 @@ class PublicationIT {
 
   private static WorkerSession startScriptedWorker(CompletableFuture<TaskAttempt> assignedAttempt) {
     var capacity = new WorkerCapacity(1, 1L << 30, Set.of(Plan.KERNEL_VERSION));
-    return WorkerSession.start(cluster.getContext(), capacity, assignedAttempt::complete);
+    return WorkerSession.start(cluster.getContext(), () -> capacity, assignedAttempt::complete);
   }
 
   private static StagedBlob stageOutput(Assignment assignment) {

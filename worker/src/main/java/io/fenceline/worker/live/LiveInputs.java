@@ -53,7 +53,7 @@ public final class LiveInputs implements AutoCloseable {
   private final PartitionService partitions;
   private final MemoryPool.Reservation reservation;
   private final PeriodicTask reserver;
-  private long reservedByteCount;
+  private volatile long reservedByteCount;
   private final Map<ContentHash, FeedMirror> mirrors = new HashMap<>();
   private final Map<FeedMirror, Integer> streamCounts = new HashMap<>();
 
@@ -109,6 +109,11 @@ public final class LiveInputs implements AutoCloseable {
     return plan.getInputs().stream()
         .map(input -> services.recordings().getManifest(input.datasetId(), maxAge))
         .toList();
+  }
+
+  /** Returns the heap that the feed's steps take, whichever streams this worker runs. */
+  public long getReservedByteCount() {
+    return reservedByteCount;
   }
 
   /** Subscribes the task's stream. Unless {@code isShared}, it gets aggregators of its own. */

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A worker's connection to the scheduler: receives assignments, renews their leases, reports their
@@ -39,7 +40,7 @@ public final class WorkerSession implements AutoCloseable {
   private static final Duration POLL_RETRY_INTERVAL = Duration.ofMillis(200);
 
   private final NodeContext context;
-  private final WorkerCapacity capacity;
+  private final Supplier<WorkerCapacity> capacity;
   private final Consumer<TaskAttempt> executor;
   private final SessionServices services;
   private final LeaseKeeper leaseKeeper;
@@ -55,7 +56,7 @@ public final class WorkerSession implements AutoCloseable {
   private long startedAttemptCount;
 
   private WorkerSession(
-      NodeContext context, WorkerCapacity capacity, Consumer<TaskAttempt> executor) {
+      NodeContext context, Supplier<WorkerCapacity> capacity, Consumer<TaskAttempt> executor) {
     this.context = context;
     this.capacity = capacity;
     this.executor = executor;
@@ -66,7 +67,7 @@ public final class WorkerSession implements AutoCloseable {
                 context.getGroupClient().send(new GetRun(runId, 0)).thenApply(RunStatus::cursor),
             executor,
             System::nanoTime);
-    warmUps = new WarmUpTasks(capacity, executor);
+    warmUps = new WarmUpTasks(capacity.get(), executor);
     leaseKeeper = new LeaseKeeper(context.getGroupClient());
   }
 
@@ -77,7 +78,7 @@ public final class WorkerSession implements AutoCloseable {
    *     revoked attempt's slot can be assigned again before that attempt has stopped
    */
   public static WorkerSession start(
-      NodeContext context, WorkerCapacity capacity, Consumer<TaskAttempt> executor) {
+      NodeContext context, Supplier<WorkerCapacity> capacity, Consumer<TaskAttempt> executor) {
     var session = new WorkerSession(context, capacity, executor);
     session.loops.add(
         PeriodicTask.start("directive-poll", POLL_RETRY_INTERVAL, session::pollDirectives));
@@ -124,7 +125,7 @@ public final class WorkerSession implements AutoCloseable {
               node.nodeId(),
               node.incarnation(),
               startedAttemptCount - attempts.size() + warmUps.getEndedTaskCount(),
-              capacity,
+              capacity.get(),
               context.isDraining(),
               receivedLeases,
               standbys.listRunIds());
