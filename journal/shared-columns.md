@@ -36,7 +36,7 @@ aggregate, and a column's block is a bar block. So the cache, the owners, the tr
 | Keys for each 16 steps instead of each block | 1bc04c5 | keys evaluated for a universe of 3,000, with tasks half as long | 4,150 to 4,830 | 3,200 to 3,950 |
 
 Over the generated interactive mix, with the purchases of columns, the mean was 1.02 s before the
-[kernels' changes](kernel-speed.md), 0.64 s after them, and 0.43 s (median 0.23 s) after the narrower keys and the threshold in `cs_top`.
+[kernels' changes](vector-kernels.md), 0.64 s after them, and 0.43 s (median 0.23 s) after the narrower keys and the threshold in `cs_top`.
 
 ## What failed, and wrong guesses
 

@@ -1,19 +1,18 @@
 package io.fenceline.coordinator.scheduler;
 
+import io.fenceline.rpc.gate.RunSpec;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
 /** Runs that one owner submitted together, such as a sweep. They share one part of its slots. */
 final class Burst {
-  /** About the most work for which a user waits at the keyboard. */
-  private static final double MAX_SHORT_NANOS = 2e9;
 
   final RunOwner owner;
   final Set<RunDemand> runs = new LinkedHashSet<>();
   long lastArrivalNanos;
   int slotCount;
 
-  /** The slot time that its runs were estimated to need, and the time that their tasks took. */
+  /** The work that its runs were estimated to need, and the work that their tasks did. */
   double estimatedNanos;
 
   double usedNanos;
@@ -30,6 +29,6 @@ final class Burst {
 
   /** Once it holds, it always does. */
   boolean isLong() {
-    return Math.max(estimatedNanos, usedNanos) > MAX_SHORT_NANOS;
+    return Math.max(estimatedNanos, usedNanos) > RunSpec.MAX_SHORT_RUN_NANOS;
   }
 }

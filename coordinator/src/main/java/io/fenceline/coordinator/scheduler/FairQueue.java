@@ -53,11 +53,7 @@ final class FairQueue {
     owner.runCount++;
     burst.runs.add(run);
     if (!spec.isStream()) {
-      addWork(
-          burst,
-          run.estimateTaskNanos(spec.windows())
-              + spec.flow().cost().estimateBucketNanos(spec.windows()),
-          0);
+      addWork(burst, spec.estimateWorkNanos(), 0);
     }
     return run;
   }
@@ -85,10 +81,10 @@ final class FairQueue {
     changedRuns.add(run);
   }
 
-  /** Charges the time for which an attempt of {@code run} held a slot. */
-  void addUsage(RunDemand run, long slotNanos, long nowNanos) {
+  /** Charges the time for which an attempt of {@code run} held a slot, and worked in it. */
+  void addUsage(RunDemand run, long slotNanos, double workNanos, long nowNanos) {
     run.burst.owner.addUsage(slotNanos, nowNanos);
-    addWork(run.burst, 0, slotNanos);
+    addWork(run.burst, 0, workNanos);
     changedRuns.add(run);
   }
 
@@ -207,10 +203,10 @@ final class FairQueue {
     return isContended(nowNanos) ? Math.ceilDiv(slotCount, 2) : slotCount;
   }
 
-  private void addWork(Burst burst, double estimatedNanos, long usedNanos) {
+  private void addWork(Burst burst, double estimatedNanos, double usedNanos) {
     boolean wasLong = burst.isLong();
     burst.estimatedNanos += estimatedNanos;
-    burst.usedNanos += (double) usedNanos;
+    burst.usedNanos += usedNanos;
     if (burst.isLong() && !wasLong) {
       longSlotCount += burst.slotCount;
       changedRuns.addAll(burst.runs);

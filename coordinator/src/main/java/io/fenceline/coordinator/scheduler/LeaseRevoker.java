@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which leases to end before they expire. A brief silence moves only a stream whose standby
- * is ready, because a range task is hedged instead. A live stream without a standby would lose more
- * time rebuilding its lookback than waiting for its lease to expire.
+ * is ready, because a range task is hedged instead.
  */
 final class LeaseRevoker {
   private static final long SILENCE_TIMEOUT_NANOS = 2 * Times.SECOND;
@@ -69,9 +68,8 @@ final class LeaseRevoker {
   private static boolean isSilent(Placement attempt, long nowNanos) {
     PeerHealth health = attempt.worker.health;
     boolean isLive = attempt.kind == TaskKind.STREAM && attempt.run.spec.mode() == RunMode.LIVE;
-    return isLive
-        ? health.isFailed(nowNanos) && attempt.run.hasReadyStandby(nowNanos)
-        : health.getDelayNanos(nowNanos) > extendForRetry(SILENCE_TIMEOUT_NANOS, attempt);
+    return (isLive && health.isFailed(nowNanos) && attempt.run.hasReadyStandby(nowNanos))
+        || health.getDelayNanos(nowNanos) > extendForRetry(SILENCE_TIMEOUT_NANOS, attempt);
   }
 
   /** The task itself can be the cause, such as of long garbage collections. */

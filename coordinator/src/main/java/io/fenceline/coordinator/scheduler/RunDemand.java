@@ -18,8 +18,6 @@ final class RunDemand {
   /** Standbys report at least every 300 ms. */
   private static final long STANDBY_REPORT_TIMEOUT_NANOS = 400 * Times.MILLISECOND;
 
-  private static final double MAX_BRIEF_BUCKET_NANOS = 2e9;
-
   final RunSpec spec;
 
   /** When a worker last reported a standby of this run that has caught up. */
@@ -92,7 +90,7 @@ final class RunDemand {
   /** Returns whether its tasks hold their slots for seconds while buckets are computed. */
   boolean waitsForBuckets() {
     return !spec.isStream()
-        && spec.flow().cost().estimateBucketNanos(spec.windows()) > MAX_BRIEF_BUCKET_NANOS;
+        && spec.flow().cost().estimateBucketNanos(spec.windows()) > RunSpec.MAX_SHORT_RUN_NANOS;
   }
 
   double estimateTaskNanos(WindowRange windows) {

@@ -276,7 +276,11 @@ final class ShardView {
     }
     placement.detach();
     if (placement.kind == TaskKind.RANGE) {
-      queue.addUsage(placement.run, nowNanos - placement.startNanos, nowNanos);
+      queue.addUsage(
+          placement.run,
+          nowNanos - placement.startNanos,
+          Math.max(0, placement.measureWorkNanos(nowNanos, grantNanos)),
+          nowNanos);
     }
   }
 

@@ -44,7 +44,7 @@ class StandbyTest {
   void silentHolderIsRevokedEarlyOnlyForReadyStandby() {
     holder.isPaused = true;
     standby.isPaused = true;
-    cluster.advanceMillis(5_000);
+    cluster.advanceMillis(1_500);
     assertThat(cluster.countRevocations()).isZero();
 
     standby.isPaused = false;
@@ -60,6 +60,19 @@ class StandbyTest {
     pauseHolder(400);
 
     assertThat(standby.assignments).hasSize(1);
+  }
+
+  @Test
+  void streamWithoutReadyStandbyMovesBeforeItsLeaseExpires() {
+    standby.isPaused = true;
+    cluster.advanceMillis(500);
+    holder.isPaused = true;
+
+    cluster.advanceMillis(1_000);
+    assertThat(cluster.countRevocations()).isZero();
+    cluster.advanceMillis(1_500);
+
+    assertThat(cluster.countRevocations()).isOne();
   }
 
   @Test

@@ -32,7 +32,8 @@ public record RunSpec(
     @Nullable Address previewGateway) {
   public static final int MAX_OPAQUE_BYTE_COUNT = 4 << 20;
 
-  private static final double MAX_SHORT_RUN_NANOS = 3e9;
+  /** About the most work for which a user waits at the keyboard. */
+  public static final double MAX_SHORT_RUN_NANOS = 3e9;
 
   /** Creates a run that publishes. */
   public RunSpec(
@@ -89,9 +90,12 @@ public record RunSpec(
 
   /** Returns whether its work takes seconds, so that workers let shorter runs go first. */
   public boolean isLong() {
-    return !isStream()
-        && flow.cost().estimateTaskNanos(windows) + flow.cost().estimateBucketNanos(windows)
-            > MAX_SHORT_RUN_NANOS;
+    return !isStream() && estimateWorkNanos() > MAX_SHORT_RUN_NANOS;
+  }
+
+  /** Estimates the CPU time of a run that is not a stream. */
+  public double estimateWorkNanos() {
+    return flow.cost().estimateTaskNanos(windows) + flow.cost().estimateBucketNanos(windows);
   }
 
   /** Returns whether windows that other runs published count as finished. */
