@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The load on columns, long live lookbacks, pipelines, states and reverts. */
+/** The load on columns, previews, long live lookbacks, pipelines, states and reverts. */
 final class FeatureLoad {
   static final int WIDE_KEY_COUNT = 400;
   private static final int QUIET_KEY_COUNT = 40;
@@ -78,6 +78,14 @@ final class FeatureLoad {
                   choices.nextInt(100, 1_000),
                   30));
     }
+    startAnalyst(
+        Duration.ofSeconds(3),
+        snapshots,
+        (_, snapshot, choices) -> {
+          FlowSpec flow = drawUniverseFlow(dataset.name(), choices);
+          long to = flow.alignTime(snapshot.frontier());
+          RunClient.readPreview(dataset, flow, to - Times.MINUTE, to, snapshot.snapshotId());
+        });
     startAnalyst(
         Duration.ofSeconds(5),
         snapshots,

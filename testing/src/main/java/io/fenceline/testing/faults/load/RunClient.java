@@ -94,6 +94,13 @@ final class RunClient {
         .toList();
   }
 
+  /** Records only the rows, because a preview has no published windows. */
+  static void readPreview(DatasetClient dataset, FlowSpec flow, long from, long to, String snapshotId) {
+    Map<String, Object> options = Map.of("snapshot_id", snapshotId, "preview", true);
+    JsonNode run = dataset.api().post("runs", createRequest(flow, from, to, options, UUID.randomUUID().toString())).parseJson();
+    new RunClient(dataset, flow, from, to, options, getText(run, "run_id")).readRows(from, to);
+  }
+
   private static Map<String, Object> createRequest(
       FlowSpec flow,
       long from,
