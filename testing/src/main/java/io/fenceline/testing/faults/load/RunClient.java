@@ -95,9 +95,14 @@ final class RunClient {
   }
 
   /** Records only the rows, because a preview has no published windows. */
-  static void readPreview(DatasetClient dataset, FlowSpec flow, long from, long to, String snapshotId) {
+  static void readPreview(
+      DatasetClient dataset, FlowSpec flow, long from, long to, String snapshotId) {
     Map<String, Object> options = Map.of("snapshot_id", snapshotId, "preview", true);
-    JsonNode run = dataset.api().post("runs", createRequest(flow, from, to, options, UUID.randomUUID().toString())).parseJson();
+    JsonNode run =
+        dataset
+            .api()
+            .post("runs", createRequest(flow, from, to, options, UUID.randomUUID().toString()))
+            .parseJson();
     new RunClient(dataset, flow, from, to, options, getText(run, "run_id")).readRows(from, to);
   }
 
