@@ -21,7 +21,7 @@ class SharedSeriesFailureIT {
   private static final int NOTE_LENGTH = 10_000;
   private static final String FLOW =
       """
-      input ticks %s
+      input ticks KEYS
       bar 1s
       output total = ts_sum(sum(ticks.price, where = ticks.note != "skip"), 600, min_count = 1)
       """;
@@ -62,7 +62,8 @@ class SharedSeriesFailureIT {
 
   private String startStream(String keyClause) {
     return client
-        .submitRun(RunRequest.builder(FLOW.formatted(keyClause)).setMode(Run.Mode.LIVE).build())
+        .submitRun(
+            RunRequest.builder(FLOW.replace("KEYS", keyClause)).setMode(Run.Mode.LIVE).build())
         .runId();
   }
 
