@@ -68,7 +68,10 @@ final class CommitCommands {
     }
 
     Run run = state.runs.requireRun(task.runId());
-    boolean hasOverlap = state.runs.getFlow(run).publishedWindows().countWindows(windows) > 0;
+    long overlapCount = state.runs.getFlow(run).publishedWindows().countWindows(windows);
+    if (countsPublications(run, task, time)) {
+      run.computedWindowCount += windows.getWindowCount() - overlapCount;
+    }
     var unverifiedWindows = new WindowSet();
     rollUpCommands.scheduleRollUp(run, windows.start(), time.policy().rollUps());
     for (OutputPart part : commit.parts()) {
@@ -80,7 +83,7 @@ final class CommitCommands {
     if (commit.times() != null && task.kind() == TaskKind.RANGE) {
       state.observer.onWorkEvent(new WorkEvent.TaskMeasured(task.taskId(), commit.times()));
     }
-    if (hasOverlap) {
+    if (overlapCount > 0) {
       saveOverlapWrite(commit.lease(), windows, blobs, result);
     }
     if (unverifiedWindows.isEmpty()) {
@@ -187,14 +190,20 @@ final class CommitCommands {
                 publication -> publication.blob().contentHash().equals(part.blob().contentHash()));
   }
 
+  /** A hedged run can end before a copy has compared its windows, so they count when published. */
+  private static boolean countsPublications(Run run, Task task, LogTime time) {
+    return run.spec.reusesPublications()
+        && task.kind() == TaskKind.RANGE
+        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_4);
+  }
+
   private void finishWindows(Run run, Task task, WindowRange windows, LogTime time) {
-    long firstUncountedWindow = windows.start();
-    for (Task copy : state.tasks.listCopies(task)) {
-      firstUncountedWindow = Math.max(firstUncountedWindow, copy.windows().start());
-    }
-    run.computedWindowCount += Math.max(0, windows.end() - firstUncountedWindow);
     if (!run.spec.reusesPublications()) {
+      run.computedWindowCount +=
+          windows.getWindowCount() - run.finishedWindows.countWindows(windows);
       run.finishedWindows.add(windows);
+    } else if (!countsPublications(run, task, time)) {
+      run.computedWindowCount += windows.getWindowCount();
     }
     transitions.advanceTask(task, windows.end(), time);
     runCommands.completeFinishedRuns(state.runs.getFlow(run), time);

@@ -68,6 +68,19 @@ class HedgeTest {
   }
 
   @Test
+  void windowsCountAlthoughRunEndsBeforeCopyHasComparedThem() {
+    victim.isPaused = true;
+    cluster.advanceMillis(200);
+    Assignment copy = listCopies().getFirst();
+    var shard = cluster.getShard(runId.getGroupId());
+
+    shard.commitWindows(original.lease(), 0, 40);
+    shard.commitWindows(copy.lease(), 0, 100);
+
+    assertThat(getRun().computedWindowCount()).isEqualTo(100);
+  }
+
+  @Test
   void copyOnSecondPausedWorkerIsHedgedOnceMore() {
     for (int round = 0; round < 4; round++) {
       cluster.workers.stream()
