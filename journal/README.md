@@ -1,0 +1,101 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried, and their figures at that time.
+The manual in `docs/` describes the current design, and has the current figures.
+
+## Evaluation
+
+- [Fragments and shared columns](shared-columns.md)
+- [Keeping long runs from short ones](long-runs.md)
+- [Kernels and revisions on a real desk](vector-kernels.md)
+- [Version 2 of `panel_forecast`](panel-sums.md)
+- [States and their checkpoints](states.md)
+- [Stage 2: the evaluator](evaluator.md)
+- [Stage 2 on the desk's flows](evaluator-desk-flows.md)
+- [The slowest operators](slow-operators.md). *Partly superseded by [vector-kernels](vector-kernels.md).*
+- [Evaluating a sweep's runs together](sweep-groups.md). *Superseded by [shared-columns](shared-columns.md).*
+
+## Scans and memory
+
+- [Stage 1: from segments to versioned bars](segment-scan.md)
+- [Folding batches of keys](batched-folds.md)
+- [Vector instructions in stage 1](vector-scans.md)
+- [Sharing stage 1 between tasks and workers](shared-bar-blocks.md)
+- [Late rows in compacted segments](late-rows.md)
+- [A worker's memory](worker-memory.md)
+- [The heap of stage 1](scan-memory.md). *Partly superseded by [worker-memory](worker-memory.md).*
+- [Trusting mapped files](mapped-files.md). *Partly superseded by [worker-memory](worker-memory.md).*
+- [Garbage collection under load](garbage-collection.md)
+- [JVM options of the nodes](node-jvm-options.md). *Partly superseded by [worker-memory](worker-memory.md).*
+
+## Live streams
+
+- [Folding the feed once, in bounded memory](live-partitions.md)
+- [Publishing a step's windows together](joint-commits.md)
+- [The feed path and compaction](feed-path.md)
+- [Recovery from a burst](feed-bursts.md)
+- [Continuity of a Kafka source](kafka-continuity.md)
+- [The live folder](live-folder.md). *Partly superseded by [live-partitions](live-partitions.md).*
+- [Joining and taking over a live stream](live-streams.md). *Partly superseded by [live-partitions](live-partitions.md).*
+
+## Language
+
+- [The compiler: one plan on every node](compiler.md)
+- [Changing an operator's bytes](language-versions.md)
+- [Checking a run's defaults against its data](run-defaults.md)
+- [Flows as inputs, and imported datasets in live flows](pipelines.md)
+- [Users' operators and tree models](plugins-and-models.md)
+
+## Imports
+
+- [The import pipeline](import-pipeline.md)
+- [Import speed](import-speed.md)
+- [Import formats](import-formats.md)
+- [Times at import](import-times.md)
+- [Identifiers, headers and corrupt files](reading-ordinary-files.md)
+- [Repeated rows](repeated-rows.md)
+
+## Coordination
+
+- [Nine Raft groups in one process](raft-adapter.md)
+- [The vote gate](vote-gate.md)
+- [Logging the policy with each command](logged-policy.md)
+- [Commit throughput of the gate](gate-throughput.md)
+- [One scheduler for eight shards](scheduler.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*
+- [Hedging instead of revoking, and shares by recent use](hedging-and-fair-shares.md)
+- [Revoking a failed worker's leases, and no healthy one's](failure-detection.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*
+- [Outages that end by themselves](outages.md)
+- [Internal transport and message encoding](transport.md)
+
+## Storage
+
+- [Store layout and repair](store-layout.md)
+- [One writer for all blobs](blob-writer.md)
+- [Stalled disks](stalled-disks.md)
+- [Encoding results](result-encoding.md). *Partly superseded by [result-chunks](result-chunks.md).*
+- [Key tables, chunks and partial reads of results](result-chunks.md)
+- [Limits on store space and gateway memory](space-and-memory-limits.md)
+- [Ownership, revert and the audit log](ownership-and-audit.md)
+
+## Interfaces
+
+- [One declaration for each endpoint, and streams that cannot pass for complete](http-api.md)
+- [Result downloads and submission latency](result-downloads.md)
+- [Exports, and the gaps between interfaces](exports-and-interfaces.md)
+- [Start-up time of a command](cli-startup.md)
+- [How the console refreshes](console-refresh.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [The main job, from submission to publication](main-job-speed.md)
+- [The first run, and new expressions](cold-start.md)
+- [The desk at its peak](desk-load.md)
+- [Scale-out: 3 billion records and 1,000 nodes](scale-out.md)
+
+## Checks
+
+- [Comparing random flows with an oracle](reference-evaluator.md)
+- [Auditing the engine's fast paths](engine-audit.md)
+- [Deterministic simulation](simulation.md)
+- [Checking the promises from clients' histories](fault-campaign.md)
