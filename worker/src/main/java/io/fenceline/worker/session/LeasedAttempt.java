@@ -1,6 +1,7 @@
 package io.fenceline.worker.session;
 
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.TimeSource;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.GateCommand.ConfirmCaughtUp;
 import io.fenceline.rpc.gate.InputState;
@@ -14,11 +15,13 @@ final class LeasedAttempt implements TaskAttempt {
   private final Assignment assignment;
   private final AttemptLease lease;
   private final OutputCommitter committer;
+  private final TimeSource timeSource;
   private final AtomicBoolean isRecovering;
 
   LeasedAttempt(Assignment assignment, AttemptLease lease, SessionServices services) {
     this.assignment = assignment;
     this.lease = lease;
+    timeSource = services.timeSource();
     committer = new OutputCommitter(assignment, lease, services);
     if (assignment.run().mode() == RunMode.LIVE) {
       services.streamPublisher().addStream(assignment.lease().groupId(), lease);
@@ -55,8 +58,9 @@ final class LeasedAttempt implements TaskAttempt {
   }
 
   @Override
-  public void reportCaughtUp() {
-    if (isRecovering.getAndSet(false)) {
+  public void reportCaughtUp(long nextAsOfTime) {
+    boolean hasDueWindow = assignment.run().mode() == RunMode.LIVE && nextAsOfTime <= timeSource.getWallNanos();
+    if (!hasDueWindow && isRecovering.getAndSet(false)) {
       Thread.startVirtualThread(() -> {
         try {
           lease.callGate(new ConfirmCaughtUp(assignment.lease()));

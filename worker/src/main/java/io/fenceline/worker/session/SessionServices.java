@@ -1,5 +1,6 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.core.TimeSource;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.cluster.LatencyHistogram;
 import io.fenceline.rpc.cluster.NodeContext;
@@ -14,7 +15,7 @@ record SessionServices(
     PublicationReader publicationReader,
     LatencyHistogram commitLatencies,
     StreamPublisher streamPublisher,
-    Transport transport) {
+    Transport transport, TimeSource timeSource) {
   static SessionServices create(NodeContext context) {
     var gateClient = new GateClient(context);
     var blobClient = new BlobClient(context);
@@ -25,6 +26,6 @@ record SessionServices(
         new PublicationReader(gateClient, blobClient),
         commitLatencies,
         new StreamPublisher(context.getGroupClient(), commitLatencies),
-        context.getTransport());
+        context.getTransport(), context.getTimeSource());
   }
 }

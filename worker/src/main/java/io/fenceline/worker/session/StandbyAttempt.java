@@ -44,6 +44,7 @@ final class StandbyAttempt implements TaskAttempt {
   private long firstRetainedWindow;
   private volatile @Nullable TaskAttempt leasedAttempt;
   private volatile boolean isCaughtUp;
+  private volatile long nextAsOfTime;
 
   StandbyAttempt(Assignment assignment) {
     this.assignment = assignment;
@@ -68,7 +69,7 @@ final class StandbyAttempt implements TaskAttempt {
       try {
         commitParts();
         if (isCaughtUp) {
-          attempt.reportCaughtUp();
+          attempt.reportCaughtUp(nextAsOfTime);
         }
       } catch (RuntimeException e) {
         reportFailure(e);
@@ -108,9 +109,10 @@ final class StandbyAttempt implements TaskAttempt {
   }
 
   @Override
-  public void reportCaughtUp() {
+  public void reportCaughtUp(long nextAsOfTime) {
+    this.nextAsOfTime = nextAsOfTime;
     isCaughtUp = true;
-    findLeasedAttempt().ifPresent(TaskAttempt::reportCaughtUp);
+    findLeasedAttempt().ifPresent(attempt -> attempt.reportCaughtUp(nextAsOfTime));
   }
 
   @Override

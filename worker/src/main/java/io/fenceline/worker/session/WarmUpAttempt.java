@@ -31,7 +31,7 @@ record WarmUpAttempt(Assignment assignment, CompletableFuture<@Nullable Void> co
   public void commitParts() {}
 
   @Override
-  public void reportCaughtUp() {}
+  public void reportCaughtUp(long nextAsOfTime) {}
 
   @Override
   public void addProgress(long workUnitCount) {}

@@ -99,7 +99,9 @@ public final class TaskContext {
   /** Commits a stream's windows, and tells the gate that it waits only for its next as-of time. */
   public void commitBeforeIdling() {
     output.commitWindows();
-    attempt.reportCaughtUp();
+    var schedule = plan.getSchedule();
+    long nextWindow = output.getNextWindow();
+    attempt.reportCaughtUp(nextWindow > schedule.getLastWindow() ? Long.MAX_VALUE : schedule.getAsOfTime(nextWindow));
   }
 
   /** Commits a stream's windows, and sleeps until {@code nextStep} is complete. */

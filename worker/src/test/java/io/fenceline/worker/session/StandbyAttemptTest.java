@@ -23,7 +23,7 @@ class StandbyAttemptTest {
     stageWindows(0, 2);
     stageWindows(2, 5);
     stageWindows(5, 6);
-    standby.reportCaughtUp();
+    standby.reportCaughtUp(7);
     var leased = new RecordingAttempt(3);
 
     assertThat(standby.promoteTo(leased, Runnable::run)).isTrue();
@@ -34,7 +34,7 @@ class StandbyAttemptTest {
             "[3, 5) in 2 windows",
             "[5, 6) in 1 windows",
             "commit",
-            "caught up",
+            "caught up until 7",
             "[6, 7) in 1 windows",
             "commit");
   }
@@ -116,8 +116,8 @@ class StandbyAttemptTest {
     }
 
     @Override
-    public void reportCaughtUp() {
-      calls.add("caught up");
+    public void reportCaughtUp(long nextAsOfTime) {
+      calls.add("caught up until " + nextAsOfTime);
     }
 
     @Override

@@ -47,7 +47,7 @@ final class RecordingAttempt implements TaskAttempt {
   }
 
   @Override
-  public void reportCaughtUp() {}
+  public void reportCaughtUp(long nextAsOfTime) {}
 
   @Override
   public void addProgress(long workUnitCount) {}
