@@ -59,7 +59,8 @@ final class LeasedAttempt implements TaskAttempt {
 
   @Override
   public void reportCaughtUp(long nextAsOfTime) {
-    boolean hasDueWindow = assignment.run().mode() == RunMode.LIVE && nextAsOfTime <= timeSource.getWallNanos();
+    boolean hasDueWindow =
+        assignment.run().mode() == RunMode.LIVE && nextAsOfTime <= timeSource.getWallNanos();
     if (!hasDueWindow && isRecovering.getAndSet(false)) {
       Thread.startVirtualThread(() -> {
         try {

@@ -15,7 +15,8 @@ record SessionServices(
     PublicationReader publicationReader,
     LatencyHistogram commitLatencies,
     StreamPublisher streamPublisher,
-    Transport transport, TimeSource timeSource) {
+    Transport transport,
+    TimeSource timeSource) {
   static SessionServices create(NodeContext context) {
     var gateClient = new GateClient(context);
     var blobClient = new BlobClient(context);
@@ -26,6 +27,7 @@ record SessionServices(
         new PublicationReader(gateClient, blobClient),
         commitLatencies,
         new StreamPublisher(context.getGroupClient(), commitLatencies),
-        context.getTransport(), context.getTimeSource());
+        context.getTransport(),
+        context.getTimeSource());
   }
 }

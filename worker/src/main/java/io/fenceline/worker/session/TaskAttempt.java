@@ -48,7 +48,8 @@ public interface TaskAttempt {
    * Tells the gate that a stream has rebuilt its state and waits for its next window, so that the
    * recovery deadline does not fail a stream with long windows. Never blocks; repeats cost nothing.
    *
-   * @param nextAsOfTime that of the next window. A live stream that is past it waits for a lagging input, so its deadline still applies
+   * @param nextAsOfTime that of the next window. A live stream that is past it waits for a lagging
+   *     input, so its deadline still applies
    */
   void reportCaughtUp(long nextAsOfTime);
 

@@ -101,7 +101,8 @@ public final class TaskContext {
     output.commitWindows();
     var schedule = plan.getSchedule();
     long nextWindow = output.getNextWindow();
-    attempt.reportCaughtUp(nextWindow > schedule.getLastWindow() ? Long.MAX_VALUE : schedule.getAsOfTime(nextWindow));
+    attempt.reportCaughtUp(
+        nextWindow > schedule.getLastWindow() ? Long.MAX_VALUE : schedule.getAsOfTime(nextWindow));
   }
 
   /** Commits a stream's windows, and sleeps until {@code nextStep} is complete. */

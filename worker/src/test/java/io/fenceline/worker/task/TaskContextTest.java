@@ -3,12 +3,21 @@ package io.fenceline.worker.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
+import io.fenceline.flow.DatasetBinding;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.memory.MemoryPool;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -18,11 +27,21 @@ class TaskContextTest {
   private static final int KEY_COUNT = 1 << 15;
   private static final ResultKeys KEYS =
       ResultKeys.of(IntStream.range(0, KEY_COUNT).mapToObj(Integer::toString).sorted().toList());
+  private static final Plan PLAN =
+      FlowCompiler.compile(
+              FlowSource.of("input trades\nbar 1s\noutput score = sum(trades.size)"),
+              Map.of(),
+              _ ->
+                  Optional.of(
+                      new DatasetBinding(
+                          ContentHash.ZERO,
+                          Schema.of(new Schema.Column("size", ColumnType.INT64)))))
+          .plan();
 
   private final RecordingAttempt attempt = new RecordingAttempt(1, 1_000);
   private final TaskContext task =
       new TaskContext(
-          attempt, null, new MemoryPool(1).openReservation(MemoryPool.Use.TASK, "The task"));
+          attempt, PLAN, new MemoryPool(1).openReservation(MemoryPool.Use.TASK, "The task"));
 
   @Test
   void commitsFromTheFirstWindowOfItsAssignment() {
