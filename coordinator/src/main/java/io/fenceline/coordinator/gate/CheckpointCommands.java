@@ -21,7 +21,8 @@ record CheckpointCommands(GateState state, TaskTransitions transitions) {
 
   Ack commitCheckpoint(GateCommand.CommitCheckpoint commit, LogTime time) {
     Task task = transitions.requireLeasedTask(commit.lease(), time);
-    ContentHash flowId = state.runs.requireRun(task.runId()).getFlowId();
+    Run run = state.runs.requireRun(task.runId());
+    ContentHash flowId = run.getFlowId();
     Key key = createKey(flowId, commit.window());
     if (state.records.find(key, StoredCheckpoint.class).isEmpty()) {
       state.blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
@@ -31,7 +32,10 @@ record CheckpointCommands(GateState state, TaskTransitions transitions) {
         deleteDensestCheckpoint(flowId, checkpoints, commit.window());
       }
     }
-    transitions.advanceTask(task, task.windows().start(), time);
+    // Each attempt of a recomputation begins at the start, so a checkpoint is no progress for it.
+    if (!run.spec.recompute()) {
+      transitions.advanceTask(task, task.windows().start(), time);
+    }
     return Ack.INSTANCE;
   }
 

@@ -3,18 +3,26 @@ package io.fenceline.coordinator.gate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ErrorCode;
+import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.GateCommand.CommitCheckpoint;
 import io.fenceline.rpc.gate.GateQuery;
+import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.StoredCheckpoint;
+import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.lease.Lease;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckpointTest {
   private final GateFixture gate = new GateFixture();
-  private final Lease lease =
-      gate.grantRange(gate.submitRun(RunMode.BATCH, 0, 100), 0, 100, GateFixture.WORKER_A);
+  private final RunId firstRunId = gate.submitRun(RunMode.BATCH, 0, 100);
+  private final Lease lease = gate.grantRange(firstRunId, 0, 100, GateFixture.WORKER_A);
 
   private CommitCheckpoint createCommit(long part, long window) {
     return new CommitCheckpoint(
@@ -50,6 +58,36 @@ class CheckpointTest {
         .containsExactly(0L, 40L, 42L, 90L);
     assertThat(gate.getVerdict(lease.getBlobId(2)))
         .isNotEqualTo(gate.getVerdict(lease.getBlobId(1)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, RUNNING", "true, FAILED"})
+  void endsARecoveryUnlessTheRunIsARecomputation(boolean recompute, RunState expectedState) {
+    RunSpec base = gate.createSpec("alice", RunMode.BATCH, new WindowRange(200, 300));
+    var spec =
+        new RunSpec(
+            base.runId(),
+            base.owner(),
+            base.flow(),
+            base.snapshotId(),
+            base.mode(),
+            base.windows(),
+            recompute,
+            0,
+            base.metadata(),
+            null,
+            null);
+    gate.call(new GateCommand.CancelRun(firstRunId));
+    gate.call(new GateCommand.SubmitRun(spec));
+    gate.revokeLease(gate.grantRange(spec.runId(), 200, 300, GateFixture.WORKER_A));
+    gate.advanceTime(Duration.ofSeconds(50));
+    Lease retry = gate.grantWaitingTask(GateFixture.WORKER_B);
+
+    gate.call(
+        new CommitCheckpoint(retry, 7, GateFixture.stageBlob(retry.getBlobId(0), "states"), 4));
+    gate.advanceTime(Duration.ofSeconds(6));
+
+    assertThat(gate.getRun(spec.runId()).state()).isEqualTo(expectedState);
   }
 
   @Test

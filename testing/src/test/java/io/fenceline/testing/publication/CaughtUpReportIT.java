@@ -27,7 +27,9 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(300)
 class CaughtUpReportIT {
-  @AutoClose private final TestCluster cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).start();
+  @AutoClose
+  private final TestCluster cluster =
+      TestCluster.builder().coordinators(1).stores(1).workers(1).start();
 
   @Test
   void endsARecoveryOnlyIfNoWindowIsDue() {
@@ -36,22 +38,33 @@ class CaughtUpReportIT {
     cluster.listNodes(NodeRole.WORKER).getFirst().kill();
     var retry = new CompletableFuture<TaskAttempt>();
     var capacity = new WorkerCapacity(1, 1L << 30, Set.of(Plan.KERNEL_VERSION));
-    try (var _ = WorkerSession.start(cluster.getContext(), () -> capacity, attempt -> {
-          if (attempt.getAssignment().attemptIndex() > 0) {
-            retry.complete(attempt);
-          } else {
-            attempt.reportFailure(new FencelineException(ErrorCode.UNAVAILABLE, "injected"));
-          }
-        })) {
+    try (var _ =
+        WorkerSession.start(
+            cluster.getContext(),
+            () -> capacity,
+            attempt -> {
+              if (attempt.getAssignment().attemptIndex() > 0) {
+                retry.complete(attempt);
+              } else {
+                attempt.reportFailure(new FencelineException(ErrorCode.UNAVAILABLE, "injected"));
+              }
+            })) {
       String flow = "input prices\nbar 1s\noutput price = last(prices.price)";
-      Run run = cluster.getClient().submitRun(RunRequest.builder(flow).setMode(Run.Mode.LIVE).build());
+      Run run =
+          cluster.getClient().submitRun(RunRequest.builder(flow).setMode(Run.Mode.LIVE).build());
       TaskAttempt attempt = retry.join();
       var gate = new GateClient(cluster.getContext());
-      Callable<Boolean> hasRecovered = () -> gate.listEvents(RunId.parse(run.runId())).stream().anyMatch(event -> event.type() == AttemptEvent.Type.RECOVERED);
+      Callable<Boolean> hasRecovered =
+          () ->
+              gate.listEvents(RunId.parse(run.runId())).stream()
+                  .anyMatch(event -> event.type() == AttemptEvent.Type.RECOVERED);
       long now = Times.toNanos(Instant.now());
 
       attempt.reportCaughtUp(now - Times.SECOND);
-      await().during(Duration.ofSeconds(2)).atMost(Duration.ofMinutes(1)).until(hasRecovered, value -> !value);
+      await()
+          .during(Duration.ofSeconds(2))
+          .atMost(Duration.ofMinutes(1))
+          .until(hasRecovered, value -> !value);
 
       attempt.reportCaughtUp(now + Times.HOUR);
       await().atMost(Duration.ofMinutes(1)).until(hasRecovered);
