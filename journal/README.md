@@ -7,6 +7,8 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 - [Fragments and shared columns](shared-columns.md)
 - [Keeping long runs from short ones](long-runs.md)
+- [The desk benchmark](desk-benchmark.md)
+- [Comparisons of the releases up to 0.3.0](earlier-releases.md)
 - [Kernels and revisions on a real desk](vector-kernels.md)
 - [Version 2 of `panel_forecast`](panel-sums.md)
 - [States and their checkpoints](states.md)

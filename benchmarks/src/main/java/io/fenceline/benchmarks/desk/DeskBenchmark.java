@@ -7,6 +7,7 @@ import io.fenceline.benchmarks.desk.cluster.TrialSchedule;
 import io.fenceline.benchmarks.desk.data.Table;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import java.io.IOException;
@@ -41,6 +42,9 @@ public final class DeskBenchmark implements Callable<Integer> {
 
   @Option(names = "--streams", description = "The live streams, of which one in 50 is wide.")
   private int streamCount = 500;
+
+  @Option(names = "--cbor", description = "Subscribe in the encoding that release 0.3.0 has.")
+  private boolean usesCbor;
 
   @Option(names = "--no-burst", description = "Keep the feed's rate constant.")
   private boolean hasNoBurst;
@@ -96,7 +100,8 @@ public final class DeskBenchmark implements Callable<Integer> {
             generator,
             clock,
             isLive ? streamCount : 0,
-            schedule.getWarmUpSeconds());
+            schedule.getWarmUpSeconds(),
+            usesCbor ? ResultApi.EventEncoding.CBOR : ResultApi.EventEncoding.PACKED);
     CompletableFuture<String> usage =
         CompletableFuture.supplyAsync(
             () ->

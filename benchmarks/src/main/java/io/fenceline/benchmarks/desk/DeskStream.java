@@ -2,6 +2,7 @@ package io.fenceline.benchmarks.desk;
 
 import io.fenceline.benchmarks.desk.cluster.TrialClock;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
@@ -9,6 +10,7 @@ import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -56,12 +58,15 @@ final class DeskStream {
   }
 
   /** Starts the run, and receives its windows until it ends. */
-  void followRun() {
+  void followRun(ResultApi.EventEncoding encoding) {
     double startSecond = clock.getSecond();
     try {
       String id = client.submitRun(RunRequest.builder(flow).setMode(Run.Mode.LIVE).build()).runId();
       runId = id;
-      try (Subscription subscription = client.subscribeResults(id, null)) {
+      try (Subscription subscription =
+          new Subscription(
+              client.getConnection(),
+              new ResultApi.SubscribeRequest(id, null, null, List.of(), false, null, encoding))) {
         subscription.forEachRemaining(window -> recordWindow(window, startSecond));
       }
     } catch (RuntimeException e) {

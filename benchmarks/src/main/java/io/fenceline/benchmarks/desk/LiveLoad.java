@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceline.benchmarks.desk.cluster.TrialClock;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.flows.CalendarApi;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import java.util.ArrayList;
@@ -28,7 +29,8 @@ final class LiveLoad {
       FlowGenerator generator,
       TrialClock clock,
       int streamCount,
-      int warmUpSeconds) {
+      int warmUpSeconds,
+      ResultApi.EventEncoding encoding) {
     this.clock = clock;
     String calendarName = addCalendar(admin);
     for (int index = 0; index < streamCount; index++) {
@@ -42,7 +44,8 @@ final class LiveLoad {
       var stream = new DeskStream(analysts.get(), flow, isWide, clock);
       streams.add(stream);
       var _ =
-          clock.scheduleTask(warmUpSeconds * (index / 3.0 / streamCount - 1), stream::followRun);
+          clock.scheduleTask(
+              warmUpSeconds * (index / 3.0 / streamCount - 1), () -> stream.followRun(encoding));
     }
   }
 

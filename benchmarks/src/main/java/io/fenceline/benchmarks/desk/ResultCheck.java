@@ -6,6 +6,7 @@ import io.fenceline.benchmarks.desk.data.Market;
 import io.fenceline.benchmarks.desk.data.Table;
 import io.fenceline.benchmarks.support.ReferenceCheck;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
@@ -67,7 +68,17 @@ record ResultCheck(FencelineClient client, DeskData data) {
       datasets.add(generateDataset(table, plan, session, maxSessionOffset));
     }
     Instant end = Times.toInstant(windowEnd);
-    try (Subscription windows = client.readWindows(run.runId(), end.minusSeconds(1), end)) {
+    try (Subscription windows =
+        new Subscription(
+            client.getConnection(),
+            new ResultApi.SubscribeRequest(
+                run.runId(),
+                end.minusSeconds(1),
+                end,
+                List.of(),
+                true,
+                null,
+                ResultApi.EventEncoding.CBOR))) {
       ResultWindow window = windows.next();
       ReferenceCheck.verifyWindow(plan, datasets, window, _ -> true);
       return window.rowCount();

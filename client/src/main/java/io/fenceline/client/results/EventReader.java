@@ -157,7 +157,9 @@ public final class EventReader implements AutoCloseable {
             request.key(),
             request.stopAtCursor(),
             request.rowFormat(),
-            ResultApi.EventEncoding.PACKED);
+            request.encoding() == ResultApi.EventEncoding.CBOR
+                ? ResultApi.EventEncoding.CBOR
+                : ResultApi.EventEncoding.PACKED);
   }
 
   private void disconnect() {
