@@ -102,6 +102,8 @@ No run showed a wrong value, a lost or repeated input, a changed result or an ac
 
 ## Not covered
 
+This list is that of release 0.1.0. The [last section](#the-check-of-release-040) has today's.
+
 - SIGKILL keeps the page cache, so only those 7 power losses could have shown a missing fsync.
 - Full, slow and failing disks are injected at the write calls, not in the file system.
 - Workers' cache files are unlinked, so the campaign cannot damage them. [Mapped files](mapped-files.md)
@@ -210,3 +212,81 @@ rejected. Only the campaign's checker recomputes point-in-time values. From read
 only adds attempts, at most one for each store, and changes neither receipt validation nor the minimum copy count.
 It adds no regression test, and it narrows the race without closing it: if the substitute also becomes unhealthy
 just before the second check, the write still ends with two copies although another store is free.
+
+## The check of release 0.4.0
+
+A model that wrote none of the release's features extended the load and the oracle. It then wrote the three fixes
+below, which nobody else has reviewed. The earlier load and all limits are unchanged; the new load runs beside it.
+
+| promise of the manual | load | check |
+|---|---|---|
+| No cut changes a byte, and a damaged block costs only time | A growing dataset of 400 keys. Similar flows sum inside a restated `cs_top` universe, over old and new snapshots. Others sum 40,000 bars, which splits them | The oracle selects each bar's universe itself. A third are recomputed. The load fails unless `shared_columns` appears; `FeatureLoadTest` shows the mask and the buckets |
+| A worker's files are verified when read | Workers now get flipped bits, truncated and deleted files and old disks. `DAMAGED_BLOCKS` flips a bit in every cached block | The same oracle |
+| Old revisions reach live streams | 34 of 40 keys have been quiet for 10 minutes, and a feed revises and deletes their last records. `max_age` is 12 or 60 minutes | Each delivered window, and a replay |
+| A chain or a state gives the same bytes in every mode, wherever it starts | A stream of each, and batch, replay and recomputed runs over random ranges | The oracle adds up first releases from the raw input |
+| A preview gives a batch run's rows | Previews of the universe flows | The same oracle |
+| A revert restores a snapshot, and earlier snapshots stay | Import, seal, import, run, revert, import other rows, run the same text | Each generation is a dataset of the history, with its own export |
+
+A build that skips the checksum of cached blocks failed `VALUES_ARE_POINT_IN_TIME` in one of three trials (409 faults
+together). One trial is therefore weak evidence about that fault: it needs a damaged value that a sampled window reads.
+
+### Findings
+
+No run of an unmodified build showed a wrong value, a changed result, lost or repeated input, or an accepted stale write.
+
+1. **A delayed repeat of a revert dropped later imports.** Clients repeat any request, and each copy started another
+   generation. This was found by reading, while writing the load. A revert now has an idempotency key.
+2. **Two streams were republished after 61 and 71 s, and never marked failed.** A recovering stream reported that it had
+   caught up whenever it waited for a step, which ended its deadline. One reads a flow and the other has a state; the
+   history does not show which input lagged, so the cause is inferred from the code. The report now counts only if the
+   next window is not yet due, by the worker's clock.
+3. **A recomputation of a state was republished after 79 s.** Each checkpoint renewed its deadline and its count of lost
+   leases, although its next attempt begins at the start. They no longer do. This cause too is inferred from the code. In
+   other runs a checkpoint still counts, and no response shows it, so the checker would report a long catch-up as late.
+4. **Open: on 4 saturated cores, runs miss the clients' 4-minute timeout.** The load average reached 90, and batch threads
+   have a low priority. Without faults the split run costs 15 to 18 CPU seconds in new JVMs. In warm ones it costs 6.4 with
+   the test clusters' C1 compiler, which does not compile vector operations to instructions, and 1.2 to 3 with C2. A worker is
+   killed or paused every few seconds, and a warm-up then begins again. While that run was active, runs of 1 to 7 s took up
+   to 250 s, and it is not established what they waited for. Separate permits for split columns gave no clear gain in three
+   trials, and were not kept. The test was not changed, and it still fails on such machines.
+
+### Runs
+
+Each campaign trial is one cluster. The rows are in order of time, and include every run.
+
+| build | machine of each cluster | seeds | seconds | faults | result |
+|---|---|---|---|---|---|
+| first load, without previews | 32 shared vCPUs, load average 50 to 130 | 9001; 9002, 9003 | 60; 300 | 531 | no violation |
+| with previews | 4 vCPUs | 9201, 9202 | 240 | 241 | **5 `CLIENTS_FINISH`** (finding 4), **2 late recoveries** (finding 2) |
+| the same | 8 vCPUs | 9308 | 150 | 120 | no violation |
+| the same, without the block checksum | 4, 8 and 8 vCPUs | 9203; 9309, 9310 | 240; 150 | 409 | seed 9310 found the wrong values |
+| b78ae103 | 4 vCPUs | 9201, 9202 | 240 | 242 | **7 `CLIENTS_FINISH`** |
+| b78ae103 | 8 vCPUs | 9304, 9305 | 150 | 263 | no violation |
+| b78ae103 with separate permits | 4 vCPUs | 9202 | 240 | 165 | **2 late recoveries** of one task (finding 3) |
+| the same | 8 vCPUs | 9304, 9305 | 150 | 251 | no violation |
+| b35bc098, with fix 2 | 8 vCPUs | 9404 to 9410 | 240 | 1,370 | no violation; the longest recovery took 55.0 s |
+| b35bc098 | 4 vCPUs | 9201 | 240 | 112 | **7 `CLIENTS_FINISH`**, no late recovery |
+| bdabec88, with fix 3 | 8 vCPUs | 9504 to 9510 | 220 | 1,202 | no violation. 4 runs failed at the deadline and succeeded when retried; the longest recovery took 55.0 s |
+
+Findings 2 and 3 appeared only on 4 vCPUs, so the trials on 8 say little about their fixes; `CaughtUpReportIT` and
+`CheckpointTest` do. `FaultTrialIT` passed once with the new load, before it had previews, on 2 busy cores in 162 s.
+`SimulationSweep` had no failure in 55,000 seeds on b35bc098, nor in 50,000 others on bdabec88.
+
+`FaultHistory` ran twice against three machines of 4 vCPUs with TLS, each with a coordinator, a store and a worker. Each
+run had 4 partitions of 20 s, two of them one-way, a power loss of one machine and 2 of all, which drop unsynced writes.
+The first, of 300 s with the first load, had no violation or warning in 13,387 commits. The second, of 290 s on b35bc098,
+had none in 12,667 commits; its longest recovery took 28.0 s, and its longest gap in a subscription 23.7 s.
+
+The load has no aliases, on-seal runs, imported datasets in live flows, calendars, plug-ins, Kafka sources or changes of
+membership. Its feeds are slow, so a partition host is never short of memory.
+
+### The tests that were replaced
+
+| test | verdict |
+|---|---|
+| The recovery check | Stricter: it counts from the last renewal, and keeps the old limit as well. Ending a recovery at a stream's failure mark or a completed hedge matches promise 4. It trusts the cluster's own times for both |
+| The gap after the last fault | New |
+| `RaftDamageTest`, `RaftRecoveryTest`, `CoordinatorDiskIT` | As strict: they wait for the snapshot that they damage |
+| The cases removed from `RevocationTest` | `HedgeTest` and `StandbyTest` have their counterparts, or the rule is gone, as the rate limit is. One had none: a worker that reports but never receives its assignment. It is restored, but the task now moves when its lease expires, after 10 s instead of 3.5 |
+| `refusesAFlowThatFitsNoWorkerWithTheFigure` | As strict. Its old flow is now split and fits, so it uses one that cannot be split |
+| The live folder's tests | `LiveAggregatorTest`, `SharedAggregatorTest` and `ViewMemoryTest` replace most, and mapped views are gone. Nothing replaced `FolderLimitTest`'s rule that a limit fails only the stream that exceeds it; `SharedSeriesFailureIT` now does. No test fails a load beside running streams |

@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description = "Inject faults into local clusters under load, and check the promises.")
 public final class FaultCampaign implements Callable<Integer> {
-  @Option(names = "--clusters", description = "Concurrent clusters; each needs about 3 cores.")
+  @Option(names = "--clusters", description = "Concurrent clusters; each needs about 8 cores.")
   int clusterCount = 2;
 
   @Option(names = "--seconds", description = "The duration of the faults.")
