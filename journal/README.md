@@ -7,8 +7,6 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 - [Fragments and shared columns](shared-columns.md)
 - [Keeping long runs from short ones](long-runs.md)
-- [The desk benchmark](desk-benchmark.md)
-- [Comparisons of the releases up to 0.3.0](earlier-releases.md)
 - [Kernels and revisions on a real desk](vector-kernels.md)
 - [Version 2 of `panel_forecast`](panel-sums.md)
 - [States and their checkpoints](states.md)
@@ -92,8 +90,9 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Baseline](baseline.md)
 - [The main job, from submission to publication](main-job-speed.md)
 - [The first run, and new expressions](cold-start.md)
-- [The desk at its peak](desk-load.md)
+- [The desk at its peak](desk-load.md). *Its load is superseded by [desk-benchmark](desk-benchmark.md).*
 - [Scale-out: 3 billion records and 1,000 nodes](scale-out.md)
+- [The desk benchmark](desk-benchmark.md)
 
 ## Checks
 
@@ -101,3 +100,4 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Auditing the engine's fast paths](engine-audit.md)
 - [Deterministic simulation](simulation.md)
 - [Checking the promises from clients' histories](fault-campaign.md)
+- [Comparisons of the releases up to 0.3.0](earlier-releases.md)
