@@ -93,6 +93,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [The desk at its peak](desk-load.md). *Its load is superseded by [desk-benchmark](desk-benchmark.md).*
 - [Scale-out: 3 billion records and 1,000 nodes](scale-out.md)
 - [The desk benchmark](desk-benchmark.md)
+- [Comparisons of the releases up to 0.3.0](earlier-releases.md)
 
 ## Checks
 
@@ -100,4 +101,3 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Auditing the engine's fast paths](engine-audit.md)
 - [Deterministic simulation](simulation.md)
 - [Checking the promises from clients' histories](fault-campaign.md)
-- [Comparisons of the releases up to 0.3.0](earlier-releases.md)
