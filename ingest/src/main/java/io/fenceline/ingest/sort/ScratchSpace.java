@@ -72,7 +72,19 @@ public final class ScratchSpace implements AutoCloseable {
   /** Throws a retryable error if the disk has damaged a block. Call it after reading them. */
   public void verifyBlocks() {
     // Appending to an evicted page reads it from the disk without a page fault.
-    List.copyOf(copies).parallelStream().forEach(MappedCopy::verifyChecksum);
+    // A stream that throws does not wait for its other threads, whose reads would fail close().
+    Queue<FencelineException> failures = new ConcurrentLinkedQueue<>();
+    List.copyOf(copies).parallelStream()
+        .forEach(copy -> {
+          try {
+            copy.verifyChecksum();
+          } catch (FencelineException e) {
+            failures.add(e);
+          }
+        });
+    if (!failures.isEmpty()) {
+      throw failures.element();
+    }
   }
 
   /** Deletes in parallel, because freeing cached pages takes about 0.2 s a gigabyte. */
