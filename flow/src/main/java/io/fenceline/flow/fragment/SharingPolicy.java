@@ -2,7 +2,6 @@ package io.fenceline.flow.fragment;
 
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.flow.plan.Retentions;
 import io.fenceline.flow.plan.Revisions;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -43,7 +42,7 @@ public final class SharingPolicy {
   private final Plan plan;
   private final long keyCount;
   private final double[] nanos;
-  private final int[] retentions;
+  private final Cones cones;
   private final BitSet leafIds = new BitSet();
   private final BitSet wideIds;
   private final BitSet maskedIds;
@@ -52,7 +51,7 @@ public final class SharingPolicy {
     this.plan = plan;
     this.keyCount = keyCount;
     nanos = plan.estimateNodeNanos(keyCount);
-    retentions = Retentions.computeRetentions(plan);
+    cones = new Cones(plan);
     KeyDemand.Widths widths = Masks.analyzeWidths(plan);
     wideIds = widths.wideIds();
     maskedIds = widths.maskedIds();
@@ -65,20 +64,22 @@ public final class SharingPolicy {
   public static List<Integer> chooseSharedNodes(
       Plan plan, long keyCount, long windowCount, int[] useCounts) {
     var policy = new SharingPolicy(plan, keyCount);
-    BitSet candidates = findCandidates(plan, useCounts);
-    BitSet[] cones = new BitSet[useCounts.length];
+    BitSet candidates = policy.findCandidates(useCounts);
+    // Unlike those of Cones, these end at the nodes that are already chosen.
+    BitSet[] privateCones = new BitSet[useCounts.length];
     Map<Integer, Double> savedNanos = new HashMap<>();
-    for (int id = 0; id < cones.length; id++) {
-      cones[id] = new BitSet();
-      cones[id].set(id);
+    for (int id = 0; id < privateCones.length; id++) {
+      privateCones[id] = new BitSet();
+      privateCones[id].set(id);
       for (int argument : plan.getNodes().get(id).arguments()) {
-        cones[id].or(cones[argument]);
+        privateCones[id].or(privateCones[argument]);
       }
       policy.leafIds.set(id, plan.getNodes().get(id) instanceof Node.Aggregate);
-      double saving = candidates.get(id) ? policy.estimateSaving(id, cones[id], useCounts[id]) : 0;
+      double saving =
+          candidates.get(id) ? policy.estimateSaving(id, privateCones[id], useCounts[id]) : 0;
       if (saving * windowCount > MIN_RUN_NANOS) {
         savedNanos.put(id, saving);
-        cones[id].clear(0, id);
+        privateCones[id].clear(0, id);
         policy.leafIds.set(id);
         policy.nanos[id] = policy.estimateReadNanos(id);
       }
@@ -95,8 +96,7 @@ public final class SharingPolicy {
    * Returns the greatest expressions that some other flows have: an output, or a node that is more
    * common than one of its readers.
    */
-  private static BitSet findCandidates(Plan plan, int[] useCounts) {
-    var cones = new Cones(plan);
+  private BitSet findCandidates(int[] useCounts) {
     var exposed = new BitSet();
     plan.getOutputs().forEach(output -> exposed.set(output.node()));
     plan.getFilter().ifPresent(exposed::set);
@@ -123,7 +123,9 @@ public final class SharingPolicy {
     double storeNanos = maskedIds.get(id) ? Masks.SELECTED_FRACTION * fullNanos : fullNanos;
     double saving = privateNanos - readNanos;
     int factor =
-        retentions[id] > 0 && plan.getRevisions(id) != Revisions.NONE ? RESTATEMENT_FACTOR : 1;
+        cones.getRetention(id) > 0 && plan.getRevisions(id) != Revisions.NONE
+            ? RESTATEMENT_FACTOR
+            : 1;
     return privateNanos >= MIN_READ_RATIO * readNanos && useCount * saving >= factor * storeNanos
         ? saving
         : 0;
