@@ -44,11 +44,6 @@ public final class Nulls {
     return ((bits ^ replacementBits) & getPresenceMask(bits)) ^ replacementBits;
   }
 
-  /** Returns -1 for a finite number, and otherwise 0. */
-  public static int getValueMask(double value) {
-    return (int) (value * 0.0 - 1);
-  }
-
   /** Returns -1 for the bits of a finite number, and otherwise 0. */
   public static long getPresenceMask(long bits) {
     return ((bits & Long.MAX_VALUE) - INFINITY_BITS) >> 63;

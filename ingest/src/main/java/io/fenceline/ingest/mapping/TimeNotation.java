@@ -26,10 +26,6 @@ record TimeNotation(
         options.knownTimeUnit(), options.knownTimeFormat(), KNOWN_UNIT_FLAG, KNOWN_PATTERN_FLAG);
   }
 
-  static TimeNotation ofIsoText() {
-    return new TimeNotation(null, null, KNOWN_UNIT_FLAG, KNOWN_PATTERN_FLAG);
-  }
-
   /** Returns the end of an error message about a number that is not in {@code unit}. */
   String suggestUnit() {
     return "Check %s %s; %s gives the known time a unit of its own"

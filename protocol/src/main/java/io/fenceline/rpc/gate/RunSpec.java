@@ -67,22 +67,6 @@ public record RunSpec(
     return previewGateway != null;
   }
 
-  public RunSpec withGroup(@Nullable RunGroup newGroup) {
-    return new RunSpec(
-        runId,
-        owner,
-        flow,
-        snapshotId,
-        mode,
-        windows,
-        recompute,
-        replaySpeed,
-        metadata,
-        newGroup,
-        supervision,
-        previewGateway);
-  }
-
   /** Returns whether a clock paces the run, so that it is one long task that takes no slot. */
   public boolean isStream() {
     return mode == RunMode.LIVE || (mode == RunMode.REPLAY && replaySpeed > 0);

@@ -62,13 +62,6 @@ public final class ManifestCache {
     plan.getInputs().forEach(input -> manifests.invalidateKey(input.datasetId()));
   }
 
-  public List<Manifest> reloadManifests(Plan plan) {
-    invalidateManifests(plan);
-    return plan.getInputs().stream()
-        .map(input -> getManifest(input.datasetId(), Long.MIN_VALUE))
-        .toList();
-  }
-
   private static List<Input> listDatasets(Plan plan) {
     return plan.getInputs().stream().filter(input -> input.upstream() == null).toList();
   }
