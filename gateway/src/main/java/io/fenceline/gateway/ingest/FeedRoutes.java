@@ -24,11 +24,14 @@ import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.feed.OmittedColumnCheck;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.ProducerInfo;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import tools.jackson.databind.SerializationFeature;
 
@@ -38,11 +41,13 @@ final class FeedRoutes implements RouteGroup {
 
   private final IngestContext context;
   private final FeedAppender appender;
+  private final OmittedColumnCheck omittedColumnCheck;
   private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
 
   FeedRoutes(IngestContext context) {
     this.context = context;
     appender = new FeedAppender(context);
+    omittedColumnCheck = new OmittedColumnCheck(context);
   }
 
   @Override
@@ -110,11 +115,18 @@ final class FeedRoutes implements RouteGroup {
   }
 
   private RecordBatch decodeBatch(AppendRequest request, ReadOptions options, byte[] body) {
-    // A native batch declares exact types, which the commit checks: that saves a catalog read.
+    Optional<DatasetInfo> dataset = context.findDataset(request.dataset());
+    // A native batch declares exact types, which the commit checks.
     Schema datasetSchema =
-        options.format() == InputFormat.NATIVE ? Schema.of() : context.getSchema(request.dataset());
-    return new FeedDecoder(datasetSchema, options)
-        .decodeBatch(SourceFile.of("batch " + request.sequence(), body));
+        dataset
+            .filter(_ -> options.format() != InputFormat.NATIVE)
+            .map(DatasetInfo::schema)
+            .orElse(Schema.of());
+    RecordBatch batch =
+        new FeedDecoder(datasetSchema, options)
+            .decodeBatch(SourceFile.of("batch " + request.sequence(), body));
+    dataset.ifPresent(info -> omittedColumnCheck.checkBatch(info, request.producerId(), batch));
+    return batch;
   }
 
   /** Covers the options, because they give the same body other rows. Equal in every process. */

@@ -14,6 +14,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,29 @@ class FeedRepeatIT {
     appendText(next, HEADER + "B,2024-01-02T10:00:00Z,2,\n");
 
     assertThat(Recordings.exportColumn(cluster, "reused", "symbol")).containsExactly("A", "B");
+  }
+
+  @Test
+  void refusesARevisionThatOmitsAColumnWithAValue() {
+    long fenceToken = openProducer("partial", "a", "1").fenceToken();
+    IntFunction<AppendRequest> createRequest =
+        sequence -> new AppendRequest("partial", "a", fenceToken, sequence, null);
+    String shortHeader = HEADER.substring(0, HEADER.lastIndexOf(',')) + "\n";
+    appendText(
+        createRequest.apply(0),
+        HEADER + "Aa,2024-01-02T10:00:00Z,1,x\nB,2024-01-02T10:00:00Z,1,\n");
+
+    assertThatThrownBy(
+            () -> appendText(createRequest.apply(1), shortHeader + "Aa,2024-01-02T10:00:00Z,2\n"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_INPUT)
+        .hasMessageContaining("Key 'Aa' at event_time 2024-01-02T10:00:00Z revises a record");
+    appendText(
+        createRequest.apply(1),
+        shortHeader + "B,2024-01-02T10:00:00Z,2\nBB,2024-01-02T10:00:00Z,2\n");
+    appendText(createRequest.apply(2), HEADER + "Aa,2024-01-02T10:00:00Z,3,\n");
+
+    assertThat(Recordings.exportColumn(cluster, "partial", "symbol"))
+        .containsExactlyInAnyOrder("Aa", "B", "B", "BB", "Aa");
   }
 
   private static AppendRequest openProducer(String dataset, String producerId, String sessionId) {
