@@ -24,7 +24,6 @@ import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.rpc.gate.SchedulerRequest.GetClusterLoad;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +85,7 @@ public final class GateClient {
       long beforeTime = runs.isEmpty() ? Long.MAX_VALUE : runs.getLast().submitTime();
       page = listRuns(owner, RunState.RUNNING, beforeTime, GateQuery.MAX_PAGE_SIZE);
       runs.addAll(page);
-    } while (page.size() == GateQuery.MAX_PAGE_SIZE);
+    } while (page.size() >= GateQuery.MAX_PAGE_SIZE);
     return runs;
   }
 
@@ -113,14 +112,17 @@ public final class GateClient {
     return callShard(new GetRunSpec(runId));
   }
 
-  /** Lists the newest runs submitted before {@code beforeTime}. A null filter matches all. */
+  /**
+   * Lists the newest runs submitted before {@code beforeTime}. A null filter matches all. A page
+   * exceeds {@code limit} by the runs with its last submit time, which the next page would skip.
+   */
   public List<RunStatus> listRuns(
       @Nullable String owner, @Nullable RunState state, long beforeTime, int limit) {
-    return callAllShards(groupId -> new ListRuns(groupId, owner, state, beforeTime, limit))
-        .flatMap(List::stream)
-        .sorted(Comparator.comparingLong(RunStatus::submitTime).reversed())
-        .limit(Math.min(limit, GateQuery.MAX_PAGE_SIZE))
-        .toList();
+    List<RunStatus> runs =
+        callAllShards(groupId -> new ListRuns(groupId, owner, state, beforeTime, limit))
+            .flatMap(List::stream)
+            .toList();
+    return RunPages.selectNewest(runs, Math.min(limit, GateQuery.MAX_PAGE_SIZE));
   }
 
   /** Returns one page of a run's results, waiting up to {@code wait} for its first window. */
