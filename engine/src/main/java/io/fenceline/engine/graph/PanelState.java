@@ -3,6 +3,7 @@ package io.fenceline.engine.graph;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Regression;
+import io.fenceline.flow.kernel.WeightedRegressions;
 import io.fenceline.flow.kernel.Workspace;
 import io.fenceline.flow.kernel.panel.BarMoments;
 import io.fenceline.flow.kernel.panel.BucketSummarizer;
@@ -36,7 +37,7 @@ final class PanelState extends DerivedState {
     super(spec);
     this.kernel = kernel;
     lookback = Lookback.of(options);
-    moments = new Moments(arguments.length);
+    moments = new Moments(arguments.length - (kernel == PanelKernel.WEIGHTED_SUMS ? 1 : 0));
     model = Regression.Model.of(options);
     summarizer = new BucketSummarizer(arguments.length);
     coefficientPosition = options.contains("i") ? options.getInt("i") : FORECAST;
@@ -99,13 +100,24 @@ final class PanelState extends DerivedState {
 
   /** Returns null if there are too few rows. */
   private @Nullable Regression fitRegression(long lastBar) {
-    double[] merged = new double[moments.getComponentCount()];
-    for (long each = lastBar - lookback.barCount() + 1; each <= lastBar; each++) {
-      moments.mergeSample(merged, getSample(each));
-    }
-    return merged[0] < lookback.minCount()
+    double[][] barSamples = new double[lookback.barCount()][];
+    Arrays.setAll(barSamples, index -> getSample(lastBar - barSamples.length + 1 + index));
+    boolean isWeighted = kernel == PanelKernel.WEIGHTED_SUMS;
+    double[] merged =
+        isWeighted
+            ? WeightedRegressions.mergeSamples(moments, barSamples)
+            : mergeSamples(barSamples);
+    return merged[isWeighted ? merged.length - 1 : 0] < lookback.minCount()
         ? null
         : new Regression(model, moments, Moments.createState(merged), Workspace.createScalar());
+  }
+
+  private double[] mergeSamples(double[][] barSamples) {
+    double[] merged = new double[moments.getComponentCount()];
+    for (double[] sample : barSamples) {
+      moments.mergeSample(merged, sample);
+    }
+    return merged;
   }
 
   private double[] getSample(long bar) {
@@ -113,9 +125,9 @@ final class PanelState extends DerivedState {
     if (bars[index] != bar || samples[index] == null) {
       double[][] rows = getKeyRows(bar, lookback.horizon());
       samples[index] =
-          kernel == PanelKernel.ORDERED_SUMS
-              ? summarizeMembers(rows)
-              : refreshSums(index, bar, rows);
+          kernel == PanelKernel.INTEGER_SUMS
+              ? refreshSums(index, bar, rows)
+              : summarizeMembers(rows);
       bars[index] = bar;
     }
     return samples[index];
@@ -123,7 +135,11 @@ final class PanelState extends DerivedState {
 
   private double[] summarizeMembers(double[][] rows) {
     context.members.setRows(rows);
-    return moments.summarizeSample(context.members.gatherAllValues(), context.members.getCount());
+    double[][] values = context.members.gatherAllValues();
+    int count = context.members.getCount();
+    return kernel == PanelKernel.WEIGHTED_SUMS
+        ? WeightedRegressions.summarizeSample(values, count)
+        : moments.summarizeSample(values, count);
   }
 
   private double[] refreshSums(int index, long bar, double[][] rows) {

@@ -132,7 +132,13 @@ final class CallLowering {
 
   private Term lowerPanel(BoundCall call) {
     call.getOperands().getFirst().requireKeyBoundTerm("y of '%s'".formatted(call.getOperator()));
-    return createTerm(call, ids -> new Node.Panel(call.getOperator(), ids, call.getOptions()));
+    List<Term> terms = getTerms(call);
+    // The weight enters only the fit, so it binds no key to a forecast.
+    int variableCount = terms.size() - (call.getOptions().contains("weight") ? 1 : 0);
+    return builder.createTerm(
+        deriveTyping(call.getOperator().getTypingRule(), terms.subList(0, variableCount)),
+        terms,
+        ids -> new Node.Panel(call.getOperator(), ids, call.getOptions()));
   }
 
   private Term lowerCrossSection(BoundCall call) {

@@ -1,9 +1,10 @@
 package io.fenceline.flow.kernel;
 
 import io.fenceline.flow.operator.Options;
+import java.util.Arrays;
 
 /**
- * Creates the cross-sectional regressions whose last argument is a weight. A member whose weight is
+ * Computes the regressions across keys whose last argument is a weight. A member whose weight is
  * not positive does not enter the fit.
  */
 public final class WeightedRegressions {
@@ -29,23 +30,41 @@ public final class WeightedRegressions {
     };
   }
 
-  /**
-   * The pivots are the values of the member with the greatest weight, so that the error is relative
-   * to the weighted spread. The sum of the weights takes the role of the count.
-   */
   private static Regression fitRegression(Regression.Model model, double[][] members, int count) {
-    var moments = new Moments(members.length - 1);
     double[] weights = members[members.length - 1];
-    int pivotIndex = 0;
-    for (int index = 1; index < count; index++) {
-      pivotIndex = weights[index] > weights[pivotIndex] ? index : pivotIndex;
-    }
-    double maxWeight = Math.max(0, weights[pivotIndex]);
+    double maxWeight = Math.max(0, weights[findMaxIndex(weights, count)]);
     for (int index = 0; index < count; index++) {
       weights[index] = Math.max(0, weights[index]) / maxWeight;
     }
-    double[] state = new double[moments.getComponentCount()];
+    return new Regression(
+        model,
+        new Moments(members.length - 1),
+        Moments.createState(summarizeSample(members, count)),
+        Workspace.createScalar());
+  }
+
+  /**
+   * Returns the {@link Moments} of {@code count} members, with the sum of the weights in the role
+   * of the count, and then the number of positive weights. It overwrites {@code members}.
+   *
+   * <p>The pivots are the values of the member with the greatest weight, so that the error is
+   * relative to the weighted spread.
+   */
+  public static double[] summarizeSample(double[][] members, int count) {
+    var moments = new Moments(members.length - 1);
+    double[] state = new double[moments.getComponentCount() + 1];
+    double[] weights = members[members.length - 1];
+    int positiveCount = 0;
+    for (int index = 0; index < count; index++) {
+      positiveCount += weights[index] > 0 ? 1 : 0;
+      weights[index] = weights[index] > 0 ? weights[index] : 0;
+    }
+    if (positiveCount == 0) {
+      return state;
+    }
+    int pivotIndex = findMaxIndex(weights, count);
     state[0] = Rows.computeSum(weights, count);
+    state[state.length - 1] = positiveCount;
     double[] weighted = new double[weights.length];
     for (int first = 0; first < moments.variableCount(); first++) {
       double[] x = members[first];
@@ -58,6 +77,28 @@ public final class WeightedRegressions {
             Rows.computeProductSum(weighted, members[second], count);
       }
     }
-    return new Regression(model, moments, Moments.createState(state), Workspace.createScalar());
+    return state;
+  }
+
+  private static int findMaxIndex(double[] values, int count) {
+    int maxIndex = 0;
+    for (int index = 1; index < count; index++) {
+      maxIndex = values[index] > values[maxIndex] ? index : maxIndex;
+    }
+    return maxIndex;
+  }
+
+  /** Merges results of {@link #summarizeSample}, around the pivots of the greatest weight. */
+  public static double[] mergeSamples(Moments moments, double[][] samples) {
+    double[] weights = Arrays.stream(samples).mapToDouble(sample -> sample[0]).toArray();
+    int firstIndex = findMaxIndex(weights, weights.length);
+    double[] merged = samples[firstIndex].clone();
+    for (int index = 0; index < samples.length; index++) {
+      if (index != firstIndex && weights[index] > 0) {
+        moments.mergeSample(merged, samples[index]);
+        merged[merged.length - 1] += samples[index][merged.length - 1];
+      }
+    }
+    return merged;
   }
 }

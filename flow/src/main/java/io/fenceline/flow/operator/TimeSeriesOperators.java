@@ -12,6 +12,7 @@ import io.fenceline.flow.kernel.series.MomentKernel;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.ShapeKernel;
 import io.fenceline.flow.kernel.series.SimpleReduction;
+import io.fenceline.flow.kernel.series.WeightedForecastKernel;
 import io.fenceline.flow.kernel.series.WindowKernels;
 import java.util.List;
 
@@ -90,13 +91,13 @@ final class TimeSeriesOperators {
                   Family.TIME_SERIES,
                   "ts_forecast",
                   "Fits y on `lag(x, horizon)` over the key's complete rows in the last n bars, and applies the fit to the current x.")
-              .kernel(MomentKernel::forForecast),
+              .kernel(TimeSeriesOperators::createForecast),
           defineForecast(
                   Family.PANEL,
                   "panel_forecast",
                   "Like `ts_forecast`, with one fit over the rows of all keys. min_count counts rows, and y must be key-bound.")
               .since(LanguageVersion.V2)
-              .kernel(_ -> PanelKernel.INTEGER_SUMS)
+              .kernel(TimeSeriesOperators::choosePanelKernel)
               .typing(TypingRule.ANY_REGRESSOR),
           defineForecast(
                   Family.TIME_SERIES,
@@ -104,12 +105,12 @@ final class TimeSeriesOperators {
                   "Slope i, from 1, of the fit that `ts_forecast` applies, or its intercept for i = 0.")
               .since(LanguageVersion.V2)
               .parameters(Parameter.listPosition("i", 0))
-              .kernel(MomentKernel::forForecast),
+              .kernel(TimeSeriesOperators::createForecast),
           defineForecast(
                   Family.PANEL, "panel_coefficient", "The same for `panel_forecast`. It is global.")
               .since(LanguageVersion.V2)
               .parameters(Parameter.listPosition("i", 0))
-              .kernel(_ -> PanelKernel.INTEGER_SUMS)
+              .kernel(TimeSeriesOperators::choosePanelKernel)
               .typing(TypingRule.GLOBAL));
 
   private TimeSeriesOperators() {}
@@ -133,7 +134,17 @@ final class TimeSeriesOperators {
     return OperatorDefinition.define(family, name, description)
         .values("y")
         .parameters(Parameter.REGRESSORS, Parameter.N, Parameter.HORIZON, Parameter.MIN_COUNT)
-        .parameters(Parameter.INTERCEPT, Parameter.RIDGE, Parameter.REFIT)
+        .parameters(Parameter.INTERCEPT, Parameter.RIDGE, Parameter.REFIT, Parameter.WEIGHT)
         .reach(options -> options.getInt("n") - 1 + options.getInt("horizon"));
+  }
+
+  private static Kernel createForecast(Options options) {
+    return options.contains("weight")
+        ? new WeightedForecastKernel(options)
+        : MomentKernel.forForecast(options);
+  }
+
+  private static PanelKernel choosePanelKernel(Options options) {
+    return options.contains("weight") ? PanelKernel.WEIGHTED_SUMS : PanelKernel.INTEGER_SUMS;
   }
 }

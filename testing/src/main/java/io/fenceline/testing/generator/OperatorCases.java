@@ -62,6 +62,8 @@ public final class OperatorCases {
           "ts_mean(cs_demean(x, by = sector) + cs_std(y, by = sector), 20)",
           "ts_mean(ffill(if(x > 130, x, null), 6), 20, min_count = 1)",
           "panel_forecast(if(x > 60, exp(x / 4), null), [y, bar_index()], 30)",
+          "ts_forecast(x, [y, y * y], 40, min_count = 8, weight = y - 60)",
+          "panel_forecast(x, [y, y * y], 10, weight = y - 60)",
           "ts_mean(cs_rank(if(x > 60, floor(x), null), by = y > 99), 5, min_count = 1)",
           "cs_rank(ts_corr(cs_rank(x), cs_rank(y), 5))",
           "examples/alpha.flow",

@@ -58,10 +58,15 @@ record ReferenceRegression(double intercept, double[] slopes) {
         / Arrays.stream(weights).sum();
   }
 
-  /** The first value is subtracted first, so a constant sample gives zeros. */
+  /** The value of the greatest weight is subtracted first, so a constant sample gives zeros. */
   private static double[] centerValues(double[] x, double[] weights) {
-    double offset = computeMean(index -> x[index] - x[0], weights);
-    return Arrays.stream(x).map(value -> value - x[0] - offset).toArray();
+    double pivot =
+        x[
+            IntStream.range(0, x.length)
+                .reduce((left, right) -> weights[right] > weights[left] ? right : left)
+                .orElseThrow()];
+    double offset = computeMean(index -> x[index] - pivot, weights);
+    return Arrays.stream(x).map(value -> value - pivot - offset).toArray();
   }
 
   /** Gauss-Jordan elimination without row exchanges, whose pivots are the Cholesky pivots. */

@@ -77,7 +77,8 @@ final class ReferenceTimeSeries {
       for (int age = 0; age < options.getInt("n"); age++) {
         double[] row = history.apply(age + options.getInt("horizon"));
         row[0] = history.apply(age)[0];
-        if (ReferenceElementwise.isComplete(row)) {
+        if (ReferenceElementwise.isComplete(row)
+            && (!options.contains("weight") || row[row.length - 1] > 0)) {
           rows.add(row);
         }
       }

@@ -39,7 +39,9 @@ class EvaluatorFuzzTest {
         "ts_sum(ts_min(x, 90, min_count = 1, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
         "ts_sum(ffill(x, 4, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
         "ts_sum(cs_top(x, 12, by = sign(last(trades.size))), 30, min_count = 1)",
-        "panel_forecast(x, [last(trades.size)], 30, min_count = 3)"
+        "panel_forecast(x, [last(trades.size)], 30, min_count = 3)",
+        "panel_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size)) + x",
+        "ts_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size))"
       })
   void revisedValuesEqualThoseFromScratch(String expression) {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 10; seed++) {

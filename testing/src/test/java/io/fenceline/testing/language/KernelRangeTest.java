@@ -145,6 +145,25 @@ class KernelRangeTest {
             "cs_corr(x, y)"));
   }
 
+  /** A row with a tiny weight and a huge value must not become the pivot. */
+  @ParameterizedTest
+  @ValueSource(strings = {"y - 0.3", "if(y < 0.2, 1e-30, y)", "exp(8 * y)"})
+  void weightedForecasts(String weight) {
+    List<String> expressions = new ArrayList<>();
+    for (String call :
+        List.of(
+            "ts_forecast(Y, [y, x * y], 70, min_count = 20",
+            "ts_forecast(Y, [y], 9, horizon = 0, min_count = 5, intercept = 0, ridge = 0.1",
+            "ts_coefficient(Y, [y], 70, 0, min_count = 20",
+            "panel_forecast(Y, [y, x * y], 12, min_count = 50",
+            "x + panel_coefficient(Y, [y], 12, 1, horizon = 2")) {
+      expressions.add(
+          call.replace("Y", weight.contains("1e-30") ? "if(lag(y, 1) < 0.2, 1e9, x)" : "x")
+              + ", weight = %s)".formatted(weight));
+    }
+    assertAgreement(11, 200, random::nextDouble, expressions);
+  }
+
   @Test
   void functionsCoverTheWholeRangeOfNumbers() {
     double[] specials = {

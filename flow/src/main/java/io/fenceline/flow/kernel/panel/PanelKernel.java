@@ -7,5 +7,7 @@ public enum PanelKernel implements Kernel {
   /** In key order, so that any revision needs the whole bar again. Only stored flows use it. */
   ORDERED_SUMS,
   /** As {@link BarMoments}. */
-  INTEGER_SUMS
+  INTEGER_SUMS,
+  /** In key order, with the last argument as the weight. */
+  WEIGHTED_SUMS
 }
