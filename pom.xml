@@ -19,6 +19,7 @@
     <module>store</module>
     <module>worker</module>
     <module>client</module>
+    <module>market-generator</module>
     <module>ingest</module>
     <module>gateway</module>
     <module>node</module>

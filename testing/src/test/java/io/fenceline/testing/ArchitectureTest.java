@@ -30,7 +30,8 @@ class ArchitectureTest {
     "ingest, ingest client rpc core",
     "gateway, gateway ingest client engine flow rpc core",
     "node, node coordinator store worker gateway client rpc core",
-    "cli, cli node ingest flow client core"
+    "market, market client core",
+    "cli, cli node ingest market flow client core"
   })
   void moduleDependsOnlyOnAllowedModules(String module, String allowedModules) {
     noClasses()

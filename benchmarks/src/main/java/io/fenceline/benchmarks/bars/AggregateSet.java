@@ -1,7 +1,7 @@
 package io.fenceline.benchmarks.bars;
 
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.ingest.market.MarketDataset;
+import io.fenceline.market.MarketDataset;
 import io.fenceline.testing.reference.TestCatalog;
 import io.fenceline.testing.reference.TestDataset;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.market.MarketOptions;
 import io.fenceline.testing.generator.TestSegments;
 import io.fenceline.testing.reference.RecordVersion;
 import io.fenceline.testing.reference.ReferenceEvaluator;

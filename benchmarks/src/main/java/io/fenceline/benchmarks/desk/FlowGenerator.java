@@ -10,7 +10,7 @@ import io.fenceline.benchmarks.desk.data.DeskData;
 import io.fenceline.benchmarks.desk.data.Market;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.core.Codec;
-import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.market.MarketOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -11,7 +11,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
-import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.market.MarketOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

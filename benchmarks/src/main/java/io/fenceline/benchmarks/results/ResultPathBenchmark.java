@@ -13,7 +13,7 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
-import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.market.MarketOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

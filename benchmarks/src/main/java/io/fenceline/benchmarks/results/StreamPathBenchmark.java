@@ -15,7 +15,7 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
-import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.market.MarketOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -10,7 +10,7 @@ import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Times;
-import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.market.MarketOptions;
 import io.fenceline.testing.reference.TestCatalog;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -7,9 +7,9 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentWriter;
-import io.fenceline.ingest.market.MarketDataset;
-import io.fenceline.ingest.market.MarketGenerator;
-import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.market.MarketDataset;
+import io.fenceline.market.MarketGenerator;
+import io.fenceline.market.MarketOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -2,7 +2,7 @@ package io.fenceline.benchmarks.desk.data;
 
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
-import io.fenceline.ingest.market.MarketOptions;
+import io.fenceline.market.MarketOptions;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -3,7 +3,7 @@ package io.fenceline.benchmarks.desk.data;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
-import io.fenceline.ingest.market.MarketDataset;
+import io.fenceline.market.MarketDataset;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;

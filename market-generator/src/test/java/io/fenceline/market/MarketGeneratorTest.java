@@ -1,10 +1,9 @@
-package io.fenceline.ingest.market;
+package io.fenceline.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
-import io.fenceline.ingest.TestRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,12 +23,12 @@ class MarketGeneratorTest {
   @Test
   void givesTheSameVersionsHoweverTimeIsDivided() {
     var generator = new MarketGenerator(OPTIONS);
-    List<String> rows = new ArrayList<>();
+    List<List<?>> rows = new ArrayList<>();
     for (long time = Times.HOUR; time <= Times.DAY; time += Times.HOUR) {
-      rows.addAll(TestRows.formatRows(generator.generateThrough(time).get(MarketDataset.TRADES)));
+      rows.addAll(listRows(generator.generateThrough(time).get(MarketDataset.TRADES)));
     }
 
-    assertThat(rows).isEqualTo(TestRows.formatRows(market.get(MarketDataset.TRADES)));
+    assertThat(rows).isEqualTo(listRows(market.get(MarketDataset.TRADES)));
     assertThat(market).containsOnlyKeys(MarketDataset.values());
   }
 
@@ -63,5 +62,13 @@ class MarketGeneratorTest {
     assertThat(IntStream.range(0, trades.rowCount()))
         .map(row -> states.get(trades.getKey(row)).floorEntry(trades.eventTimes()[row]).getValue())
         .doesNotContain(false);
+  }
+
+
+  private static List<List<?>> listRows(RecordBatch batch) {
+    return IntStream.range(0, batch.rowCount())
+        .<List<?>>mapToObj(row -> List.of(batch.getKey(row), batch.eventTimes()[row], batch.knownTimes()[row], batch.recordIds()[row], batch.deleted()[row],
+             batch.columns().stream().map(column -> column.getValue(row)).toList()))
+        .toList();
   }
 }

@@ -1,4 +1,4 @@
-package io.fenceline.ingest.market;
+package io.fenceline.market;
 
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;

@@ -1,4 +1,4 @@
-package io.fenceline.ingest.market;
+package io.fenceline.market;
 
 import java.util.SplittableRandom;
 
