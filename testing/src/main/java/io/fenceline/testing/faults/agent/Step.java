@@ -18,7 +18,7 @@ public enum Step {
   STORE_REPAIR("store.Replicator", "sendCopy"),
   GATEWAY_STAGE("rpc.blob.BlobStager", "stageBlobs"),
   GATEWAY_APPEND("ingest.feed.FeedAppender", "appendSegment"),
-  GATEWAY_IMPORT("ingest.history.ImportAttempt", "commitImport"),
+  GATEWAY_IMPORT("ingest.importer.ImportAttempt", "commitImport"),
   GATEWAY_COMPACTION_STAGE("ingest.compaction.Compaction", "stageSegment"),
   GATEWAY_COMPACTION("ingest.compaction.Compaction", "replaceSegments"),
   COORDINATOR_LOG_WRITE("coordinator.raft.storage.LogDatabase", "writeDurably"),

@@ -1,0 +1,71 @@
+package io.fenceline.ingest.importer;
+
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.ingest.mapping.AmbiguousPoints;
+import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.mapping.ColumnNotes;
+import io.fenceline.ingest.mapping.FileTimes;
+import io.fenceline.ingest.mapping.SchemaResolver;
+import io.fenceline.ingest.mapping.TimeSampleChecks;
+import io.fenceline.ingest.table.SourceChunk;
+import io.fenceline.ingest.table.SourceFile;
+import io.fenceline.ingest.table.TableReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/**
+ * What a file's header and first chunk tell.
+ *
+ * @param typesByIndex the types of the value columns, if the chunk decides them
+ * @param rowCount present if the file has no second chunk
+ */
+record FileSample(
+    SourceFile file,
+    ColumnMapping mapping,
+    FileTimes times,
+    Map<Integer, ColumnType> typesByIndex,
+    List<String> notes,
+    OptionalInt rowCount) {
+
+  /** Does not change {@code resolver}, so files can be read in parallel. */
+  static FileSample read(SourceFile file, ImportRules rules, SchemaResolver resolver) {
+    try (TableReader table = TableReader.open(file, rules.options())) {
+      ColumnMapping mapping = ColumnMapping.resolve(table, rules.options());
+      FileTimes times = rules.createFileTimes(file, mapping);
+      SourceChunk chunk = table.readChunk(mapping.listSelectedIndexes());
+      if (chunk == null) {
+        return new FileSample(file, mapping, times, Map.of(), List.of(), OptionalInt.of(0));
+      }
+      List<String> notes = new ArrayList<>(ColumnNotes.listNotes(mapping, chunk));
+      notes.addAll(TimeSampleChecks.checkChunk(rules.times(), mapping, chunk));
+      notes.addAll(table.listNotes(mapping.listSelectedIndexes()));
+      if (table.suggestsDecimalComma()) {
+        notes.addAll(AmbiguousPoints.checkColumns(mapping, chunk, resolver, rules.options()));
+      }
+
+      boolean isWholeFile = table.readChunk(mapping.listSelectedIndexes()) == null;
+      return new FileSample(
+          file,
+          mapping,
+          times,
+          inferTypes(mapping, chunk, resolver),
+          notes,
+          isWholeFile ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty());
+    }
+  }
+
+  private static Map<Integer, ColumnType> inferTypes(
+      ColumnMapping mapping, SourceChunk chunk, SchemaResolver resolver) {
+    Map<Integer, ColumnType> types = new HashMap<>();
+    for (int index : mapping.valueIndexes()) {
+      ColumnType type = resolver.inferType(chunk, index);
+      if (type != null) {
+        types.put(index, type);
+      }
+    }
+    return types;
+  }
+}

@@ -1,0 +1,253 @@
+package io.fenceline.ingest.importer;
+
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.ImportResult;
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.StagingSession;
+import io.fenceline.ingest.mapping.TimeContext;
+import io.fenceline.ingest.mapping.TimeZoneRules;
+import io.fenceline.ingest.sort.ScratchSpace;
+import io.fenceline.ingest.sort.TaskGroup;
+import io.fenceline.ingest.sort.Workspace;
+import io.fenceline.rpc.catalog.CatalogCommand;
+import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.rpc.catalog.ImportDetails;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to import received files, against the dataset as it is when the attempt starts.
+ *
+ * <p>Invariant: the commit succeeds only if every stored row with a key and event time of the
+ * import was checked, unless it adds revisions to a live dataset. Otherwise the attempt fails with
+ * {@code SEQUENCE_CONFLICT}.
+ */
+final class ImportAttempt {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ImportAttempt.class);
+  private static final int MAX_COMMIT_COUNT = 100;
+  private static final int MAX_MARGIN_DOUBLING_COUNT = 12;
+  private static final int SEGMENT_ROW_COUNT = 1 << 20;
+
+  private final IngestContext context;
+  private final ImportRequest request;
+  private final ImportAuthority authority;
+  private final ImportRules rules;
+  private final Optional<DatasetInfo> dataset;
+  private final Deferral deferral;
+  private final FileSelection files;
+  private final Set<String> notes = new LinkedHashSet<>();
+
+  ImportAttempt(
+      IngestContext context,
+      ImportRequest request,
+      ImportAuthority authority,
+      TimeContext timeContext,
+      int attemptCount) {
+    this.authority = authority;
+    this.context = context;
+    this.request = request;
+    rules = ImportRules.of(request, timeContext);
+    dataset = context.findDataset(request.dataset());
+    files = new FileSelection(context.catalog(), request, rules);
+    Duration margin =
+        Duration.ofSeconds(1L << Math.min(attemptCount - 1, MAX_MARGIN_DOUBLING_COUNT));
+    deferral =
+        dataset
+            .filter(_ -> !request.backfill())
+            .map(info ->
+                Deferral.create(
+                    info, context.catalog().call(new CatalogQuery.ListLiveHolds()), margin))
+            .orElse(Deferral.NONE);
+  }
+
+  ImportResult importFiles(List<Upload> uploads, ScratchSpace uploadSpace) {
+    // Listed before the files are looked up: a concurrent import of the same file is then either
+    // skipped or a conflict, and never mistaken for repeated rows.
+    List<SegmentRef> storedSegments = listSegments(dataset);
+    files.selectNewFiles(uploads);
+    notes.addAll(files.listNotes());
+    if (files.getNewUploads().isEmpty()) {
+      return createResult(0, 0, Schema.of());
+    }
+    try {
+      return importNewFiles(storedSegments, uploadSpace);
+    } catch (RuntimeException e) {
+      // A broken upload is the real cause, and a known file is skipped whatever its rows are.
+      files.confirmNewFiles();
+      throw e;
+    }
+  }
+
+  private ImportResult importNewFiles(List<SegmentRef> storedSegments, ScratchSpace uploadSpace) {
+    Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
+    long frontier =
+        dataset
+            .filter(_ -> !request.backfill())
+            .map(DatasetInfo::frontier)
+            .orElse(DatasetInfo.NO_FRONTIER);
+    ImportSources sources;
+    try (TaskGroup tasks = context.workspace().createTaskGroup()) {
+      sources =
+          new ImportSources(
+              files.getNewUploads().stream().map(Upload::file).toList(),
+              rules,
+              datasetSchema,
+              tasks);
+    }
+    Repeats meaning =
+        request.repeats() == null
+            ? context.findRepeats(request.dataset(), null)
+            : request.repeats();
+    var repeats =
+        new RepeatResolver(
+            RepeatPolicy.select(rules, meaning, sources.hasRecordIds()),
+            request,
+            sources,
+            new StoredRecords(
+                datasetSchema, frontier, storedSegments, context::loadSegment, deferral));
+    Workspace workspace = context.workspace();
+    try (var sorter =
+        new ImportSorter(sources, workspace.createScratchSpace(), workspace.createTaskGroup())) {
+      long startNanos = System.nanoTime();
+      long readRowCount = sorter.readRows();
+      notes.addAll(sources.getNotes());
+      files.confirmNewFiles();
+      long readNanos = System.nanoTime();
+      long checkedRowCount = countRows(storedSegments);
+      while (!storeRows(sorter, repeats, sources.getSchema(), checkedRowCount, uploadSpace)) {
+        repeats.startSecondPass();
+      }
+      LOGGER.info(
+          "Import into {} read {} rows in {} ms and stored them in {} ms",
+          request.dataset(),
+          readRowCount,
+          (readNanos - startNanos) / Times.MILLISECOND,
+          (System.nanoTime() - readNanos) / Times.MILLISECOND);
+      deferral.describeDeferral().ifPresent(notes::add);
+      long rowCount = readRowCount - repeats.getSkippedRowCount();
+      context.addToCounter("imported_row_count", rowCount);
+      return createResult(rowCount, repeats.getSkippedRowCount(), sources.getSchema());
+    }
+  }
+
+  /** Returns false, and commits nothing, if {@code repeats} needs a second pass. */
+  private boolean storeRows(
+      ImportSorter sorter,
+      RepeatResolver repeats,
+      Schema schema,
+      long checkedRowCount,
+      ScratchSpace uploadSpace) {
+    try (var session = new StagingSession(context)) {
+      sorter.writeSegments(repeats, SEGMENT_ROW_COUNT, session::stageSegment);
+      uploadSpace.verifyBlocks();
+      if (repeats.needsSecondPass()) {
+        return false;
+      }
+      if (!repeats.hasNewRows()) {
+        return true;
+      }
+      authority.sizeCheck().accept(session.getStagedByteCount());
+      // A feed's late rows would make an import of revisions start again without end.
+      if (repeats.acceptsRevisions() && dataset.filter(DatasetInfo::isLive).isPresent()) {
+        commitImport(session, schema, null);
+      } else {
+        commitUnlessOverlapped(session, repeats, schema, checkedRowCount);
+      }
+      return true;
+    }
+  }
+
+  /** Commits past concurrent appends, as long as they have other keys or event times. */
+  private void commitUnlessOverlapped(
+      StagingSession session, RepeatResolver repeats, Schema schema, long checkedRowCount) {
+    long expectedRowCount = checkedRowCount;
+    for (int commitCount = 1; ; commitCount++) {
+      try {
+        commitImport(session, schema, expectedRowCount);
+        return;
+      } catch (FencelineException e) {
+        if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT || commitCount == MAX_COMMIT_COUNT) {
+          throw e;
+        }
+        List<SegmentRef> segments = listSegments(context.findDataset(request.dataset()));
+        long firstUncheckedOrdinal = expectedRowCount;
+        if (countRows(segments) == expectedRowCount
+            || segments.stream()
+                .filter(segment -> segment.statistics().maxOrdinal() >= firstUncheckedOrdinal)
+                .anyMatch(repeats::overlapsSegment)) {
+          throw e;
+        }
+        expectedRowCount = countRows(segments);
+      }
+    }
+  }
+
+  private void commitImport(
+      StagingSession session, Schema schema, @Nullable Long expectedRowCount) {
+    try {
+      commitImport(session, schema, expectedRowCount, false);
+    } catch (FencelineException e) {
+      if (e.getErrorCode() == ErrorCode.BEHIND_FRONTIER && deferral.isActive()) {
+        throw new FencelineException(
+            ErrorCode.SEQUENCE_CONFLICT, "The frontier passed the rows during the import", e);
+      }
+      if (e.getErrorCode() != ErrorCode.BEHIND_FRONTIER || !request.backfill()) {
+        throw e;
+      }
+      authority.beforeBackfill().run();
+      commitImport(session, schema, expectedRowCount, true);
+    }
+  }
+
+  private void commitImport(
+      StagingSession session, Schema schema, @Nullable Long expectedRowCount, boolean isBackfill) {
+    session.commitSegments(segments ->
+        new CatalogCommand.CommitImport(
+            session.getLease(),
+            request.dataset(),
+            schema,
+            segments,
+            files.listNewFileIds(),
+            isBackfill,
+            rules.knownDelayNanos(),
+            expectedRowCount,
+            new ImportDetails(
+                ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
+            IngestContext.toRepeatRule(request.repeats()),
+            authority.author(),
+            dataset.map(DatasetInfo::generation).orElse(null)));
+  }
+
+  private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {
+    return info.map(each -> context.catalog().getManifest(each.datasetId()).segments())
+        .orElse(List.of());
+  }
+
+  private static long countRows(List<SegmentRef> segments) {
+    return segments.stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
+  }
+
+  private ImportResult createResult(long rowCount, long skippedRowCount, Schema schema) {
+    return new ImportResult(
+        request.dataset(),
+        rowCount,
+        files.getNewUploads().size(),
+        files.getSkippedFileNames(),
+        schema.columns(),
+        List.copyOf(notes),
+        skippedRowCount);
+  }
+}

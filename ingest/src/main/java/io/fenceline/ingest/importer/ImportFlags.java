@@ -1,0 +1,78 @@
+package io.fenceline.ingest.importer;
+
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+
+/** The flags that decide which rows a file gives, as the catalog records them with the file. */
+record ImportFlags(SortedMap<String, String> valuesByName) {
+  /** Each of these only resolves a refusal, so omitting it changes no row. */
+  private static final Set<String> RESOLVING_NAMES =
+      Set.of("repeats", "ties", "overlap", "missing_columns");
+
+  private static final Map<String, String> SINGULAR_NAMES =
+      Map.of("types", "type", "null_values", "null_value");
+
+  static ImportFlags of(ImportRequest request) {
+    var flags = new ImportFlags(new TreeMap<>());
+    JsonNode tree = Codec.getJsonMapper().valueToTree(request);
+    tree.path("options").properties().stream()
+        .filter(option -> !option.getKey().equals("format"))
+        .forEach(option -> flags.addFlag(option.getKey(), option.getValue()));
+    flags.addFlag("known_delay", tree.path("known_delay"));
+    RESOLVING_NAMES.forEach(name -> flags.addFlag(name, tree.path(name)));
+    return flags;
+  }
+
+  /** Refuses to skip a file that was imported with other flags. */
+  void checkSameFlags(Map<String, String> earlier, String dataset, String fileName) {
+    Set<String> names = new TreeSet<>(valuesByName.keySet());
+    names.addAll(earlier.keySet());
+    names.removeIf(name ->
+        Objects.equals(earlier.get(name), valuesByName.get(name))
+            || (RESOLVING_NAMES.contains(name)
+                && !(earlier.containsKey(name) && valuesByName.containsKey(name))));
+    if (names.isEmpty()) {
+      return;
+    }
+    List<String> differences =
+        names.stream()
+            .map(name ->
+                "--%s was %s and is now %s"
+                    .formatted(
+                        SINGULAR_NAMES.getOrDefault(name, name).replace('_', '-'),
+                        earlier.getOrDefault(name, "not given"),
+                        valuesByName.getOrDefault(name, "not given")))
+            .toList();
+    throw new FencelineException(
+        ErrorCode.INVALID_ARGUMENT,
+        ("%s is already imported with other flags: %s. To replace its rows, run `dataset revert %s"
+                + " --to SNAPSHOT` with a snapshot from before that import, or `--to empty`, and"
+                + " import again")
+            .formatted(fileName, String.join("; ", differences), dataset));
+  }
+
+  /** Omits a default value, so that a release that adds a flag finds no difference. */
+  private void addFlag(String name, JsonNode value) {
+    if (value.isString()) {
+      valuesByName.put(name, value.asString());
+    } else if (value.isNumber() || value.booleanValue(false) || !value.isEmpty()) {
+      valuesByName.put(
+          name,
+          Codec.getJsonMapper()
+              .writer()
+              .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+              .writeValueAsString(value));
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.fenceline.ingest.importer;
+
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.mapping.FileTimes;
+import io.fenceline.ingest.mapping.TimeContext;
+import io.fenceline.ingest.mapping.TimeOptions;
+import io.fenceline.ingest.mapping.TimeRules;
+import io.fenceline.ingest.table.SourceFile;
+import org.jspecify.annotations.Nullable;
+
+/** The validated options of one import. */
+record ImportRules(
+    ReadOptions options,
+    TimeRules times,
+    @Nullable Long knownDelayNanos,
+    @Nullable Repeats repeats) {
+  static ImportRules of(ImportRequest request, TimeContext context) {
+    String knownDelay = request.knownDelay();
+    if (knownDelay != null && request.repeats() == Repeats.REVISIONS) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--known-delay cannot be combined with --repeats revisions: it would date a revision as"
+              + " early as its original. Revisions need a --known-time column, --known-at or"
+              + " --known-time-from-filename");
+    }
+    ReadOptions options = ReadOptions.orDefault(request.options());
+    return new ImportRules(
+        options,
+        new TimeRules(options, context),
+        knownDelay == null ? null : TimeOptions.parseDuration("--known-delay", knownDelay, false),
+        request.repeats());
+  }
+
+  FileTimes createFileTimes(SourceFile file, ColumnMapping mapping) {
+    return new FileTimes(times, mapping, times.selectKnownTimeRule(file, mapping, knownDelayNanos));
+  }
+
+  /**
+   * Identifies a file within a dataset. Its name counts only where it supplies the key or the known
+   * time. Among revisions, equal content with another {@code --known-at} is another vintage.
+   */
+  ContentHash computeFileId(Upload upload) {
+    ContentHash contentHash = Futures.await(upload.contentHash());
+    String name = upload.file().name();
+    if (options.knownAt() != null && repeats == Repeats.REVISIONS) {
+      contentHash = ContentHash.of(contentHash + "@" + options.knownAt());
+    }
+    if (options.knownTimeFromFilename() != null) {
+      return ContentHash.of(contentHash + "/" + ColumnMapping.removeDirectory(name));
+    }
+    return options.keyFromFilename()
+        ? ContentHash.of(contentHash + ColumnMapping.getFileKey(name))
+        : contentHash;
+  }
+}

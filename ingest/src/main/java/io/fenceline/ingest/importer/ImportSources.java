@@ -1,0 +1,213 @@
+package io.fenceline.ingest.importer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.mapping.FileTimes;
+import io.fenceline.ingest.mapping.RecordConverter;
+import io.fenceline.ingest.mapping.SchemaResolver;
+import io.fenceline.ingest.sort.TaskGroup;
+import io.fenceline.ingest.table.SourceChunk;
+import io.fenceline.ingest.table.SourceFile;
+import io.fenceline.ingest.table.TableReader;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The files of one import, with their common schema. Rows are numbered across the files. */
+final class ImportSources {
+  private record Source(FileSample sample, Map<String, Integer> valueIndexesByName) {}
+
+  private final ImportRules rules;
+  private final List<Source> sources = new ArrayList<>();
+  private final Set<String> notes = new LinkedHashSet<>();
+  private final NavigableMap<Long, Source> sourcesByFirstOrdinal = new TreeMap<>();
+  private final Schema schema;
+
+  /** Reads the start of each file. */
+  ImportSources(List<SourceFile> files, ImportRules rules, Schema datasetSchema, TaskGroup tasks) {
+    this.rules = rules;
+    var resolver = new SchemaResolver(datasetSchema, rules.options());
+    for (FileSample sample :
+        readSamples(files, file -> FileSample.read(file, rules, resolver), tasks)) {
+      addSource(sample, resolver);
+      if ((sample.mapping().recordIdIndex() >= 0) != hasRecordIds()) {
+        throw sample
+            .file()
+            .createError(
+                "only one of this file and %s has a record id column; import them separately"
+                    .formatted(files.getFirst().name()));
+      }
+    }
+    schema = resolver.buildSchema(ColumnType.FLOAT64);
+    if (hasRecordIds() && rules.repeats() != null) {
+      notes.add("--repeats has no effect, because the record id column identifies the records");
+    }
+  }
+
+  Schema getSchema() {
+    return schema;
+  }
+
+  List<String> getNotes() {
+    return List.copyOf(notes);
+  }
+
+  boolean hasRecordIds() {
+    return sources.getFirst().sample().mapping().recordIdIndex() >= 0;
+  }
+
+  int getFileCount() {
+    return sources.size();
+  }
+
+  boolean hasUniformColumns() {
+    return sources.stream()
+        .allMatch(source -> source.valueIndexesByName().size() == schema.columns().size());
+  }
+
+  /** Returns the first ordinal of the file of a row that {@link #readRows} gave. */
+  long findFileStart(long ordinal) {
+    return requireNonNull(sourcesByFirstOrdinal.floorKey(ordinal));
+  }
+
+  /** Tells whether the file of a row that {@link #readRows} gave has a value column. */
+  boolean hasColumn(long ordinal, String name) {
+    Source source = requireNonNull(sourcesByFirstOrdinal.floorEntry(ordinal)).getValue();
+    return source.valueIndexesByName().containsKey(name);
+  }
+
+  /** Converts every row, passing batches to {@code consumer} in parallel. Returns the row count. */
+  long readRows(TaskGroup tasks, Consumer<RecordBatch> consumer) {
+    long rowCount = 0;
+    try {
+      for (Source source : sources) {
+        sourcesByFirstOrdinal.put(rowCount, source);
+        rowCount += submitFile(source, rowCount, tasks, consumer);
+      }
+    } finally {
+      // A task's failure concerns an earlier row than a failure of this thread.
+      tasks.awaitTasks();
+    }
+    FileTimes.checkOutliers(sources.stream().map(source -> source.sample().times()).toList());
+    rules.times().findNote().ifPresent(notes::add);
+    return rowCount;
+  }
+
+  /** Names the file and line of a row that {@link #readRows} gave, by reading that file again. */
+  String locateRow(long ordinal) {
+    Map.Entry<Long, Source> entry = requireNonNull(sourcesByFirstOrdinal.floorEntry(ordinal));
+    long row = ordinal - entry.getKey();
+    var location = new StringBuilder();
+    visitChunks(
+        entry.getValue(),
+        (chunk, firstRow) -> {
+          if (row < firstRow + chunk.rowCount()) {
+            location.append(chunk.locator().apply((int) (row - firstRow)));
+          }
+          return location.isEmpty();
+        });
+    return location.toString();
+  }
+
+  /** Returns the file's row count. A file of one chunk is also read by its task. */
+  private long submitFile(
+      Source source, long firstOrdinal, TaskGroup tasks, Consumer<RecordBatch> consumer) {
+    OptionalInt rowCount = source.sample().rowCount();
+    if (rowCount.isEmpty()) {
+      return convertFile(source, firstOrdinal, tasks::submitTask, consumer);
+    }
+    tasks.submitTask(() -> convertFile(source, firstOrdinal, Runnable::run, consumer));
+    return rowCount.getAsInt();
+  }
+
+  /**
+   * Reads a file on this thread, and converts its chunks on {@code executor}. Returns the row
+   * count.
+   */
+  private long convertFile(
+      Source source, long firstOrdinal, Executor executor, Consumer<RecordBatch> consumer) {
+    var converter =
+        new RecordConverter(
+            source.sample().mapping(),
+            source.valueIndexesByName(),
+            schema,
+            source.sample().times(),
+            rules.options());
+    return visitChunks(
+        source,
+        (chunk, firstRow) -> {
+          executor.execute(
+              () -> consumer.accept(converter.convertChunk(chunk, firstOrdinal + firstRow)));
+          return true;
+        });
+  }
+
+  private interface ChunkVisitor {
+    /** Returns whether to continue. */
+    boolean visitChunk(SourceChunk chunk, long firstRow);
+  }
+
+  private long visitChunks(Source source, ChunkVisitor visitor) {
+    ColumnMapping mapping = source.sample().mapping();
+    List<Integer> columnIndexes = mapping.listSelectedIndexes();
+    long rowCount = 0;
+    try (TableReader table =
+        TableReader.open(source.sample().file(), rules.options(), mapping.names())) {
+      SourceChunk chunk = table.readChunk(columnIndexes);
+      while (chunk != null && visitor.visitChunk(chunk, rowCount)) {
+        rowCount += chunk.rowCount();
+        chunk = table.readChunk(columnIndexes);
+      }
+    }
+    return rowCount;
+  }
+
+  private static List<FileSample> readSamples(
+      List<SourceFile> files, Function<SourceFile, FileSample> readSample, TaskGroup tasks) {
+    if (files.size() == 1) {
+      // It may still be arriving, and a task must not hold a permit while it waits for a client.
+      return List.of(readSample.apply(files.getFirst()));
+    }
+    FileSample[] samples = new FileSample[files.size()];
+    IntStream.range(0, samples.length)
+        .forEach(
+            index -> tasks.submitTask(() -> samples[index] = readSample.apply(files.get(index))));
+    tasks.awaitTasks();
+    return List.of(samples);
+  }
+
+  private void addSource(FileSample sample, SchemaResolver resolver) {
+    Map<String, Integer> indexesByName = resolver.addFile(sample.file(), sample.mapping());
+    var source = new Source(sample, indexesByName);
+    if (!resolver.addTypes(indexesByName, sample.typesByIndex()::get)) {
+      visitChunks(source, (chunk, _) -> !resolver.inferTypes(indexesByName, chunk));
+    }
+    addNotes(source);
+    sources.add(source);
+  }
+
+  private void addNotes(Source source) {
+    notes.addAll(source.sample().notes());
+    ColumnMapping mapping = source.sample().mapping();
+    source
+        .valueIndexesByName()
+        .forEach((name, index) -> {
+          if (!name.equals(mapping.names().get(index))) {
+            notes.add("Column '%s' is stored as '%s'".formatted(mapping.names().get(index), name));
+          }
+        });
+  }
+}

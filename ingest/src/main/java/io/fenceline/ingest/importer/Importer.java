@@ -1,0 +1,102 @@
+package io.fenceline.ingest.importer;
+
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.ImportResult;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.mapping.TimeContext;
+import io.fenceline.ingest.sort.ScratchSpace;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Receives files and appends them to a dataset in one commit. Thread-safe. */
+public final class Importer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Importer.class);
+  private static final int MAX_CONCURRENT_IMPORT_COUNT = 6;
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofMinutes(5);
+  private static final int MAX_ATTEMPT_COUNT = 50;
+  private static final int MAX_FAULT_COUNT = 3;
+
+  /** Failures after which the received files can be processed again under a new lease. */
+  private static final Set<ErrorCode> RECOVERABLE_FAULTS =
+      Set.of(ErrorCode.STALE_FENCE_TOKEN, ErrorCode.STALE_STORE_EPOCH);
+
+  private final IngestContext context;
+  private final Function<String, Optional<Calendar>> calendars;
+  private final Semaphore importPermits = new Semaphore(MAX_CONCURRENT_IMPORT_COUNT, true);
+
+  /** {@code calendars} finds a calendar by name. */
+  public Importer(IngestContext context, Function<String, Optional<Calendar>> calendars) {
+    this.calendars = calendars;
+    this.context = context;
+  }
+
+  public ImportResult importFiles(
+      ImportRequest request, ImportAuthority authority, InputStream body) throws IOException {
+    try (ScratchSpace uploadSpace = context.workspace().createScratchSpace();
+        var receiver = new UploadReceiver(body, uploadSpace)) {
+      List<Upload> uploads = receiver.receiveFiles(request);
+      // Only an idle gateway decodes during an upload, so that slow clients leave permits free.
+      if (importPermits.availablePermits() < MAX_CONCURRENT_IMPORT_COUNT) {
+        uploads.forEach(upload -> Futures.await(upload.contentHash()));
+      }
+      acquirePermit();
+      try {
+        return runAttempts(request, authority, uploads, uploadSpace);
+      } finally {
+        importPermits.release();
+      }
+    }
+  }
+
+  private ImportResult runAttempts(
+      ImportRequest request,
+      ImportAuthority authority,
+      List<Upload> uploads,
+      ScratchSpace uploadSpace) {
+    var timeContext = new TimeContext(context.node().getTimeSource().getWallNanos(), calendars);
+    int faultCount = 0;
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return new ImportAttempt(context, request, authority, timeContext, attemptCount)
+            .importFiles(uploads, uploadSpace);
+      } catch (FencelineException e) {
+        // A damaged upload is not the user's error, and only sending it again can help.
+        uploadSpace.verifyBlocks();
+        boolean isFault =
+            RECOVERABLE_FAULTS.contains(e.getErrorCode()) || e.getErrorCode().isMissingBlob();
+        faultCount += isFault ? 1 : 0;
+        if ((!isFault && e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT)
+            || faultCount > MAX_FAULT_COUNT
+            || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        LOGGER.info("Restarting the import into {}: {}", request.dataset(), e.getMessage());
+      }
+    }
+  }
+
+  private void acquirePermit() {
+    try {
+      if (!importPermits.tryAcquire(ADMISSION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+        throw new FencelineException(
+            ErrorCode.OVERLOADED,
+            "The gateway is busy with %d other imports".formatted(MAX_CONCURRENT_IMPORT_COUNT));
+      }
+    } catch (InterruptedException e) {
+      throw Futures.toCancellation(e);
+    }
+  }
+}

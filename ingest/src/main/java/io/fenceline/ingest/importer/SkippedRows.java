@@ -1,0 +1,55 @@
+package io.fenceline.ingest.importer;
+
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.segment.LongRange;
+import java.util.Arrays;
+
+/**
+ * The rows of an import that equal earlier ones, by ordinal. It takes two bits a row, and nothing
+ * while it is empty. Thread-safe.
+ */
+final class SkippedRows {
+  private long[] words = {};
+  private long[] countsBeforeWord = {};
+  private long count;
+  private LongRange eventTimes = new LongRange(Long.MAX_VALUE, Long.MIN_VALUE);
+
+  /** Adds a row, unless it has been added. */
+  synchronized void addRow(long ordinal, long eventTime) {
+    int wordIndex = Math.toIntExact(ordinal / Long.SIZE);
+    if (wordIndex >= words.length) {
+      words = Arrays.copyOf(words, 2 * wordIndex + 1);
+    }
+    count += ~words[wordIndex] >>> ordinal & 1;
+    words[wordIndex] |= 1L << ordinal;
+    eventTimes =
+        new LongRange(Math.min(eventTimes.min(), eventTime), Math.max(eventTimes.max(), eventTime));
+  }
+
+  synchronized long getCount() {
+    return count;
+  }
+
+  synchronized LongRange getEventTimes() {
+    return eventTimes;
+  }
+
+  /** Closes the gaps in the ordinals of {@code batch}. Every skipped row must have been added. */
+  synchronized void renumberRows(RecordBatch batch) {
+    if (countsBeforeWord.length == 0) {
+      countsBeforeWord = new long[words.length + 1];
+      for (int index = 0; index < words.length; index++) {
+        countsBeforeWord[index + 1] = countsBeforeWord[index] + Long.bitCount(words[index]);
+      }
+    }
+    long[] ordinals = batch.ordinals();
+    for (int row = 0; row < batch.rowCount(); row++) {
+      long wordIndex = ordinals[row] / Long.SIZE;
+      ordinals[row] -=
+          wordIndex >= words.length
+              ? count
+              : countsBeforeWord[(int) wordIndex]
+                  + Long.bitCount(words[(int) wordIndex] & ((1L << ordinals[row]) - 1));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.fenceline.ingest.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ingest.ImportApi.MissingColumns;
+import io.fenceline.client.ingest.ImportApi.Overlap;
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.client.ingest.ImportApi.Ties;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.ingest.table.SourceFile;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RepeatRulesTest {
+  private static final String HEADER = "symbol,event_time,known_time,";
+  private static final String CLOSE = HEADER + "close\n";
+  private static final String VWAP = HEADER + "vwap\n";
+
+  private final ImportFixture fixture = new ImportFixture("'time_unit': 's'");
+
+  @Test
+  void refusesTiedRevisionsWithDifferentValues() {
+    String text = CLOSE + "A,1,2,500\nA,1,3,7\nA,1,2,3";
+    fixture.withRepeats(Repeats.REVISIONS);
+
+    assertThatThrownBy(() -> fixture.importText(text))
+        .hasMessageContainingAll("t.csv, line 4: key 'A'", "t.csv, line 2", "--key", "--ties last");
+    assertThat(fixture.withRequest(request -> request.withTies(Ties.LAST)).importText(text))
+        .hasSize(3);
+  }
+
+  @Test
+  void refusesATieWithAStoredRow() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,2,500\nA,1,2,500");
+
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "A,1,2,3"))
+        .hasMessageContainingAll("a row of the dataset", "--ties last");
+  }
+
+  @Test
+  void keepsTheLastTiedRowOfAFileWithRecordIds() {
+    String header = HEADER + "record_id,close\n";
+    fixture.importText(header + "A,1,2,7,10");
+
+    assertThat(getValues(fixture.importText(header + "A,1,2,7,11\nA,1,2,7,10")))
+        .containsExactly("11.0", "10.0");
+  }
+
+  @Test
+  void skipsEqualRowsBehindTheFrontier() {
+    fixture.importText(CLOSE + "A,1,2,10.5\nA,2,3,10.7");
+    fixture.withFrontier("1970-01-01T00:00:03Z");
+
+    assertThat(getValues(fixture.importText(CLOSE + "A,2,3,10.7\nA,3,4,10.9")))
+        .containsExactly("10.9");
+    assertThat(fixture.getSkippedRowCount()).isEqualTo(1);
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "A,2,3,10.7\nB,2,3,10.7"))
+        .hasMessageContaining("line 3")
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.BEHIND_FRONTIER);
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "A,2,3,10.8"))
+        .hasMessageContaining("repeats a row of the dataset");
+  }
+
+  @Test
+  void skipsRowsAcrossManyPartitions() {
+    fixture.importText(createRows(IntStream.range(0, 30_000).filter(time -> time % 3 == 0)));
+
+    List<String> rows =
+        fixture.importText(createRows(IntStream.range(0, 30_000).map(row -> 29_999 - row)));
+
+    assertThat(fixture.getSkippedRowCount()).isEqualTo(10_000);
+    assertThat(getValues(rows))
+        .isEqualTo(
+            IntStream.range(0, 30_000)
+                .map(row -> 29_999 - row)
+                .filter(time -> time % 3 != 0)
+                .mapToObj(time -> time + ".0")
+                .toList());
+  }
+
+  @Test
+  void refusesAnOverlapOfRecordsWithItsRange() {
+    fixture.withRepeats(Repeats.RECORDS).importText(CLOSE + "A,1,1,5\nA,2,2,6");
+    String text = CLOSE + "A,1,1,5\nA,2,2,6\nA,2,2,6\nA,3,3,7";
+
+    assertThatThrownBy(() -> fixture.importText(text))
+        .hasMessageContainingAll(
+            "2 rows", "from 1970-01-01T00:00:01Z to 1970-01-01T00:00:02Z", "--overlap");
+    assertThat(fixture.withRequest(request -> request.withOverlap(Overlap.SKIP)).importText(text))
+        .containsExactly(
+            "A|1970-01-01T00:00:02Z|1970-01-01T00:00:02Z|1|false|6.0",
+            "A|1970-01-01T00:00:03Z|1970-01-01T00:00:03Z|0|false|7.0");
+  }
+
+  @Test
+  void findsAnOverlapBetweenTheFilesOfOneImport() {
+    List<SourceFile> files = createFiles(CLOSE + "A,1,1,5", CLOSE + "A,1,1,5\nA,2,2,6");
+
+    assertThat(getValues(fixture.importFiles(files))).containsExactly("5.0", "6.0");
+    assertThatThrownBy(() ->
+            new ImportFixture("'time_unit': 's'").withRepeats(Repeats.RECORDS).importFiles(files))
+        .hasMessageContaining("--overlap");
+  }
+
+  @Test
+  void refusesARevisionThatOmitsAColumn() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,2,10\nB,1,2,");
+
+    assertThat(fixture.importText(VWAP + "A,2,4,1\nB,1,4,2")).hasSize(2);
+    assertThatThrownBy(() -> fixture.importText(VWAP + "A,1,4,10.5"))
+        .hasMessageContainingAll("line 2", "[close]", "--missing-columns");
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.NULL));
+    assertThat(getValues(fixture.importText(VWAP + "A,1,4,10.5"))).containsExactly("10.5");
+  }
+
+  @Test
+  void keepsTheValuesThatWereKnownAtTheRevision() {
+    fixture.withRepeats(Repeats.REVISIONS);
+    fixture.importText(HEADER + "close,venue\nA,1,2,10,X\nA,1,6,11,Y");
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+
+    assertThat(getValues(fixture.importText(VWAP + "A,1,7,3\nA,1,5,2\nA,1,4,1")))
+        .containsExactly("3.0|11.0|'Y'", "2.0|10.0|'X'", "1.0|10.0|'X'");
+  }
+
+  @Test
+  void keepsTheValuesOfAnotherFileOfTheImport() {
+    fixture.withRepeats(Repeats.REVISIONS);
+    List<SourceFile> files = createFiles(VWAP + "A,1,4,10.5", CLOSE + "A,1,2,10");
+
+    assertThatThrownBy(() -> fixture.importFiles(files)).hasMessageContaining("--missing-columns");
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+    assertThat(getValues(fixture.importFiles(files))).containsExactly("10.5|10.0", "null|10.0");
+  }
+
+  private static List<SourceFile> createFiles(String first, String second) {
+    return List.of(
+        SourceFile.of("a.csv", first.getBytes(UTF_8)),
+        SourceFile.of("b.csv", second.getBytes(UTF_8)));
+  }
+
+  private static String createRows(IntStream times) {
+    return times
+        .mapToObj(time -> "K%d,%d,%d,%d".formatted(time % 7, time, time, time))
+        .collect(joining("\n", CLOSE, ""));
+  }
+
+  private static List<String> getValues(List<String> rows) {
+    return rows.stream().map(row -> row.split("\\|", 6)[5]).toList();
+  }
+}
