@@ -11,6 +11,7 @@
     <module>core</module>
     <module>spi</module>
     <module>flow</module>
+    <module>plugin</module>
     <module>engine</module>
     <module>transport</module>
     <module>protocol</module>

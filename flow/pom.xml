@@ -14,10 +14,5 @@
       <artifactId>fenceline-core</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-spi</artifactId>
-      <version>${project.version}</version>
-    </dependency>
   </dependencies>
 </project>

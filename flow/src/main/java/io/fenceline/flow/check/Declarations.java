@@ -15,13 +15,15 @@ import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Upstream;
-import io.fenceline.flow.plugin.PluginJar;
 import io.fenceline.flow.syntax.CompileException;
 import io.fenceline.flow.syntax.Expression;
 import io.fenceline.flow.syntax.Position;
 import io.fenceline.flow.syntax.Statement;
 import io.fenceline.flow.syntax.Suggestions;
 import io.fenceline.flow.syntax.Token;
+import io.fenceline.flow.operator.Plugin;
+import io.fenceline.flow.operator.PluginVerifier;
+import java.util.ServiceLoader;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -119,7 +121,7 @@ final class Declarations {
                     .createError(
                         "Unknown plug-in '%s'".formatted(name.text()),
                         "Upload it with 'fenceline plugin add'."));
-    PluginJar plugin = PluginJar.verifyJar(jar, version);
+    Plugin plugin = ServiceLoader.load(PluginVerifier.class, PluginVerifier.class.getClassLoader()).findFirst().orElseThrow().verifyJar(jar, version);
     if (!pluginIds.add(plugin.getId())) {
       return;
     }

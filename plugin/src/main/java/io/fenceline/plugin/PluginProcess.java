@@ -1,4 +1,4 @@
-package io.fenceline.flow.plugin;
+package io.fenceline.plugin;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;

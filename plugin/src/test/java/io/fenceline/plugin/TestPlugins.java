@@ -1,4 +1,4 @@
-package io.fenceline.flow.plugin;
+package io.fenceline.plugin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

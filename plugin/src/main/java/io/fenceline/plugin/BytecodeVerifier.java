@@ -1,4 +1,4 @@
-package io.fenceline.flow.plugin;
+package io.fenceline.plugin;
 
 import io.fenceline.flow.operator.LanguageVersion;
 import java.lang.classfile.ClassModel;

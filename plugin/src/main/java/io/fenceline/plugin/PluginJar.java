@@ -1,4 +1,4 @@
-package io.fenceline.flow.plugin;
+package io.fenceline.plugin;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -6,6 +6,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Plugin;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
@@ -18,7 +19,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
 /** A jar of users' operators whose bytecode has been verified. None of it runs here. Immutable. */
-public final class PluginJar {
+public final class PluginJar implements Plugin {
   /** A jar is part of each flow definition that uses it, and so of the gate's log. */
   public static final int MAX_JAR_BYTES = 256 * 1024;
 
@@ -102,11 +103,12 @@ public final class PluginJar {
     operators.add(operator);
   }
 
-  /** Returns the hash of the jar's bytes. */
+  @Override
   public ContentHash getId() {
     return id;
   }
 
+  @Override
   public List<OperatorDefinition> createDefinitions() {
     return operators.stream().map(operator -> operator.createDefinition(this)).toList();
   }

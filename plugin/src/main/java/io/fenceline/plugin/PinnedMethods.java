@@ -1,4 +1,4 @@
-package io.fenceline.flow.plugin;
+package io.fenceline.plugin;
 
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,4 +1,4 @@
-package io.fenceline.flow.plugin;
+package io.fenceline.plugin;
 
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.fenceline.flow.plugin;
+package io.fenceline.plugin;
 
 import io.fenceline.spi.CrossSectionOperator;
 import io.fenceline.spi.TimeSeriesOperator;

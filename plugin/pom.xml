@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.fenceline</groupId>
+    <artifactId>fenceline-parent</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>fenceline-plugin</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-flow</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-spi</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
