@@ -19,6 +19,7 @@
     <module>coordinator</module>
     <module>store</module>
     <module>worker</module>
+    <module>api</module>
     <module>client</module>
     <module>market-generator</module>
     <module>ingest</module>

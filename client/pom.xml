@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-core</artifactId>
+      <artifactId>fenceline-api</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

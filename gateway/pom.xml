@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-client</artifactId>
+      <artifactId>fenceline-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -33,6 +33,12 @@
       <groupId>io.fenceline</groupId>
       <artifactId>fenceline-plugin</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>

@@ -15,7 +15,7 @@
     </dependency>
     <dependency>
       <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-client</artifactId>
+      <artifactId>fenceline-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,6 +1,7 @@
 package io.fenceline.client.http;
 
 import io.fenceline.client.ClientConfig;
+import io.fenceline.client.cluster.ClusterApi;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -21,15 +22,6 @@ import tools.jackson.core.JacksonException;
  */
 public final class GatewayConnection {
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
-
-  /** Checks the token, and nothing else. */
-  public static final Endpoint<Empty, Empty> PING =
-      Endpoint.get(
-          "/v1/ping",
-          Permission.AUTHENTICATED,
-          "Check that the token is valid",
-          Empty.class,
-          Empty.class);
 
   private static final long MAX_BACKOFF_MILLIS = 500;
 
@@ -73,7 +65,7 @@ public final class GatewayConnection {
   public <Q extends Record, R extends Record> R upload(
       Endpoint<Q, R> endpoint, Q request, BodyWriter body) {
     // A gateway does not read an unauthenticated body, which would look like a broken connection.
-    call(PING, new Empty());
+    call(ClusterApi.PING, new Empty());
     String target = EncodedRequest.encode(endpoint, request).target();
     return runWithFailover(
         gateway -> parseResponse(endpoint, exchanges.sendStream(gateway + target, endpoint, body)));

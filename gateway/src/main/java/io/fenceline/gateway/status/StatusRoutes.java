@@ -7,7 +7,6 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.client.cluster.ClusterApi;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
-import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.ClusterClients;
@@ -32,7 +31,7 @@ public final class StatusRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    router.add(GatewayConnection.PING, (_, request) -> request);
+    router.add(ClusterApi.PING, (_, request) -> request);
     router.add(ClusterApi.CHECK_LIVENESS, (_, request) -> request);
     router.add(ClusterApi.CHECK_READINESS, (_, request) -> checkReadiness(request));
     router.add(ClusterApi.GET_STATUS, (_, _) -> collector.collectReport().status());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.TableFormat;
+import io.fenceline.client.cluster.ClusterApi;
 import io.fenceline.client.http.BodyWriter;
 import io.fenceline.client.http.ByteStream;
 import io.fenceline.client.http.Empty;
@@ -84,7 +85,7 @@ class HttpServerTest {
 
   private HttpServer startServer(SSLContext tlsContext) {
     var router = new Router();
-    router.add(GatewayConnection.PING, (_, request) -> request);
+    router.add(ClusterApi.PING, (_, request) -> request);
     router.add(GET_ECHO, (_, request) -> request);
     router.add(POST_ECHO, (_, request) -> request);
     router.add(RESTRICTED, (_, request) -> request);

@@ -7,6 +7,15 @@ import io.fenceline.client.http.Permission;
 
 /** The endpoints that describe the cluster and the gateway. */
 public final class ClusterApi {
+  /** Checks the token, and nothing else. */
+  public static final Endpoint<Empty, Empty> PING =
+      Endpoint.get(
+          "/v1/ping",
+          Permission.AUTHENTICATED,
+          "Check that the token is valid",
+          Empty.class,
+          Empty.class);
+
   public static final Endpoint<Empty, ClusterStatus> GET_STATUS =
       Endpoint.get(
           "/v1/cluster",
