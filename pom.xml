@@ -12,6 +12,7 @@
     <module>spi</module>
     <module>flow</module>
     <module>plugin</module>
+    <module>reference</module>
     <module>engine</module>
     <module>transport</module>
     <module>protocol</module>
@@ -35,6 +36,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <arrow.version>19.0.0</arrow.version>
+    <assertj.version>3.27.7</assertj.version>
     <!-- Records hold arrays on purpose (columns, blobs), futures are often fire-and-forget, and
          workers run batch tasks at a lower thread priority than streams. -->
     <errorprone.arguments>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ThreadPriorityCheck:OFF -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup</errorprone.arguments>
@@ -115,7 +117,7 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
+      <version>${assertj.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

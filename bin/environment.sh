@@ -60,13 +60,16 @@ lock_descriptor() {
 build_module() {
   local launcher_directory=$root_directory/target/launcher
   local new_directory=$launcher_directory/$1.new log_file=$launcher_directory/build.log
+  # The benchmarks use the engine's test fixtures, so their build compiles the tests.
+  local skip_option=-Dmaven.test.skip
+  [[ $1 != benchmarks ]] || skip_option=-DskipTests
   command -v mvn >/dev/null ||
     exit_with_error "Building needs Apache Maven 3.8 or later: install it and put mvn on PATH."
   echo "Building Fenceline..." >&2
   rm -rf "$new_directory" "${root_directory:?}/$1/target/lib"
   mkdir "$new_directory"
   touch "$new_directory/build.stamp"
-  if ! (cd "$root_directory" && mvn -B -q -T 1C -Dquick -Dmaven.test.skip -pl "$1" -am package) \
+  if ! (cd "$root_directory" && mvn -B -q -T 1C -Dquick $skip_option -pl "$1" -am package) \
     </dev/null >"$log_file" 2>&1; then
     tail -n 40 "$log_file" >&2
     exit_with_error "The build failed; its output is in $log_file."

@@ -22,6 +22,7 @@ class ArchitectureTest {
     "spi, spi",
     "flow, flow core",
     "plugin, plugin flow spi core",
+    "reference, reference flow core",
     "engine, engine flow core",
     "rpc, rpc core",
     "coordinator, coordinator rpc core",

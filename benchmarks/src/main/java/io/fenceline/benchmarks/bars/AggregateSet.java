@@ -2,8 +2,8 @@ package io.fenceline.benchmarks.bars;
 
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.market.MarketDataset;
-import io.fenceline.testing.reference.TestCatalog;
-import io.fenceline.testing.reference.TestDataset;
+import io.fenceline.reference.TestCatalog;
+import io.fenceline.reference.TestDataset;
 import java.util.List;
 
 /** The aggregates that the stage 1 benchmarks compute, one a line. */

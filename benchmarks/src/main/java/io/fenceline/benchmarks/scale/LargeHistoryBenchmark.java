@@ -11,7 +11,7 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Times;
 import io.fenceline.market.MarketOptions;
-import io.fenceline.testing.reference.TestCatalog;
+import io.fenceline.reference.TestCatalog;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;

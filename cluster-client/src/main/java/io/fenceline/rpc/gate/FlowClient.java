@@ -5,6 +5,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.cluster.GroupClient;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.gate.GateQuery.FlowState;

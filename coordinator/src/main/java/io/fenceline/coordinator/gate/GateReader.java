@@ -2,6 +2,7 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.GateQuery;
 import io.fenceline.rpc.gate.GateQuery.GetGateStatistics;
 import io.fenceline.rpc.gate.GateQuery.GetRun;
@@ -12,7 +13,6 @@ import io.fenceline.rpc.gate.GateQuery.ListRuns;
 import io.fenceline.rpc.gate.GateQuery.ReadRun;
 import io.fenceline.rpc.gate.GateQuery.RunPage;
 import io.fenceline.rpc.gate.Publication;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunSpec;
@@ -8,7 +9,6 @@ import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.RunStatus;
 import io.fenceline.rpc.gate.Supervision;
 import io.fenceline.rpc.gate.TaskTimes;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.fenceline.coordinator.gate;
 
 import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 import org.jspecify.annotations.Nullable;
 

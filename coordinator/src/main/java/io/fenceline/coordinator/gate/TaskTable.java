@@ -3,9 +3,9 @@ package io.fenceline.coordinator.gate;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

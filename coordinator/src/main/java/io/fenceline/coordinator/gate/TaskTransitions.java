@@ -6,10 +6,10 @@ import io.fenceline.coordinator.gate.WorkEvent.TaskChanged;
 import io.fenceline.coordinator.gate.WorkEvent.TaskRemoved;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.coordinator.state.LogTime;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 import java.util.Objects;
 

@@ -1,6 +1,6 @@
 package io.fenceline.coordinator.gate;
 
-import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.core.schedule.WindowRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -2,9 +2,9 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.cluster.GroupRequest;
 import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 
 /**

@@ -2,7 +2,7 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.coordinator.gate.WindowSet;
 import io.fenceline.core.ContentHash;
-import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.core.schedule.WindowRange;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 

@@ -1,6 +1,6 @@
 package io.fenceline.coordinator.scheduler;
 
-import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.core.schedule.WindowRange;
 
 /** Chooses the windows of a run's next task. See docs/scheduling.md. */
 final class TaskSizer {

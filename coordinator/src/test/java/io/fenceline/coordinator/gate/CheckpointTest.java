@@ -3,6 +3,7 @@ package io.fenceline.coordinator.gate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.GateCommand.CommitCheckpoint;
 import io.fenceline.rpc.gate.GateQuery;
@@ -11,7 +12,6 @@ import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.StoredCheckpoint;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 import java.time.Duration;
 import java.util.List;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.NodeId;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.GateBatch.CommitOutcome;
 import io.fenceline.rpc.gate.GateBatch.CommitOutputs;
@@ -14,7 +15,6 @@ import io.fenceline.rpc.gate.GateQuery.ReadRun;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 import java.time.Duration;
 import java.util.List;

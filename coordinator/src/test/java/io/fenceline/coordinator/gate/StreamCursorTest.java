@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.coordinator.state.LogPolicy;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
 import io.fenceline.rpc.gate.GateCommand.ConfirmCaughtUp;
@@ -25,7 +26,6 @@ import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.RunStatus;
 import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.lease.RenewLeases;
 import java.time.Duration;

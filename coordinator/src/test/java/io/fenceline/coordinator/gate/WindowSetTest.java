@@ -2,7 +2,7 @@ package io.fenceline.coordinator.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.core.schedule.WindowRange;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -3,13 +3,13 @@ package io.fenceline.coordinator.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.gate.TaskTimes;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.gate.WorkerCapacity;
 import java.time.Duration;
 import java.util.List;

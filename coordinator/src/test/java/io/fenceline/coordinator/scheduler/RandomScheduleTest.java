@@ -3,6 +3,7 @@ package io.fenceline.coordinator.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.GateCommand.CancelRun;
@@ -10,7 +11,6 @@ import io.fenceline.rpc.gate.GateQuery.GetRun;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunState;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -2,8 +2,8 @@ package io.fenceline.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 import java.util.List;
 import java.util.Set;

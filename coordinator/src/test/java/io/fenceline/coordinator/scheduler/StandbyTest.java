@@ -3,11 +3,11 @@ package io.fenceline.coordinator.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.GateCommand.StopStream;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -2,12 +2,12 @@ package io.fenceline.gateway.results;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.result.ResultBlob;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.runs.PreviewSession;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunStatus;
-import io.fenceline.rpc.gate.WindowRange;
 import java.io.IOException;
 import java.util.Optional;
 

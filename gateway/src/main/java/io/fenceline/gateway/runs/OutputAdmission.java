@@ -5,6 +5,7 @@ import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.flows.BoundFlow;
@@ -14,7 +15,6 @@ import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 
 /** Refuses runs whose output would not fit the stores or their user's quota. Thread-safe. */

@@ -1,6 +1,7 @@
 package io.fenceline.gateway.runs;
 
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.StoredFlows;
@@ -8,7 +9,6 @@ import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.gate.GateQuery.RunningRun;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunStatus;
-import io.fenceline.rpc.gate.WindowRange;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,6 +3,7 @@ package io.fenceline.gateway.runs;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.UpstreamBinding;
@@ -23,7 +24,6 @@ import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunMode;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.RunStatus;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 
 /** Plans the runs that verify other runs. Thread-safe. */

@@ -1,5 +1,6 @@
 package io.fenceline.rpc.gate;
 
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 
 /**

@@ -1,5 +1,7 @@
 package io.fenceline.rpc.gate;
 
+import io.fenceline.core.schedule.WindowRange;
+
 /**
  * What the scheduler assumes of a flow. Estimates decide task sizes and placement, never results,
  * and measured task durations correct them.

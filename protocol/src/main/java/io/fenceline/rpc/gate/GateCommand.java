@@ -2,6 +2,7 @@ package io.fenceline.rpc.gate;
 
 import io.fenceline.core.Polymorphic;
 import io.fenceline.core.result.ResultIndex;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.blob.BlobCommit;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.codec.TypeTag;

@@ -2,6 +2,7 @@ package io.fenceline.rpc.gate;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.cluster.GroupRequest;
 import java.time.Duration;
 import java.util.List;

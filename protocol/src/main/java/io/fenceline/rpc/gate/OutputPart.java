@@ -1,6 +1,7 @@
 package io.fenceline.rpc.gate;
 
 import io.fenceline.core.result.ResultIndex;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.blob.StagedBlob;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package io.fenceline.rpc.gate;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.transport.Ack;
 import io.fenceline.rpc.transport.Payload;

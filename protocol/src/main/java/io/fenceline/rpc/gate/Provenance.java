@@ -1,6 +1,7 @@
 package io.fenceline.rpc.gate;
 
 import io.fenceline.core.NodeId;
+import io.fenceline.core.schedule.WindowRange;
 
 /**
  * The commit of one result blob.

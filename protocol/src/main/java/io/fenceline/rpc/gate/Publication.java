@@ -2,6 +2,7 @@ package io.fenceline.rpc.gate;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.result.ResultIndex;
+import io.fenceline.core.schedule.WindowRange;
 import org.jspecify.annotations.Nullable;
 
 /**

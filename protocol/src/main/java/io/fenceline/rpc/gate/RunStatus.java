@@ -1,6 +1,7 @@
 package io.fenceline.rpc.gate;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.WindowRange;
 import org.jspecify.annotations.Nullable;
 
 /**

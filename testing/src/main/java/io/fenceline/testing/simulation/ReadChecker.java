@@ -2,12 +2,12 @@ package io.fenceline.testing.simulation;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.rpc.gate.GateQuery;
 import io.fenceline.rpc.gate.GateQuery.ListPublications;
 import io.fenceline.rpc.gate.Provenance;
 import io.fenceline.rpc.gate.Publication;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

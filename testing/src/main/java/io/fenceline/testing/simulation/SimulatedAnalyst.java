@@ -1,6 +1,7 @@
 package io.fenceline.testing.simulation;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.CostEstimate;
 import io.fenceline.rpc.gate.FlowDescriptor;
 import io.fenceline.rpc.gate.GateClient;
@@ -17,7 +18,6 @@ import io.fenceline.rpc.gate.RunRequest;
 import io.fenceline.rpc.gate.RunSpec;
 import io.fenceline.rpc.gate.RunState;
 import io.fenceline.rpc.gate.RunStatus;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

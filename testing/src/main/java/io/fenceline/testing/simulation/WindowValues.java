@@ -1,8 +1,8 @@
 package io.fenceline.testing.simulation;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.rpc.gate.WindowRange;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;

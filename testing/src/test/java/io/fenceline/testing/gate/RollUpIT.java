@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.Provenance;
@@ -11,7 +12,6 @@ import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.PublicationReader;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunStatus;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,8 @@
 package io.fenceline.testing.language;
 
+import io.fenceline.reference.WindowRows;
+import io.fenceline.reference.conformance.CsvFiles;
 import io.fenceline.testing.cluster.TestCluster;
-import io.fenceline.testing.reference.WindowRows;
 import java.util.List;
 import java.util.stream.Stream;
 

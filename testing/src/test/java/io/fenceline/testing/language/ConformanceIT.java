@@ -2,6 +2,7 @@ package io.fenceline.testing.language;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.reference.conformance.Conformance;
 import io.fenceline.testing.cluster.TestCluster;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +33,7 @@ class ConformanceIT {
   }
 
   @ParameterizedTest
-  @FieldSource("io.fenceline.testing.language.Conformance#CASES")
+  @FieldSource("io.fenceline.reference.conformance.Conformance#CASES")
   void matchesCaseInBatchAndReplay(String caseName) {
     var runs = new ClusterRuns(cluster);
     Set<String> hashes = new HashSet<>();

@@ -2,13 +2,13 @@ package io.fenceline.worker.input;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.gate.GateClient;
 import io.fenceline.rpc.gate.PreviewRequest;
 import io.fenceline.rpc.gate.Publication;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.transport.Address;
 import io.fenceline.rpc.transport.Transport;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.fenceline.worker.input;
 
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
@@ -7,7 +8,6 @@ import io.fenceline.flow.plan.Upstream;
 import io.fenceline.rpc.blob.BlobClient;
 import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 import java.util.Map;
 

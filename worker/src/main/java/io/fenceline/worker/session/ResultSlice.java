@@ -5,7 +5,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.ResultBlobWriter;
-import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.core.schedule.WindowRange;
 import java.util.List;
 
 /** The {@code windows} of a {@link ResultBlob}, which can hold other windows too. */

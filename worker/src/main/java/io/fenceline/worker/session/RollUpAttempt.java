@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.result.ResultIndex;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.blob.BlobWriter;
 import io.fenceline.rpc.blob.SpacePriority;
 import io.fenceline.rpc.blob.StagedBlob;
@@ -14,7 +15,6 @@ import io.fenceline.rpc.gate.GateQuery;
 import io.fenceline.rpc.gate.Provenance;
 import io.fenceline.rpc.gate.ProvenanceBlob;
 import io.fenceline.rpc.gate.Publication;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.rpc.transport.Ack;
 import java.util.ArrayList;
 import java.util.Iterator;

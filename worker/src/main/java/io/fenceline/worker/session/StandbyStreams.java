@@ -1,10 +1,10 @@
 package io.fenceline.worker.session;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

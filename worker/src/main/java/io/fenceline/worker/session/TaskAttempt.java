@@ -2,9 +2,9 @@ package io.fenceline.worker.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.Assignment;
 import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.gate.WindowRange;
 import java.util.List;
 
 /**

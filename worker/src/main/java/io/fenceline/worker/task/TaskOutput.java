@@ -5,8 +5,8 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.gate.WindowRange;
 import io.fenceline.worker.session.TaskAttempt;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
-import io.fenceline.rpc.gate.WindowRange;
+import io.fenceline.core.schedule.WindowRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,0 +1,68 @@
+package io.fenceline.engine.evaluation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.result.WindowResult;
+import io.fenceline.engine.Evaluator;
+import io.fenceline.engine.bars.BarSource;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Checks stage 2 on random nested flows, with enough keys for its sparse and incremental paths. The
+ * system properties {@code fenceline.firstSeed} and {@code fenceline.seedCount} select the cases.
+ */
+class EvaluatorFuzzTest {
+  private static final long FIRST_SEED = Long.getLong("fenceline.firstSeed", 0);
+  private static final long SEED_COUNT = Long.getLong("fenceline.seedCount", 200);
+
+  @Test
+  void liveEvaluationEqualsBatchTasksThatStartFromScratch() {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      NestedCase test = NestedCase.generate(seed);
+      try {
+        assertTasksEqual(test, test.evaluateLive(), new SplittableRandom(seed));
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("%s\nseed=%s\n%s".formatted(e, seed, test.text()), e);
+      }
+    }
+  }
+
+  /** Random flows rarely have the options that select these nodes' own ways to revise. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ts_sum(ts_max(x, 90, min_count = 1, scope = \"session\"), 95, min_count = 1)",
+        "ts_sum(ts_min(x, 90, min_count = 1, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
+        "ts_sum(ffill(x, 4, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
+        "ts_sum(cs_top(x, 12, by = sign(last(trades.size))), 30, min_count = 1)",
+        "panel_forecast(x, [last(trades.size)], 30, min_count = 3)",
+        "panel_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size)) + x",
+        "ts_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size))"
+      })
+  void revisedValuesEqualThoseFromScratch(String expression) {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 10; seed++) {
+      String text =
+          "input trades\ncalendar TEST\nbar 1m\nwindow %sm\nlet x = last(trades.price)\noutput y = %s"
+              .formatted(1 + seed % 3, expression);
+      NestedCase test = NestedCase.generate(seed, _ -> text);
+      assertTasksEqual(test, test.evaluateLive(), new SplittableRandom(seed));
+    }
+  }
+
+  private static void assertTasksEqual(
+      NestedCase test, List<WindowResult> expected, SplittableRandom random) {
+    BarSource source = test.bars().createBatchSource();
+    for (int start = 0, end; start < expected.size(); start = end) {
+      end = Math.min(expected.size(), start + random.nextInt(1, random.nextInt(4) == 0 ? 60 : 3));
+      try (var evaluator = new Evaluator(test.plan(), source)) {
+        for (WindowResult result : expected.subList(start, end)) {
+          assertThat(result.findDifference(evaluator.evaluateWindow(result.window()))).isEmpty();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.fenceline.engine.evaluation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.reference.TestCatalog;
+import io.fenceline.reference.conformance.Conformance;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Pins the flow ids and window hashes of the conformance cases. A change of any window hash needs a
+ * new version of the operator, because clusters hold results under the old flow ids.
+ */
+class GoldenHashTest {
+  private static final Path EXPECTED_FILE = Conformance.DIRECTORY.resolve("golden-hashes.txt");
+
+  /** Prints each case's name, flow id and the hash of its window hashes. */
+  public static void main(String[] arguments) {
+    TestCatalog catalog = Conformance.loadCatalog();
+    for (String caseName : Conformance.CASES) {
+      Plan plan = Conformance.compileCase(caseName, catalog);
+      List<ContentHash> hashes =
+          Driver.BATCH.computeHashes(
+              plan, catalog, Conformance.findWindows(plan), new SplittableRandom(1));
+      System.out.println(
+          caseName + " " + plan.getFlowId() + " " + ContentHash.of(hashes.toString()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-Xint",
+        "-XX:-TieredCompilation -Xbatch -XX:CompileThreshold=1000",
+        "-XX:-TieredCompilation -Xbatch -XX:CompileThreshold=1000 -XX:UseAVX=0 -XX:-UseFMA",
+        "-Duser.language=tr -Duser.country=TR -Duser.timezone=Pacific/Chatham -Dfile.encoding=ISO-8859-9"
+      })
+  void hashesDoNotDependOnTheJvm(String options, @TempDir Path directory) throws Exception {
+    var command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "--add-modules=jdk.incubator.vector",
+                "-XX:+IgnoreUnrecognizedVMOptions"));
+    command.addAll(List.of(options.split(" ")));
+    command.addAll(
+        List.of(
+            "-Dfenceline.root=" + System.getProperty("fenceline.root"),
+            "-cp",
+            System.getProperty("java.class.path"),
+            GoldenHashTest.class.getName()));
+    Path output = directory.resolve("output.txt");
+
+    new ProcessBuilder(command)
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .redirectOutput(output.toFile())
+        .start()
+        .waitFor();
+
+    assertThat(Files.readString(output)).isEqualTo(Files.readString(EXPECTED_FILE));
+  }
+}

@@ -1,0 +1,242 @@
+package io.fenceline.reference;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.flow.operator.OperatorCatalog;
+import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.operator.Scope;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.Output;
+import io.fenceline.flow.plan.Plan;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The test oracle: evaluates each window from scratch, by the definitions in docs/language.md.
+ *
+ * <p>It shares the compiler and {@link Schedule} with the engine, and no evaluation code. It does
+ * not support {@code predict} or plug-ins. Not thread-safe.
+ */
+public final class ReferenceEvaluator {
+  private record Cell(int node, long bar) {}
+
+  private final Plan plan;
+  private final Schedule schedule;
+  private final ReferenceRecords records;
+  private final List<String> keys;
+  private final Map<Cell, double[]> firstReleases = new HashMap<>();
+
+  public ReferenceEvaluator(Plan plan, List<TestDataset> datasets) {
+    this.plan = plan;
+    this.schedule = plan.getSchedule();
+    this.records = new ReferenceRecords(datasets, schedule);
+    // The empty key has no records. It carries the row of a summary flow.
+    this.keys =
+        Stream.concat(
+                Stream.of(""),
+                datasets.stream()
+                    .flatMap(dataset -> dataset.versions().stream())
+                    .map(RecordVersion::key))
+            .distinct()
+            .sorted(Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned))
+            .toList();
+  }
+
+  public List<WindowRows> evaluateWindows(WindowRange windows) {
+    return LongStream.range(windows.start(), windows.end()).mapToObj(this::evaluateWindow).toList();
+  }
+
+  public WindowRows evaluateWindow(long window) {
+    long lastBar = schedule.getLastBarOfWindow(window);
+    computeStatesThrough(lastBar);
+    var evaluation = new Evaluation(lastBar);
+    int[] outputs = plan.getOutputs().stream().mapToInt(Output::node).toArray();
+    SequencedMap<String, double[]> rows = new LinkedHashMap<>();
+    for (int index = 0; index < keys.size(); index++) {
+      int keyIndex = index;
+      IntToDoubleFunction values = node -> evaluation.getRow(node, lastBar)[keyIndex];
+      if (plan.isSummary() ? keyIndex == 0 : hasRow(outputs, values)) {
+        rows.put(keys.get(keyIndex), Arrays.stream(outputs).mapToDouble(values).toArray());
+      }
+    }
+    return new WindowRows(
+        schedule.getWindowEnd(window), schedule.getAsOfTime(window), plan.getOutputNames(), rows);
+  }
+
+  /** Computes the bars in order, which bounds the recursion through {@code prior}. */
+  private void computeStatesThrough(long lastBar) {
+    plan.getStartTime()
+        .ifPresent(time -> {
+          for (long bar = schedule.findBar(time); bar <= lastBar; bar++) {
+            for (int id : plan.getStateIds()) {
+              if (bar >= schedule.getFirstBar() && !firstReleases.containsKey(new Cell(id, bar))) {
+                new Evaluation(bar).getRow(id, bar);
+              }
+            }
+          }
+        });
+  }
+
+  private boolean hasRow(int[] outputs, IntToDoubleFunction values) {
+    return Arrays.stream(outputs)
+            .filter(node -> plan.getTyping(node).keyBound())
+            .mapToDouble(values)
+            .anyMatch(Double::isFinite)
+        && plan.getFilter().stream().mapToDouble(values).allMatch(ReferenceElementwise::isTrue);
+  }
+
+  /** The values of all nodes for a window that ends at {@code lastBar}. */
+  private final class Evaluation {
+    private final long lastBar;
+    private final ReferenceRecords.View view;
+    private final Map<Cell, double[]> rows = new HashMap<>();
+
+    Evaluation(long lastBar) {
+      this.lastBar = lastBar;
+      this.view = records.new View(schedule.getBarEnd(lastBar) + schedule.getDelay());
+    }
+
+    /** Returns the value of each key. */
+    double[] getRow(int nodeId, long bar) {
+      Node node = plan.getNodes().get(nodeId);
+      Map<Cell, double[]> cache = node instanceof Node.Release ? firstReleases : rows;
+      double[] row = cache.get(new Cell(nodeId, bar));
+      if (row == null) {
+        row = bar < schedule.getFirstBar() ? mapKeys(_ -> Double.NaN) : computeRow(node, bar);
+        cache.put(new Cell(nodeId, bar), row);
+      }
+      return row;
+    }
+
+    private double[] computeRow(Node node, long bar) {
+      return switch (node) {
+        case Node.Constant constant -> mapKeys(_ -> constant.value());
+        case Node.Text text -> mapKeys(_ -> records.encodeString(text.value()));
+        case Node.BarIndex _ -> mapKeys(_ -> (double) bar);
+        case Node.BarOfSession _ -> mapKeys(_ -> schedule.getBarOfSession(bar));
+        case Node.Aggregate aggregate ->
+            mapKeys(key -> view.evaluateAggregate(aggregate, keys.get(key), bar));
+        case Node.BarDate date -> mapKeys(_ -> date.field().computeValue(schedule, bar));
+        case Node.Elementwise call when call.operator().equals(OperatorCatalog.GROUP_PAIR) ->
+            mapKeys(key -> encodePair(getArguments(node, key, bar)));
+        case Node.Elementwise call ->
+            mapKeys(key ->
+                ReferenceElementwise.evaluateCall(
+                    call.operator().getName(), getArguments(node, key, bar)));
+        case Node.TimeSeries call when call.options().contains("horizon") ->
+            mapKeys(key ->
+                applyFit(
+                    fitForecast(call, call.options(), IntStream.of(key), bar),
+                    call,
+                    call.options(),
+                    key,
+                    bar));
+        case Node.TimeSeries call ->
+            mapKeys(key ->
+                ReferenceTimeSeries.evaluateCall(call, getHistory(node, call.options(), key, bar)));
+        case Node.Panel call -> computePanel(call, bar);
+        case Node.CrossSection call -> {
+          List<double[]> arguments =
+              IntStream.range(0, keys.size())
+                  .mapToObj(key -> getArguments(node, key, bar))
+                  .toList();
+          double[] values = ReferenceCrossSection.evaluateCall(call, arguments);
+          yield mapKeys(key -> values[key]);
+        }
+        case Node.AtKey(int argument, String key) -> {
+          int index = keys.indexOf(key);
+          yield mapKeys(_ -> index < 0 ? Double.NaN : getRow(argument, bar)[index]);
+        }
+        case Node.FirstRelease(int argument) -> new Evaluation(bar).getRow(argument, bar);
+        case Node.State state ->
+            schedule.getBarEnd(bar) <= plan.getStartTime().orElseThrow()
+                ? mapKeys(_ -> Double.NaN)
+                : new Evaluation(bar).getRow(state.argument(), bar);
+        case Node.Prior(int index) -> getRow(plan.getStateIds().get(index), bar - 1);
+        case Node.AdjustmentFactor(int argument) -> {
+          var product = (Node.Aggregate) plan.getNodes().get(argument);
+          yield mapKeys(key ->
+              view.multiplyValues(
+                  product, keys.get(key), schedule.getBarEnd(bar), schedule.getBarEnd(lastBar)));
+        }
+        case Node.Column _ -> throw new IllegalArgumentException("The plan is a fragment");
+        case Node.Predict _ -> throw new UnsupportedOperationException("predict has no reference");
+      };
+    }
+
+    private double[] computePanel(Node.Panel call, long bar) {
+      ReferenceRegression fit =
+          fitForecast(call, call.options(), IntStream.range(0, keys.size()), bar);
+      return mapKeys(key -> applyFit(fit, call, call.options(), key, bar));
+    }
+
+    private ReferenceRegression fitForecast(
+        Node node, Options options, IntStream keyIndexes, long bar) {
+      long lastBar =
+          options.contains("refit")
+              ? schedule.getFirstBarOfSession(schedule.getSession(bar)) - 1
+              : bar;
+      return ReferenceTimeSeries.fitForecast(
+          keyIndexes.mapToObj(key -> getHistory(node, options, key, lastBar)).toList(), options);
+    }
+
+    private double applyFit(
+        ReferenceRegression fit, Node node, Options options, int key, long bar) {
+      if (!options.contains("i")) {
+        return fit.predictValue(getArguments(node, key, bar));
+      }
+      return options.getInt("i") == 0 ? fit.intercept() : fit.getSlope(options.getInt("i"));
+    }
+
+    /** Maps an age to the arguments of {@code node} at that age. */
+    private IntFunction<double[]> getHistory(Node node, Options options, int key, long bar) {
+      return age -> getArguments(node, key, findBarOfAge(bar, age, options.getScope()));
+    }
+
+    private double[] getArguments(Node node, int key, long bar) {
+      List<Integer> arguments = node.arguments();
+      double[] values = new double[arguments.size()];
+      Arrays.setAll(values, index -> getRow(arguments.get(index), bar)[key]);
+      return values;
+    }
+  }
+
+  /** Returns -1, at which every expression of a calendar is null, if the scope has no such bar. */
+  private long findBarOfAge(long bar, int age, Scope scope) {
+    return switch (scope) {
+      case ALL -> bar - age;
+      case SESSION -> age <= schedule.getBarOfSession(bar) ? bar - age : -1;
+      case TIME_OF_DAY -> {
+        int session = schedule.getSession(bar) - age;
+        int number = schedule.getBarOfSession(bar);
+        yield session >= 0 && number < schedule.getBarCount(session)
+            ? schedule.getFirstBarOfSession(session) + number
+            : -1;
+      }
+    };
+  }
+
+  private double encodePair(double[] values) {
+    return ReferenceElementwise.isComplete(values)
+        ? records.encodeString(values[0] + " " + values[1])
+        : Double.NaN;
+  }
+
+  private double[] mapKeys(IntToDoubleFunction valueOfKey) {
+    double[] row = new double[keys.size()];
+    Arrays.setAll(row, key -> ReferenceElementwise.toFiniteOrNull(valueOfKey.applyAsDouble(key)));
+    return row;
+  }
+}
