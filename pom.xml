@@ -17,6 +17,7 @@
     <module>transport</module>
     <module>protocol</module>
     <module>cluster-client</module>
+    <module>raft</module>
     <module>coordinator</module>
     <module>store</module>
     <module>worker</module>

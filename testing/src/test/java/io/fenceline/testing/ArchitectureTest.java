@@ -25,13 +25,14 @@ class ArchitectureTest {
     "reference, reference flow core",
     "engine, engine flow core",
     "rpc, rpc core",
-    "coordinator, coordinator rpc core",
+    "raft, raft rpc core",
+    "coordinator, coordinator raft rpc core",
     "store, store rpc core",
     "worker, worker engine flow rpc core",
     "client, client core",
     "ingest, ingest client rpc core",
     "gateway, gateway ingest client engine plugin flow rpc core",
-    "node, node coordinator store worker gateway client rpc core",
+    "node, node coordinator raft store worker gateway client rpc core",
     "market, market client core",
     "cli, cli node ingest market flow client core"
   })

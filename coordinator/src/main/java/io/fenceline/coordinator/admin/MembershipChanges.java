@@ -2,13 +2,13 @@ package io.fenceline.coordinator.admin;
 
 import io.fenceline.coordinator.catalog.CatalogEntry;
 import io.fenceline.coordinator.catalog.CatalogMachine;
-import io.fenceline.coordinator.raft.RaftGroup;
-import io.fenceline.coordinator.raft.RaftHost;
-import io.fenceline.coordinator.raft.VoteGate;
-import io.fenceline.coordinator.state.ReplicatedGroup;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.raft.RaftGroup;
+import io.fenceline.raft.RaftHost;
+import io.fenceline.raft.VoteGate;
+import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.rpc.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.rpc.admin.AdminProtocol.DrainNode;
 import io.fenceline.rpc.admin.AdminProtocol.ForgetNode;

@@ -1,11 +1,11 @@
 package io.fenceline.coordinator.admin;
 
-import io.fenceline.coordinator.raft.RaftHost;
-import io.fenceline.coordinator.raft.ReplicaState;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.raft.RaftHost;
+import io.fenceline.raft.ReplicaState;
 import io.fenceline.rpc.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.rpc.admin.AdminProtocol.GroupRecovery;
 import io.fenceline.rpc.admin.AdminProtocol.RecoverQuorum;

@@ -1,13 +1,13 @@
 package io.fenceline.coordinator.admin;
 
-import io.fenceline.coordinator.raft.RaftGroup;
-import io.fenceline.coordinator.raft.RaftHost;
-import io.fenceline.coordinator.raft.storage.RaftDirectory;
 import io.fenceline.core.Directories;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.raft.RaftGroup;
+import io.fenceline.raft.RaftHost;
+import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.rpc.admin.AdminProtocol.DeleteExport;
 import io.fenceline.rpc.admin.AdminProtocol.ExportState;
 import io.fenceline.rpc.admin.AdminProtocol.ReadExport;

@@ -1,7 +1,5 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.coordinator.raft.storage.GroupSeeder;
-import io.fenceline.coordinator.raft.storage.RaftDirectory;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.Directories;
 import io.fenceline.core.DurableFiles;
@@ -10,6 +8,8 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
+import io.fenceline.raft.storage.GroupSeeder;
+import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.rpc.blob.BlobPlacement;
 import io.fenceline.rpc.blob.StoreProtocol.CopyBlob;
 import io.fenceline.rpc.cluster.ClusterConfig;

@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.coordinator.raft.storage.RaftDirectory;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.Codec;
 import io.fenceline.core.Directories;
@@ -8,6 +7,7 @@ import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.rpc.admin.AdminProtocol.DeleteExport;
 import io.fenceline.rpc.admin.AdminProtocol.ExportState;
 import io.fenceline.rpc.admin.AdminProtocol.ReadExport;

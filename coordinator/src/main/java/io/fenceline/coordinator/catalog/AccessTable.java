@@ -1,6 +1,6 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.catalog.Author;
 import io.fenceline.rpc.catalog.CatalogCommand.ChangeAccess;
 import io.fenceline.rpc.catalog.CatalogQuery;

@@ -1,8 +1,8 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.catalog.AuditEntry;
 import io.fenceline.rpc.catalog.CatalogCommand.FinishAuditEntry;
 import io.fenceline.rpc.catalog.CatalogCommand.StartAuditEntry;

@@ -1,8 +1,8 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.Key;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.raft.state.Key;
 
 /** The tables of the catalog's store; see docs/formats/coordinator.md. */
 final class CatalogKeys {

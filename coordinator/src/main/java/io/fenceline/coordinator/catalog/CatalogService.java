@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.coordinator.lease.FencedGroup;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.ReplicatedGroup;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
 import io.fenceline.rpc.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;

@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -8,6 +7,7 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.KeySketch;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.catalog.DatasetStatistics;
 import io.fenceline.rpc.catalog.StagedSegment;
 import java.util.LinkedHashMap;

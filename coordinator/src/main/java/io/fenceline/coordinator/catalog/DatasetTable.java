@@ -1,12 +1,12 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.FeatureLevel;
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ContentHash;
+import io.fenceline.raft.state.FeatureLevel;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.catalog.CatalogCommand.CommitImport;
 import io.fenceline.rpc.catalog.ImportedFile;
 import io.fenceline.rpc.transport.Ack;

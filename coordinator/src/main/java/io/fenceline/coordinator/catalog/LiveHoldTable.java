@@ -1,7 +1,7 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.catalog.LiveHold;
 import io.fenceline.rpc.catalog.Snapshot;
 import io.fenceline.rpc.transport.Ack;

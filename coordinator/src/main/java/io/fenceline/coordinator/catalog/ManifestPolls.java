@@ -1,12 +1,12 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.GroupListener;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.ReplicatedGroup;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.raft.state.GroupListener;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.rpc.catalog.Manifest;
 import io.fenceline.rpc.catalog.ReadManifest;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ContentHash;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.DatasetSeal;
 import io.fenceline.rpc.catalog.Snapshot;

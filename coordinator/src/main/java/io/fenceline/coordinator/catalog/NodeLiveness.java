@@ -1,12 +1,12 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.GroupListener;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.ReplicatedGroup;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.NodeId;
+import io.fenceline.raft.state.GroupListener;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.rpc.cluster.MembershipProtocol;
 import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.rpc.cluster.MembershipProtocol.Heartbeat;

@@ -1,9 +1,9 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.cluster.MembershipProtocol.HeartbeatReply;
 import io.fenceline.rpc.cluster.NodeInfo;
 import io.fenceline.rpc.cluster.NodeRole;

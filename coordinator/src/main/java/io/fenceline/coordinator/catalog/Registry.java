@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.LogPolicy.CatalogLimits;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogPolicy.CatalogLimits;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.catalog.CatalogCommand.PutEntry;
 import io.fenceline.rpc.catalog.CatalogQuery.ListEntries;
 import io.fenceline.rpc.catalog.RegistryEntry;

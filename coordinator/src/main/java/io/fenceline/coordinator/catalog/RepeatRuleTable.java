@@ -1,9 +1,9 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.FeatureLevel;
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.raft.state.FeatureLevel;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.catalog.RepeatRule;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

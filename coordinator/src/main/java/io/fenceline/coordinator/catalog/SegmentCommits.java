@@ -2,13 +2,13 @@ package io.fenceline.coordinator.catalog;
 
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.catalog.CatalogCommand.CommitCompaction;
 import io.fenceline.rpc.catalog.CatalogCommand.CommitImport;
 import io.fenceline.rpc.catalog.CatalogCommand.ImportResult;

@@ -1,13 +1,13 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.coordinator.state.FeatureLevel;
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.raft.state.FeatureLevel;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.catalog.CatalogCommand.SealSnapshot;
 import io.fenceline.rpc.catalog.DatasetInfo;
 import io.fenceline.rpc.catalog.DatasetSeal;

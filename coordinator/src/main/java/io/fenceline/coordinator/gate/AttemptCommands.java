@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
-import io.fenceline.coordinator.state.FeatureLevel;
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
+import io.fenceline.raft.state.FeatureLevel;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.GateCommand.FailAttempt;
 import io.fenceline.rpc.gate.RunFailure;

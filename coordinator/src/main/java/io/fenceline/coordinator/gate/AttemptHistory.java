@@ -3,8 +3,8 @@ package io.fenceline.coordinator.gate;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.lease.LeaseTable;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.RecordStore;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.lease.Lease;

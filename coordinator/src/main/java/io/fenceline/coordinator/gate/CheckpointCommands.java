@@ -1,8 +1,8 @@
 package io.fenceline.coordinator.gate;
 
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ContentHash;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.StoredCheckpoint;
 import io.fenceline.rpc.transport.Ack;

@@ -1,11 +1,11 @@
 package io.fenceline.coordinator.gate;
 
-import io.fenceline.coordinator.state.FeatureLevel;
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.raft.state.FeatureLevel;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.blob.StagedBlob;
 import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.GateCommand.CommitOutput;

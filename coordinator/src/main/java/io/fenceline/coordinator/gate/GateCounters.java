@@ -1,9 +1,9 @@
 package io.fenceline.coordinator.gate;
 
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.GateStatistics;
 import java.util.EnumMap;

@@ -1,6 +1,6 @@
 package io.fenceline.coordinator.gate;
 
-import io.fenceline.coordinator.state.Key;
+import io.fenceline.raft.state.Key;
 
 /**
  * The tables of a shard's store. Tags below 16 are the lease package's. See docs/formats/gate.md.

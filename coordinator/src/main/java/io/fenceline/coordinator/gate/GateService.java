@@ -3,7 +3,7 @@ package io.fenceline.coordinator.gate;
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
 import io.fenceline.coordinator.gate.WorkProtocol.WatchWork;
 import io.fenceline.coordinator.lease.FencedGroup;
-import io.fenceline.coordinator.state.ReplicatedGroup;
+import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.rpc.cluster.GroupRequest;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.PeriodicTask;

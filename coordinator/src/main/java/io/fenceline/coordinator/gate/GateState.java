@@ -3,9 +3,9 @@ package io.fenceline.coordinator.gate;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
-import io.fenceline.coordinator.state.KeyValueStore;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.GroupId;
+import io.fenceline.raft.state.KeyValueStore;
+import io.fenceline.raft.state.RecordStore;
 
 /** The tables of one shard. Confined to its state machine. */
 final class GateState {

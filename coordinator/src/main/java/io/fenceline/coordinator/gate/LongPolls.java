@@ -2,11 +2,11 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.coordinator.gate.WorkProtocol.WorkCursor;
 import io.fenceline.coordinator.gate.WorkProtocol.WorkUpdate;
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.gate.GateQuery;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,9 +1,9 @@
 package io.fenceline.coordinator.gate;
 
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.gate.Publication;
 import java.util.ArrayList;
 import java.util.Collections;

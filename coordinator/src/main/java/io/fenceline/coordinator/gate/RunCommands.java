@@ -2,11 +2,11 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.coordinator.gate.WorkEvent.RunEnded;
 import io.fenceline.coordinator.gate.WorkEvent.RunStarted;
-import io.fenceline.coordinator.state.LogPolicy.GateLimits;
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.raft.state.LogPolicy.GateLimits;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.gate.GateCommand;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.RunId;

@@ -2,10 +2,10 @@ package io.fenceline.coordinator.gate;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ContentHash;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.gate.RunFailure;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.RunSpec;

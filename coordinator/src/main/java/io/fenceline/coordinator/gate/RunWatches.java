@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.gate;
 
-import io.fenceline.coordinator.state.GroupListener;
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.raft.state.GroupListener;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.gate.GateBatch.ReadRuns;
 import io.fenceline.rpc.gate.GateBatch.ReadyPage;
 import io.fenceline.rpc.gate.GateQuery;

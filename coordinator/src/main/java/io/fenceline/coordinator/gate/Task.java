@@ -1,7 +1,7 @@
 package io.fenceline.coordinator.gate;
 
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
 import io.fenceline.rpc.lease.Lease;

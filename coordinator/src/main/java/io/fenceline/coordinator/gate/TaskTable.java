@@ -2,8 +2,8 @@ package io.fenceline.coordinator.gate;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.gate.RunId;
 import io.fenceline.rpc.gate.TaskKind;
 import java.util.Comparator;

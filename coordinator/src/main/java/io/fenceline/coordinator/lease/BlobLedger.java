@@ -1,14 +1,14 @@
 package io.fenceline.coordinator.lease;
 
-import io.fenceline.coordinator.state.FeatureLevel;
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.KeyValueStore;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.raft.state.FeatureLevel;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.KeyValueStore;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;

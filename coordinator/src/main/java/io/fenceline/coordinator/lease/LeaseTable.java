@@ -2,16 +2,16 @@ package io.fenceline.coordinator.lease;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.coordinator.state.FeatureLevel;
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.KeyValueStore;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
+import io.fenceline.raft.state.FeatureLevel;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.KeyValueStore;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.lease.Lease;
 import io.fenceline.rpc.lease.RenewLeases;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.fenceline.coordinator.lease;
 
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.KeyValueStore;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.KeyValueStore;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
 import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.blob.StagedBlob;

@@ -2,11 +2,11 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.coordinator.gate.GateEntry;
 import io.fenceline.coordinator.gate.GateMachine;
-import io.fenceline.coordinator.state.GroupListener;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.ReplicatedGroup;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.raft.state.GroupListener;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.gate.SchedulerRequest;
 import org.jspecify.annotations.Nullable;

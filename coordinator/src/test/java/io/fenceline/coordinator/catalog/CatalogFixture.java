@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.coordinator.lease.ReceiptPolicy;
-import io.fenceline.coordinator.state.InMemoryGroup;
-import io.fenceline.coordinator.state.ManualClock;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -17,6 +15,8 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.raft.state.InMemoryGroup;
+import io.fenceline.raft.state.ManualClock;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.blob.Receipt;
 import io.fenceline.rpc.blob.StagedBlob;

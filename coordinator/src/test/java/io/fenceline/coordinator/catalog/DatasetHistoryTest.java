@@ -4,11 +4,11 @@ import static io.fenceline.coordinator.catalog.CatalogFixture.assertRejected;
 import static io.fenceline.coordinator.catalog.CatalogFixture.createImport;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.catalog.CatalogCommand;
 import io.fenceline.rpc.catalog.CatalogCommand.CommitCompaction;

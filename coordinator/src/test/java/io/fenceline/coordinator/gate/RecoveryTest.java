@@ -5,11 +5,11 @@ import static io.fenceline.coordinator.gate.GateFixture.WORKER_A;
 import static io.fenceline.coordinator.gate.GateFixture.WORKER_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.coordinator.state.GroupListener;
-import io.fenceline.coordinator.state.LogPolicy;
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
+import io.fenceline.raft.state.GroupListener;
+import io.fenceline.raft.state.LogPolicy;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.gate.AttemptEvent;
 import io.fenceline.rpc.gate.GateCommand.CancelRun;
 import io.fenceline.rpc.gate.GateCommand.FailAttempt;

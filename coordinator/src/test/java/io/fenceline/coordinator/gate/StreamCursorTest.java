@@ -7,9 +7,9 @@ import static io.fenceline.coordinator.gate.GateFixture.createCommit;
 import static io.fenceline.coordinator.gate.GateFixture.stageBlob;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.coordinator.state.LogPolicy;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.raft.state.LogPolicy;
 import io.fenceline.rpc.blob.FencingProtocol.Verdict;
 import io.fenceline.rpc.gate.GateCommand.CommitRollUps;
 import io.fenceline.rpc.gate.GateCommand.ConfirmCaughtUp;

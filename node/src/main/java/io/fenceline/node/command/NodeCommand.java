@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.coordinator.CoordinatorNode;
-import io.fenceline.coordinator.raft.RaftSettings;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
@@ -17,6 +16,7 @@ import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.config.WorkerSize;
 import io.fenceline.node.launcher.JvmOptions;
+import io.fenceline.raft.RaftSettings;
 import io.fenceline.rpc.cluster.NodeContext;
 import io.fenceline.rpc.cluster.NodeRole;
 import io.fenceline.rpc.transport.Address;

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.catalog.CatalogEntry;
 import io.fenceline.coordinator.gate.GateEntry;
-import io.fenceline.coordinator.state.LogTime;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.rpc.catalog.CatalogCommand.AppendBatch;
 import io.fenceline.rpc.catalog.ProducerInfo;
 import io.fenceline.rpc.gate.Assignment;

@@ -2,20 +2,20 @@ package io.fenceline.testing.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.coordinator.state.GroupListener;
-import io.fenceline.coordinator.state.InMemoryKeyValueStore;
-import io.fenceline.coordinator.state.KeyValueStore;
-import io.fenceline.coordinator.state.LogTime;
-import io.fenceline.coordinator.state.LoggedCommand;
-import io.fenceline.coordinator.state.Replica;
-import io.fenceline.coordinator.state.ReplicatedGroup;
-import io.fenceline.coordinator.state.StateMachine;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
+import io.fenceline.raft.state.GroupListener;
+import io.fenceline.raft.state.InMemoryKeyValueStore;
+import io.fenceline.raft.state.KeyValueStore;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.LoggedCommand;
+import io.fenceline.raft.state.Replica;
+import io.fenceline.raft.state.ReplicatedGroup;
+import io.fenceline.raft.state.StateMachine;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;

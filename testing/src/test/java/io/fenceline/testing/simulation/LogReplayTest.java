@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.ZstdInputStream;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
-import io.fenceline.coordinator.state.InMemoryKeyValueStore;
-import io.fenceline.coordinator.state.Key;
-import io.fenceline.coordinator.state.RecordStore;
 import io.fenceline.core.Codec;
 import io.fenceline.core.GroupId;
+import io.fenceline.raft.state.InMemoryKeyValueStore;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.rpc.transport.ClusterSecret;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -23,7 +23,7 @@ class LogReplayTest {
   /** The value types of the tables of release 0.3.0, by table tag. */
   private static final Map<Integer, String> SHARED_TABLES =
       Map.of(
-          0, "coordinator.state.LogTime",
+          0, "raft.state.LogTime",
           1, "coordinator.lease.LeaseTable$Entry",
           2, "coordinator.lease.LeaseTable$TokenState",
           3, "coordinator.lease.StoreEpochs$Entry",

@@ -1,0 +1,106 @@
+package io.fenceline.raft;
+
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.rpc.transport.Ack;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.Request;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Collects the other coordinators' replica states and clocks. Thread-safe. */
+final class PeerMonitor {
+  /** A slower reply says too little about the peer's current clock. */
+  private static final long MAX_CLOCK_SAMPLE_AGE_NANOS = 200 * Times.MILLISECOND;
+
+  /** Asks a coordinator for its state. */
+  record ProbeHost() implements Request<HostState> {}
+
+  /** A coordinator's own wall clock, and its replicas by group index. */
+  record HostState(long wallNanos, long uptimeNanos, List<ReplicaState> replicas) {}
+
+  /** One heartbeat for all the groups that the sender leads. */
+  record AnnounceLeadership(List<GroupId> groupIds) implements Request<Ack> {}
+
+  private record Report(HostState state, long probeNanos) {}
+
+  private final HostResources host;
+  private final ClusterClock clock;
+  private final Supplier<List<Address>> memberSupplier;
+  private final Map<Address, Report> reports = new ConcurrentHashMap<>();
+  private final Set<Address> probedPeers = ConcurrentHashMap.newKeySet();
+
+  PeerMonitor(HostResources host, ClusterClock clock, Supplier<List<Address>> memberSupplier) {
+    this.host = host;
+    this.clock = clock;
+    this.memberSupplier = memberSupplier;
+  }
+
+  /** Probes the peers that have no periodic probe in flight. */
+  void probePeers() {
+    for (Address peer : listPeers()) {
+      if (probedPeers.add(peer)) {
+        probePeer(peer).thenRun(() -> probedPeers.remove(peer));
+      }
+    }
+  }
+
+  void announceLeadership(Address peer, List<GroupId> groupIds) {
+    if (!peer.equals(host.address())) {
+      host.transport().send(peer, new AnnounceLeadership(groupIds));
+    }
+  }
+
+  /** Probes all peers, and waits for the outcomes. */
+  void refreshReports() {
+    listPeers().stream().map(this::probePeer).toList().forEach(Futures::await);
+  }
+
+  /**
+   * Returns the peers' last reported states of one group, if not older than {@code maxAgeNanos}.
+   */
+  List<ReplicaState> listReplicas(GroupId groupId, long maxAgeNanos) {
+    return reports.values().stream()
+        .filter(report -> System.nanoTime() - report.probeNanos() <= maxAgeNanos)
+        .map(report -> report.state().replicas().get(groupId.index()))
+        .toList();
+  }
+
+  /** Returns the peer's uptime at its last report, or 0. */
+  long getUptimeNanos(Address peer) {
+    Report report = reports.get(peer);
+    return report == null ? 0 : report.state().uptimeNanos();
+  }
+
+  /** Returns the founders and every member that any replica knows. */
+  private Set<Address> listPeers() {
+    Set<Address> peers = new HashSet<>(host.founders());
+    peers.addAll(memberSupplier.get());
+    for (Report report : reports.values()) {
+      report.state().replicas().forEach(replica -> peers.addAll(replica.members()));
+    }
+    peers.remove(host.address());
+    return peers;
+  }
+
+  private CompletableFuture<?> probePeer(Address peer) {
+    List<Address> members = memberSupplier.get();
+    long probeNanos = System.nanoTime();
+    return host.transport()
+        .send(peer, new ProbeHost())
+        .thenApply(state -> {
+          if (System.nanoTime() - probeNanos < MAX_CLOCK_SAMPLE_AGE_NANOS
+              || !clock.hasSample(peer)) {
+            clock.recordSample(peer, state.wallNanos(), members);
+          }
+          return reports.put(peer, new Report(state, probeNanos));
+        })
+        .exceptionally(_ -> reports.remove(peer));
+  }
+}

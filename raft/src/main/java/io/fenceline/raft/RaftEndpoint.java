@@ -1,0 +1,166 @@
+package io.fenceline.raft;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.raft.state.Replica;
+import io.fenceline.raft.storage.LogPosition;
+import io.fenceline.rpc.transport.Address;
+import io.fenceline.rpc.transport.Caller;
+import io.fenceline.rpc.transport.Transport;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one replica's Raft messages. Every message passes its {@link VoteGate} here, in both
+ * directions, and keeps the elapsed clocks of the group's replicas together. Thread-safe.
+ */
+final class RaftEndpoint {
+  /** The silence after which a follower reports that it has no leader. */
+  private static final long LEADER_TIMEOUT_NANOS = 750 * Times.MILLISECOND;
+
+  /** The last message from a leader or candidate, and whether its connection has closed. */
+  private record Contact(long monotonicNanos, Future<?> closeReason) {}
+
+  private final GroupId groupId;
+  private final NodeImpl node;
+  private final VoteGate gate;
+  private final Replica<?, ?> replica;
+  private final Transport transport;
+  private volatile @Nullable Contact leaderContact;
+
+  RaftEndpoint(
+      GroupId groupId, NodeImpl node, VoteGate gate, Replica<?, ?> replica, Transport transport) {
+    this.groupId = groupId;
+    this.node = node;
+    this.gate = gate;
+    this.replica = replica;
+    this.transport = transport;
+  }
+
+  CompletableFuture<Message> sendRequest(Address address, Message request, long timeoutMillis) {
+    if (request instanceof RequestVoteRequest vote && !maySend(vote)) {
+      return refuseMessage();
+    }
+    return transport
+        .send(address, new RaftMessage.RaftCall(groupId, encodeMessage(request), timeoutMillis))
+        .thenApply(RaftMessage::decode);
+  }
+
+  /** Handles appends on the calling thread, which keeps their order. Other requests can block. */
+  CompletableFuture<RaftMessage> receiveRequest(RaftMessage message, Caller caller) {
+    Message request = message.decode();
+    if (!node.getNodeState().isActive() || !isAllowed(request)) {
+      return refuseMessage();
+    }
+    if (request instanceof AppendEntriesRequest
+        || (request instanceof RequestVoteRequest vote && !vote.getPreVote())) {
+      recordLeaderContact(caller);
+    }
+    if (request instanceof AppendEntriesRequest) {
+      if (!replica.isLeader()) {
+        replica.setElapsedTime(message.elapsedNanos());
+      }
+      return dispatchRequest(request).thenApply(this::encodeMessage);
+    }
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(this::dispatchRequest, Thread::startVirtualThread)
+        .exceptionallyCompose(failure ->
+            node.getNodeState().isActive()
+                ? CompletableFuture.failedFuture(failure)
+                : refuseMessage())
+        .thenApply(this::encodeMessage);
+  }
+
+  void recordLeaderContact(Caller caller) {
+    leaderContact = new Contact(System.nanoTime(), caller.closeReason());
+  }
+
+  /** Returns whether a leader or a candidate was heard recently, on a connection that is open. */
+  boolean hasLeaderContact() {
+    Contact contact = leaderContact;
+    return contact != null
+        && !contact.closeReason().isDone()
+        && System.nanoTime() - contact.monotonicNanos() < LEADER_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Gives the local node a TimeoutNow request. A follower in {@code term} starts an election, and a
+   * node in an earlier term only adopts {@code term}.
+   */
+  void injectTimeoutNow(long term) {
+    String peerId = node.getServerId().toString();
+    dispatchRequest(
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(peerId)
+            .setPeerId(peerId)
+            .setTerm(term)
+            .build());
+  }
+
+  private boolean maySend(RequestVoteRequest vote) {
+    return isAllowed(vote)
+        && (vote.getPreVote() || gate.allowsCandidacy(vote.getTerm(), vote.getLastLogTerm()));
+  }
+
+  private boolean isAllowed(Message request) {
+    return switch (request) {
+      case RequestVoteRequest vote ->
+          gate.allowsVote(
+              vote.getTerm(),
+              new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex()),
+              vote.getPreVote());
+      case TimeoutNowRequest _ -> gate.getPhase() == VoteGate.Phase.OPEN;
+      default -> gate.getPhase() != VoteGate.Phase.CLOSED;
+    };
+  }
+
+  CompletableFuture<Message> dispatchRequest(Message request) {
+    var response = new CompletableFuture<Message>();
+    var done =
+        new RpcRequestClosure(null) {
+          @Override
+          public void sendResponse(Message message) {
+            response.complete(message);
+          }
+        };
+    Message immediateResponse =
+        switch (request) {
+          case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, done);
+          case RequestVoteRequest vote when vote.getPreVote() -> node.handlePreVoteRequest(vote);
+          case RequestVoteRequest vote -> node.handleRequestVoteRequest(vote);
+          case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, done);
+          case TimeoutNowRequest timeout -> node.handleTimeoutNowRequest(timeout, done);
+          case GetFileRequest read -> FileService.getInstance().handleGetFile(read, done);
+          default -> throw new IllegalArgumentException("Not a request: " + request.getClass());
+        };
+    if (immediateResponse != null) {
+      response.complete(immediateResponse);
+    }
+    return response;
+  }
+
+  private RaftMessage encodeMessage(Message message) {
+    return RaftMessage.encode(message, replica.getCurrentTime().elapsedNanos());
+  }
+
+  private <T> CompletableFuture<T> refuseMessage() {
+    return CompletableFuture.failedFuture(
+        new FencelineException(
+            ErrorCode.UNAVAILABLE,
+            "The replica of %s refused the message: state=%s, voteGate=%s"
+                .formatted(groupId, node.getNodeState(), gate.getPhase())));
+  }
+}

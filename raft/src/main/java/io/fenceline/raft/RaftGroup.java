@@ -1,0 +1,141 @@
+package io.fenceline.raft;
+
+import com.alipay.sofa.jraft.entity.Task;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.raft.state.GroupListener;
+import io.fenceline.raft.state.Replica;
+import io.fenceline.raft.state.ReplicatedGroup;
+import io.fenceline.raft.state.StateMachine;
+import io.fenceline.rpc.transport.Address;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a {@link ReplicatedGroup} on SOFAJRaft: its proposals and reads. Thread-safe. */
+public final class RaftGroup<C, M extends StateMachine<C>> implements ReplicatedGroup<C, M> {
+  private final GroupId groupId;
+  private final LogApplier<C, M> applier;
+  private final Replica<C, M> replica;
+  private final RaftMember member;
+  private final HostResources host;
+  private final ProposalQueue proposals;
+
+  RaftGroup(GroupDefinition<C, M> definition, HostResources host) {
+    this.host = host;
+    groupId = definition.groupId();
+    proposals = new ProposalQueue(groupId, this::appendEntry);
+    applier =
+        new LogApplier<>(
+            definition,
+            host.directory().getStateDirectory(groupId),
+            host.clock(),
+            this::handleElection);
+    replica = applier.getReplica();
+    member = new RaftMember(groupId, host, applier);
+  }
+
+  public RaftMember getMember() {
+    return member;
+  }
+
+  /** Writes the applied state into the new directory {@code checkpoint}. */
+  public void createCheckpoint(Path checkpoint) {
+    applier.createCheckpoint(checkpoint);
+  }
+
+  @Override
+  public GroupId getGroupId() {
+    return groupId;
+  }
+
+  @Override
+  public CompletableFuture<Object> propose(C command) {
+    return isLeader()
+        ? logCommand(command)
+        : CompletableFuture.failedFuture(createNotLeaderError());
+  }
+
+  @Override
+  public List<CompletableFuture<Object>> proposeAll(List<C> commands) {
+    return proposals.addTogether(() -> ReplicatedGroup.super.proposeAll(commands));
+  }
+
+  /**
+   * Needs no commit index: only leaders reply, each after applying, and this one applied the
+   * entries of earlier terms before it started leading.
+   */
+  @Override
+  public <R> CompletableFuture<R> read(Query<M, R> query) {
+    long term = applier.getLeaderTerm();
+    if (!isLeader()) {
+      return CompletableFuture.failedFuture(createNotLeaderError());
+    }
+    return confirmTerm(term)
+        .thenApply(isConfirmed ->
+            readLocal((machine, now) -> {
+              if (!isConfirmed || !isLeader()) {
+                throw createNotLeaderError();
+              }
+              return query.execute(machine, now);
+            }));
+  }
+
+  @Override
+  public <R> R readLocal(Query<M, R> query) {
+    return applier.callExclusively(() -> replica.executeQuery(query));
+  }
+
+  @Override
+  public boolean isLeader() {
+    return replica.isLeader();
+  }
+
+  @Override
+  public void addListener(GroupListener<M> listener) {
+    applier.runExclusively(() -> replica.addListener(listener));
+  }
+
+  private CompletableFuture<Object> logCommand(@Nullable C command) {
+    return replica.proposeCommand(
+        command, bytes -> proposals.addCommand(bytes, applier.getLeaderTerm()));
+  }
+
+  private void appendEntry(Task task) {
+    try {
+      member.getNode().apply(task);
+    } catch (IllegalStateException _) {
+      // The node is shutting down, and has failed the task's proposal.
+    }
+  }
+
+  private CompletableFuture<Boolean> confirmTerm(long term) {
+    List<Address> peers = new ArrayList<>(member.listMembers());
+    int requiredCount = peers.size() / 2 + 1;
+    if (peers.remove(host.address()) && member.getKnownTerm() == term) {
+      requiredCount--;
+    }
+    return host.leadershipCheck().confirmTerm(groupId, term, peers, requiredCount);
+  }
+
+  /** After a forced recovery, the new token epoch is committed before any request is served. */
+  private void handleElection(long term) {
+    if (!member.getMetaStorage().isTokenEpochPending()) {
+      applier.startLeading(term);
+      return;
+    }
+    logCommand(null)
+        .thenRun(() -> {
+          member.getMetaStorage().setTokenEpochPending(false);
+          applier.startLeading(term);
+        });
+  }
+
+  private FencelineException createNotLeaderError() {
+    return new FencelineException(
+        ErrorCode.NOT_LEADER, "This coordinator does not lead " + groupId);
+  }
+}

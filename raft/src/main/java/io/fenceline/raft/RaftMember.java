@@ -1,0 +1,245 @@
+package io.fenceline.raft;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.PeerId;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.raft.storage.GroupLogStorage;
+import io.fenceline.raft.storage.GroupMetaStorage;
+import io.fenceline.raft.storage.LogPosition;
+import io.fenceline.raft.storage.RaftSnapshots;
+import io.fenceline.raft.storage.StorageException;
+import io.fenceline.rpc.transport.Ack;
+import io.fenceline.rpc.transport.Address;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's JRaft node: its life cycle, elections and membership. Thread-safe. */
+public final class RaftMember {
+  /** Exceeds the number of elections that lost members can have held without a survivor. */
+  private static final long RECOVERY_TERM_STEP = 1_000_000;
+
+  private static final long VOTE_TIMEOUT_NANOS = Times.SECOND;
+
+  private final GroupId groupId;
+  private final HostResources host;
+  private final LogApplier<?, ?> applier;
+  private final GroupLogStorage logStorage;
+  private final GroupMetaStorage metaStorage;
+  private final VoteGate gate;
+  private final NodeImpl node;
+  private final RaftEndpoint endpoint;
+  private final GroupOptions options;
+  private final LogCopier logCopier;
+
+  // Confined to the thread of GroupSupervisor.
+  private long electionTerm;
+  private long electionStartNanos;
+
+  RaftMember(GroupId groupId, HostResources host, LogApplier<?, ?> applier) {
+    this.groupId = groupId;
+    this.host = host;
+    this.applier = applier;
+    logStorage = new GroupLogStorage(host.logDatabase(), groupId);
+    metaStorage = new GroupMetaStorage(host.logDatabase(), groupId);
+    gate = new VoteGate(host.directory().hasQuarantinedState());
+    logCopier = new LogCopier(this, host.transport());
+    node = logCopier.createNode(groupId, toPeerId(host.address()));
+    endpoint = new RaftEndpoint(groupId, node, gate, applier.getReplica(), host.transport());
+    options =
+        new GroupOptions(
+            endpoint, logStorage, metaStorage, host.directory().getSnapshotDirectory(groupId));
+  }
+
+  /** Returns the voters in the last configuration of this replica's log. */
+  public List<Address> listMembers() {
+    return node.getCurrentConf().listPeers().stream()
+        .map(peer -> new Address(peer.getIp(), peer.getPort()))
+        .toList();
+  }
+
+  /** Changes the voters by joint consensus, after new ones have caught up. Needs the leader. */
+  public CompletableFuture<Ack> changeMembers(Collection<Address> members) {
+    var result = new CompletableFuture<Ack>();
+    node.changePeers(
+        toConfiguration(members),
+        status -> {
+          if (status.isOk()) {
+            result.complete(Ack.INSTANCE);
+          } else {
+            result.completeExceptionally(
+                new FencelineException(
+                    ErrorCode.UNAVAILABLE,
+                    "Cannot change the members of %s to %s: %s"
+                        .formatted(groupId, members, status.getErrorMsg())));
+          }
+        });
+    return result;
+  }
+
+  /** Makes this replica the group's only member. Entries that it lacks are lost. */
+  public void forceSoleMembership() {
+    metaStorage.setTokenEpochPending(true);
+    adoptTerm(metaStorage.getTerm() + RECOVERY_TERM_STEP);
+    gate.forceOpen();
+    Status status = node.resetPeers(toConfiguration(List.of(host.address())));
+    if (!status.isOk()) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE, "Cannot reset the members of %s: %s".formatted(groupId, status));
+    }
+    startElection();
+  }
+
+  void startNode() {
+    logStorage.verifyEntryCount();
+    RaftSnapshots.verifyNewestSnapshot(host.directory().getSnapshotDirectory(groupId));
+    options.setFsm(applier);
+    if (host.founders().contains(host.address())) {
+      options.setInitialConf(toConfiguration(host.founders()));
+    }
+    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+    if (!node.init(options)) {
+      throw new StorageException(
+          "The snapshot and log of %s are inconsistent".formatted(groupId), true, null);
+    }
+    applier.markStarted();
+  }
+
+  void stopNode() {
+    node.shutdown();
+    try {
+      node.join();
+    } catch (InterruptedException e) {
+      throw Futures.toCancellation(e);
+    }
+    applier.closeStore();
+  }
+
+  /** Returns whether the vote gate is open and the group has a leader. */
+  boolean isSettled() {
+    return gate.getPhase() == VoteGate.Phase.OPEN
+        && (node.isLeader(false) || endpoint.hasLeaderContact());
+  }
+
+  ReplicaState getState() {
+    VoteGate.Phase phase = gate.getPhase();
+    long term = metaStorage.getTerm();
+    State state = node.getNodeState();
+    boolean isLeader = state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
+    // A leader replicates entries before they are on its own disk.
+    LogPosition sentPosition =
+        isLeader ? new LogPosition(term, node.getLastLogIndex()) : LogPosition.EMPTY;
+    LogPosition lastPosition =
+        Collections.max(
+            List.of(sentPosition, logStorage.getLastPosition(), applier.getSnapshotPosition()));
+    boolean hasLeader =
+        state == State.STATE_LEADER
+            || state == State.STATE_CANDIDATE
+            || endpoint.hasLeaderContact();
+    return new ReplicaState(
+        host.address(),
+        phase,
+        term,
+        lastPosition,
+        listMembers(),
+        isLeader,
+        hasLeader,
+        applier.getReplica().getCurrentTime().elapsedNanos());
+  }
+
+  /** Returns the answer to {@link LeadershipCheck.GetTerms}. */
+  long getKnownTerm() {
+    return gate.getPhase() == VoteGate.Phase.OPEN
+        ? metaStorage.getTerm()
+        : LeadershipCheck.UNKNOWN_TERM;
+  }
+
+  void advanceElapsedTime(long elapsedNanos) {
+    applier.getReplica().advanceElapsedTime(elapsedNanos);
+  }
+
+  void adoptTerm(long term) {
+    if (term > metaStorage.getTerm()) {
+      endpoint.injectTimeoutNow(term);
+    }
+  }
+
+  /** Makes a candidate that has not won in time a follower, so that a split vote ends early. */
+  void endOverdueElection() {
+    if (node.getNodeState() != State.STATE_CANDIDATE || metaStorage.getTerm() != electionTerm) {
+      electionTerm = metaStorage.getTerm();
+      electionStartNanos = System.nanoTime();
+    } else if (System.nanoTime() - electionStartNanos > VOTE_TIMEOUT_NANOS) {
+      adoptTerm(electionTerm + 1);
+    }
+  }
+
+  void startElection() {
+
+    endpoint.injectTimeoutNow(metaStorage.getTerm());
+  }
+
+  /** Returns the leader that this replica is, or has recently heard. */
+  @Nullable Address findLeader() {
+    PeerId leader = isSettled() ? node.getLeaderId() : null;
+    return leader == null ? null : new Address(leader.getIp(), leader.getPort());
+  }
+
+  void transferLeadership(Address successor) {
+    node.transferLeadershipTo(toPeerId(successor));
+  }
+
+  /** Starts a snapshot if {@code commandCount} commands were applied since the last one. */
+  void takeSnapshotIfDue(int commandCount) {
+    // JRaft can skip a request, such as one during its first batch, so the next round repeats it.
+    if (applier.getUnsavedCommandCount() >= commandCount) {
+      node.snapshot(_ -> {});
+    }
+  }
+
+  LogSource getLogSource() {
+    return new LogSource(logStorage, options.getSnapshotStorage(), endpoint);
+  }
+
+  LogCopier getLogCopier() {
+    return logCopier;
+  }
+
+  GroupId getGroupId() {
+    return groupId;
+  }
+
+  NodeImpl getNode() {
+    return node;
+  }
+
+  VoteGate getGate() {
+    return gate;
+  }
+
+  RaftEndpoint getEndpoint() {
+    return endpoint;
+  }
+
+  GroupMetaStorage getMetaStorage() {
+    return metaStorage;
+  }
+
+  private static Configuration toConfiguration(Collection<Address> members) {
+    return new Configuration(members.stream().map(RaftMember::toPeerId).toList());
+  }
+
+  private static PeerId toPeerId(Address address) {
+    return new PeerId(address.host(), address.port());
+  }
+}

@@ -1,0 +1,124 @@
+package io.fenceline.raft;
+
+import io.fenceline.raft.storage.LogPosition;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Keeps a replica that may have forgotten entries, terms or votes from harming its group. A process
+ * cannot recognize an old copy of its disk, so every start begins with a closed gate.
+ *
+ * <p>The replica first learns from its peers an upper bound of what it can have forgotten. It then
+ * rejects leaders of earlier terms, and accepts entries. It votes and is a candidate only once its
+ * own log has reached the bound.
+ *
+ * <p>Invariant: if one member still has a committed entry, every later leader has it. Deterministic
+ * and thread-safe.
+ */
+public final class VoteGate {
+  /** How far a replica is in its recovery. */
+  public enum Phase {
+    /** It has not heard enough peers, and takes no part in the group. */
+    CLOSED,
+    /** It accepts entries, but its log is below the bound. */
+    CATCHING_UP,
+    /** Its log has reached the bound. */
+    OPEN
+  }
+
+  private final boolean hadState;
+  private volatile Phase phase = Phase.CLOSED;
+  private LogPosition minPosition = LogPosition.EMPTY;
+  private long minVoteTerm;
+  private long quorumTerm;
+
+  /** With {@code hadState}, the replica knows that the group is not new, and never founds it. */
+  public VoteGate(boolean hadState) {
+    this.hadState = hadState;
+  }
+
+  public Phase getPhase() {
+    return phase;
+  }
+
+  /** Returns whether the replica may vote for a candidate, itself included. */
+  public synchronized boolean allowsVote(
+      long term, LogPosition candidatePosition, boolean isPreVote) {
+    return phase == Phase.OPEN
+        && (isPreVote || term >= minVoteTerm)
+        && candidatePosition.isAtLeast(minPosition);
+  }
+
+  /**
+   * Returns whether the replica may ask for votes. A quorum must have reached the previous term, so
+   * that a voter that loses its disk can bound the term of its vote. A quorum has elected the
+   * leader of each entry's term.
+   */
+  public synchronized boolean allowsCandidacy(long term, long lastEntryTerm) {
+    return term <= Math.max(quorumTerm, lastEntryTerm) + 1;
+  }
+
+  /** Records that a quorum has reported at least {@code term}. */
+  public synchronized void recordQuorumTerm(long term) {
+    quorumTerm = Math.max(quorumTerm, term);
+  }
+
+  /**
+   * Advances the phase.
+   *
+   * @param replicas states reported since this process started, {@code self} included
+   * @param termAdopter durably raises the replica's term, before it may accept any entry
+   */
+  public synchronized void updatePhase(
+      ReplicaState self, List<ReplicaState> replicas, LongConsumer termAdopter) {
+    if (phase == Phase.OPEN) {
+      return;
+    }
+    ReplicaState newest = ReplicaState.findNewest(replicas);
+    List<ReplicaState> members = newest.filterMembers(replicas);
+    long maxTerm = members.stream().mapToLong(ReplicaState::term).max().orElse(0);
+    boolean isComplete = members.size() == newest.members().size() && !members.isEmpty();
+    if (isComplete
+        ? !isQuorumErased(newest, members)
+        : hasEnoughWitnesses(newest, members, maxTerm)) {
+      if (phase == Phase.CLOSED) {
+        // A member that did not report can be a candidate of the next term, with a forgotten vote.
+        long term = isComplete ? maxTerm : maxTerm + 1;
+        termAdopter.accept(term);
+        minVoteTerm = term + 1;
+        minPosition = newest.lastPosition();
+        phase = Phase.CATCHING_UP;
+      } else if (minPosition.isAtLeast(newest.lastPosition())) {
+        minPosition = newest.lastPosition();
+      }
+    }
+    if (phase == Phase.CATCHING_UP && self.lastPosition().isAtLeast(minPosition)) {
+      phase = Phase.OPEN;
+    }
+  }
+
+  /** Opens the gate without evidence, on an operator's decision. */
+  public synchronized void forceOpen() {
+    minPosition = LogPosition.EMPTY;
+    phase = Phase.OPEN;
+  }
+
+  /** Returns whether so many disks are empty that every copy of a committed entry can be lost. */
+  private boolean isQuorumErased(ReplicaState newest, List<ReplicaState> members) {
+    // Until a group's first commit, each term adds at most one entry.
+    boolean isNewGroup = !hadState && newest.lastPosition().index() <= newest.lastPosition().term();
+    long emptyCount = members.stream().filter(member -> member.lastPosition().index() == 0).count();
+    return !isNewGroup && emptyCount >= newest.getQuorumSize();
+  }
+
+  /**
+   * Returns whether the open members intersect every quorum, and include the leader, which may
+   * still count a forgotten acknowledgement.
+   */
+  private static boolean hasEnoughWitnesses(
+      ReplicaState newest, List<ReplicaState> members, long maxTerm) {
+    long openCount = members.stream().filter(member -> member.phase() == Phase.OPEN).count();
+    return openCount > newest.members().size() - newest.getQuorumSize()
+        && members.stream().anyMatch(member -> member.isLeader() && member.term() == maxTerm);
+  }
+}

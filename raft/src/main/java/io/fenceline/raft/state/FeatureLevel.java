@@ -1,0 +1,17 @@
+package io.fenceline.raft.state;
+
+/**
+ * The versions of the state machines' rules. A rule that changes a command's outcome applies only
+ * to the commands of its level and later ones.
+ */
+public final class FeatureLevel {
+  /** The commands of releases 0.1.0 to 0.3.0, which logged no level. */
+  public static final int RELEASE_0_3 = 0;
+
+  public static final int RELEASE_0_4 = 1;
+
+  /** The level that this release logs, and the greatest that it can apply. */
+  public static final int CURRENT = RELEASE_0_4;
+
+  private FeatureLevel() {}
+}

@@ -1,0 +1,139 @@
+package io.fenceline.raft.state;
+
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.TimeSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a group's replica that is independent of the consensus protocol: its state machine,
+ * logged clocks and listeners. Raft and the simulation drive it alike.
+ *
+ * <p>Invariant: every replica keeps the elapsed clock running on its own monotonic clock, so an
+ * election neither resets nor extends a lease. Only {@link #isLeader}, {@link #proposeCommand} and
+ * the methods that read or set the time are thread-safe.
+ */
+public final class Replica<C, M extends StateMachine<C>> {
+  private static final Key TIME_KEY = Key.of(0).add("time");
+
+  private final Function<KeyValueStore, M> machineFactory;
+  private final TimeSource timeSource;
+  private final List<GroupListener<M>> listeners = new ArrayList<>();
+  private RecordStore records;
+  private volatile M machine;
+  private volatile LogTime appliedTime;
+  private volatile long elapsedOffsetNanos;
+  private volatile boolean isLeader;
+
+  public Replica(
+      KeyValueStore store, Function<KeyValueStore, M> machineFactory, TimeSource timeSource) {
+    this.machineFactory = machineFactory;
+    this.timeSource = timeSource;
+    setElapsedTime(0);
+    loadState(store);
+  }
+
+  /** Replaces the state machine with one over {@code store}, which holds a snapshot. */
+  public void loadState(KeyValueStore store) {
+    records = new RecordStore(store);
+    machine = machineFactory.apply(store);
+    appliedTime = records.find(TIME_KEY, LogTime.class).orElse(LogTime.ZERO);
+    advanceElapsedTime(appliedTime.elapsedNanos());
+  }
+
+  /** Returns the time with which to stamp an entry that is proposed now. */
+  public LogTime getCurrentTime() {
+    return appliedTime.advanceTo(
+        new LogTime(
+            timeSource.getMonotonicNanos() + elapsedOffsetNanos, timeSource.getWallNanos()));
+  }
+
+  /**
+   * Gives {@code appender} the bytes to log for {@code command}, and returns its reply, or the
+   * refusal of {@link StateMachine#prepareCommand}.
+   *
+   * @param command null for the start of a token epoch
+   */
+  public CompletableFuture<Object> proposeCommand(
+      @Nullable C command, Function<byte[], CompletableFuture<Object>> appender) {
+    C prepared;
+    try {
+      prepared = command == null ? null : machine.prepareCommand(command);
+    } catch (FencelineException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    return appender.apply(new LoggedCommand<>(getCurrentTime(), prepared).encode());
+  }
+
+  /** Applies a committed entry, and returns its reply or throws its rejection. */
+  public Object applyEntry(LoggedCommand<C> entry) {
+    LogTime time = appliedTime.advanceTo(entry.time());
+    appliedTime = time;
+    advanceElapsedTime(time.elapsedNanos());
+    C command = entry.command();
+    if (command == null) {
+      machine.startTokenEpoch(time);
+      return time;
+    }
+    return machine.applyCommand(command, time);
+  }
+
+  /** Completes the state in the store. Must precede a checkpoint. */
+  public void flushState() {
+    machine.flushState();
+    records.put(TIME_KEY, appliedTime);
+  }
+
+  /** Ends a batch of entries. */
+  public void finishBatch() {
+    if (isLeader) {
+      LogTime now = getCurrentTime();
+      listeners.forEach(listener -> listener.onEntriesApplied(machine, now));
+    }
+  }
+
+  public <R> R executeQuery(ReplicatedGroup.Query<M, R> query) {
+    return query.execute(machine, getCurrentTime());
+  }
+
+  public boolean isLeader() {
+    return isLeader;
+  }
+
+  /** Reports a change of leadership to the listeners. */
+  public void setLeader(boolean isLeader) {
+    if (this.isLeader == isLeader) {
+      return;
+    }
+    this.isLeader = isLeader;
+    for (GroupListener<M> listener : listeners) {
+      if (isLeader) {
+        listener.onLeadershipAcquired(machine, getCurrentTime());
+      } else {
+        listener.onLeadershipLost();
+      }
+    }
+  }
+
+  public void addListener(GroupListener<M> listener) {
+    listeners.add(listener);
+    if (isLeader) {
+      listener.onLeadershipAcquired(machine, getCurrentTime());
+    }
+  }
+
+  /** Sets a follower's elapsed clock to its leader's, which removes accumulated drift. */
+  public synchronized void setElapsedTime(long elapsedNanos) {
+    elapsedOffsetNanos = elapsedNanos - timeSource.getMonotonicNanos();
+  }
+
+  /** Moves the elapsed clock to {@code elapsedNanos} if it is behind. */
+  public synchronized void advanceElapsedTime(long elapsedNanos) {
+    if (elapsedNanos > timeSource.getMonotonicNanos() + elapsedOffsetNanos) {
+      setElapsedTime(elapsedNanos);
+    }
+  }
+}

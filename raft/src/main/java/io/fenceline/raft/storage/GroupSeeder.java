@@ -1,0 +1,62 @@
+package io.fenceline.raft.storage;
+
+import com.alipay.sofa.jraft.entity.EnumOutter;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.RaftOutter;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import io.fenceline.core.GroupId;
+import io.fenceline.raft.state.EntryCodec;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.LoggedCommand;
+import io.fenceline.rpc.transport.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Writes the Raft state of a group that starts from a checkpoint instead of from nothing. */
+public final class GroupSeeder {
+  /** Not below the last index, so that the empty peers' vote gates recognize a new group. */
+  private static final long TERM = 2;
+
+  private GroupSeeder() {}
+
+  /** Writes a snapshot at index 1, and the start of a token epoch at index 2. */
+  public static void seedGroup(
+      RaftDirectory directory,
+      GroupId groupId,
+      Path checkpoint,
+      List<Address> members,
+      long wallNanos)
+      throws IOException {
+    var snapshots =
+        new LocalSnapshotStorage(
+            directory.getSnapshotDirectory(groupId).toString(), null, new RaftOptions());
+    if (!snapshots.init(null)) {
+      throw new IOException("Cannot create " + directory.getSnapshotDirectory(groupId));
+    }
+    try (var store = new RocksKeyValueStore(directory.getStateDirectory(groupId), checkpoint);
+        SnapshotWriter writer = snapshots.create()) {
+      RaftOutter.SnapshotMeta meta =
+          RaftOutter.SnapshotMeta.newBuilder()
+              .setLastIncludedIndex(1)
+              .setLastIncludedTerm(TERM)
+              .addAllPeers(members.stream().map(Address::toString).toList())
+              .build();
+      RaftSnapshots.addCheckpoint(writer, meta, store).join();
+      writer.saveMeta(meta);
+    }
+    try (var database = new LogDatabase(directory.getLogDirectory(), false)) {
+      var entry = new LogEntry(EnumOutter.EntryType.ENTRY_TYPE_DATA);
+      entry.setId(new LogId(2, TERM));
+      byte[] epochStart = new LoggedCommand<>(new LogTime(0, wallNanos), null).encode();
+      entry.setData(EntryCodec.encodeEntry(List.of(epochStart)));
+      var log = new GroupLogStorage(database, groupId);
+      log.reset(2);
+      log.appendEntry(entry);
+      new GroupMetaStorage(database, groupId).setTerm(TERM);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.fenceline.raft.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** The native library, settings and error mapping that all RocksDB databases here share. */
+final class RocksDatabases {
+  private static final long BLOCK_CACHE_BYTE_COUNT = 128L << 20;
+
+  private RocksDatabases() {}
+
+  /** Created at first use, which is after {@link #loadLibrary}. */
+  private static final class Shared {
+    static final LRUCache BLOCK_CACHE = new LRUCache(BLOCK_CACHE_BYTE_COUNT, 3);
+    static final BloomFilter FILTER = new BloomFilter(10);
+  }
+
+  /**
+   * Extracts the library under a fixed name: the default leaks a temporary file at each SIGKILL.
+   */
+  static void loadLibrary(Path directory) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    RocksDB.loadLibrary();
+  }
+
+  /** {@code properties} are column family options for which the Java API has no setter. */
+  static Options createOptions(long writeBufferByteCount, Map<String, String> properties) {
+    var familyProperties = new Properties();
+    familyProperties.putAll(properties);
+    familyProperties.put("write_buffer_size", Long.toString(writeBufferByteCount));
+    try (var databaseOptions = new DBOptions();
+        ColumnFamilyOptions familyOptions =
+            ColumnFamilyOptions.getColumnFamilyOptionsFromProps(familyProperties)) {
+      return applySharedSettings(new Options(databaseOptions, familyOptions));
+    }
+  }
+
+  private static Options applySharedSettings(Options options) {
+    return options
+        .setCreateIfMissing(true)
+        .setMaxWriteBufferNumber(4)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setAllowFAllocate(false)
+        // One large write-back of a table file would delay the log's fsyncs.
+        .setBytesPerSync(1 << 20)
+        // Writers that share an fsync sleep until it ends, instead of spinning.
+        .setEnableWriteThreadAdaptiveYield(false)
+        .setAllowConcurrentMemtableWrite(false)
+        .setAvoidFlushDuringShutdown(true)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(2)
+        .setStatsDumpPeriodSec(0)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(Shared.BLOCK_CACHE)
+                .setFilterPolicy(Shared.FILTER)
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true));
+  }
+
+  /** Opens a database and verifies all its checksums. */
+  static RocksDB openVerified(Options options, Path directory) {
+    RocksDB database = null;
+    try {
+      database = RocksDB.open(options, directory.toString());
+      database.verifyChecksum();
+      return database;
+    } catch (RocksDBException e) {
+      if (database != null) {
+        database.close();
+      }
+      throw describeFailure(directory, e);
+    }
+  }
+
+  static StorageException describeFailure(Path directory, RocksDBException cause) {
+    Status status = cause.getStatus();
+    boolean isCorruption =
+        (status != null && status.getCode() == Status.Code.Corruption)
+            || String.valueOf(cause.getMessage()).contains("No such file");
+    return new StorageException(
+        "Database %s failed: %s".formatted(directory, cause.getMessage()), isCorruption, cause);
+  }
+}

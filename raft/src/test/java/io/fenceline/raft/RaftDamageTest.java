@@ -1,0 +1,125 @@
+package io.fenceline.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
+import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
+import io.fenceline.raft.storage.RaftSnapshots;
+import io.fenceline.raft.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RaftDamageTest {
+  private static final String METADATA_FILE_NAME = "__raft_snapshot_meta";
+
+  @TempDir Path directory;
+
+  enum Damage {
+    FLIPPED_BIT,
+    TRUNCATION,
+    DELETION;
+
+    void apply(Path file) throws IOException {
+      byte[] content = Files.readAllBytes(file);
+      switch (this) {
+        case FLIPPED_BIT -> Files.write(file, flipBit(content, content.length * Byte.SIZE / 2));
+        case TRUNCATION -> Files.write(file, Arrays.copyOf(content, content.length * 9 / 10));
+        case DELETION -> Files.delete(file);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recoversAllValuesAfterDamageToAnyFile(Damage damage) throws IOException {
+    try (var raft = new RaftFixture(directory, 3)) {
+      // A restart moves the write-ahead log into a table.
+      raft.commitValues(50);
+      raft.stopNode(0);
+      raft.startNode(0, false);
+      stopWithSnapshot(raft);
+      raft.saveDisks("intact");
+      List<Path> files =
+          listFiles(raft).stream()
+              .filter(file ->
+                  file.toFile().length() > 0 && !file.getParent().toString().endsWith(".state"))
+              .toList();
+      assertThat(files).anyMatch(file -> file.endsWith(METADATA_FILE_NAME));
+
+      for (Path file : files) {
+        System.out.printf("%s of %s%n", damage, file);
+        raft.restoreDisk("intact", 0);
+        damage.apply(file);
+        raft.startNode(0, false);
+        raft.awaitAcknowledgedValues(0);
+        raft.stopNode(0);
+      }
+    }
+  }
+
+  @Test
+  void detectsEveryFlippedBitThatChangesSnapshotMetadata() throws IOException {
+    try (var raft = new RaftFixture(directory, 1)) {
+      Path file = stopWithSnapshot(raft);
+      byte[] content = Files.readAllBytes(file);
+      LocalSnapshotPbMeta expected = new ProtoBufFile(file.toString()).load();
+
+      for (int bitIndex = 0; bitIndex < content.length * Byte.SIZE; bitIndex++) {
+        Files.write(file, flipBit(content, bitIndex), StandardOpenOption.WRITE);
+        try {
+          RaftSnapshots.verifySnapshot(file.getParent());
+        } catch (StorageException e) {
+          assertThat(e.isCorruption()).isTrue();
+          continue;
+        }
+        LocalSnapshotPbMeta actual = new ProtoBufFile(file.toString()).load();
+        assertThat(actual.getMeta()).as("bitIndex=%d", bitIndex).isEqualTo(expected.getMeta());
+      }
+    }
+  }
+
+  @Test
+  void soleMemberRefusesDamagedMetadataAndKeepsItsSnapshot() throws IOException {
+    try (var raft = new RaftFixture(directory, 1)) {
+      Path file = stopWithSnapshot(raft);
+      Files.write(file, flipBit(Files.readAllBytes(file), 6));
+
+      assertThatThrownBy(() -> raft.startNode(0, false))
+          .hasMessageContaining(METADATA_FILE_NAME + " is damaged");
+      assertThat(file.resolveSibling("checkpoint")).isNotEmptyDirectory();
+    }
+  }
+
+  private static Path stopWithSnapshot(RaftFixture raft) throws IOException {
+    raft.commitValues(50);
+    raft.awaitAcknowledgedValues(0);
+    raft.awaitSnapshot(0);
+    raft.stopNode(0);
+    return listFiles(raft).stream()
+        .filter(file -> file.endsWith(METADATA_FILE_NAME))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static List<Path> listFiles(RaftFixture raft) throws IOException {
+    try (Stream<Path> paths = Files.walk(raft.getDataDirectory(0).resolve("raft"))) {
+      return paths.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+
+  private static byte[] flipBit(byte[] content, int bitIndex) {
+    byte[] damaged = content.clone();
+    damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+    return damaged;
+  }
+}
