@@ -1,5 +1,6 @@
 package io.fenceline.coordinator;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.admin.MembershipChanges;
 import io.fenceline.coordinator.admin.QuorumRecovery;
 import io.fenceline.coordinator.admin.StateExports;
@@ -17,7 +18,6 @@ import io.fenceline.raft.GroupDefinition;
 import io.fenceline.raft.RaftGroup;
 import io.fenceline.raft.RaftHost;
 import io.fenceline.raft.RaftSettings;
-import io.fenceline.rpc.cluster.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

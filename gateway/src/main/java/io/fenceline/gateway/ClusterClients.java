@@ -1,10 +1,10 @@
 package io.fenceline.gateway;
 
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.gateway.http.MemoryBudget;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.gate.GateClient;
 
 /**
  * The clients of the catalog, the gate and the stores, and the memory, that a gateway's routes

@@ -1,5 +1,6 @@
 package io.fenceline.gateway;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.access.AuditRoutes;
 import io.fenceline.gateway.access.DatasetGuard;
@@ -31,7 +32,6 @@ import io.fenceline.gateway.runs.InputTimes;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.RunRoutes;
 import io.fenceline.gateway.status.StatusRoutes;
-import io.fenceline.rpc.cluster.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 

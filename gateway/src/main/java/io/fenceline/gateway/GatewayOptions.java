@@ -1,6 +1,6 @@
 package io.fenceline.gateway;
 
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.nio.file.Path;
 
 /**

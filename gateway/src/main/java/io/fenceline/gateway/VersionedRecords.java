@@ -1,10 +1,10 @@
 package io.fenceline.gateway;
 
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import java.nio.ByteBuffer;
 
 /** Encodes what a gateway stores in the catalog and the gate. See docs/formats/gateway.md. */

@@ -2,20 +2,20 @@ package io.fenceline.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.cluster.blob.BlobWriter;
+import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentWriter;
-import io.fenceline.rpc.blob.BlobWriter;
-import io.fenceline.rpc.blob.SpacePriority;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.catalog.CatalogCommand;
-import io.fenceline.rpc.catalog.CatalogRequest;
-import io.fenceline.rpc.catalog.StagedSegment;
-import io.fenceline.rpc.lease.Lease;
-import io.fenceline.rpc.lease.LeaseKeeper;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogRequest;
+import io.fenceline.protocol.catalog.StagedSegment;
+import io.fenceline.protocol.lease.Lease;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;

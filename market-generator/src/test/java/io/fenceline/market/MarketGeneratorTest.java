@@ -64,11 +64,16 @@ class MarketGeneratorTest {
         .doesNotContain(false);
   }
 
-
   private static List<List<?>> listRows(RecordBatch batch) {
     return IntStream.range(0, batch.rowCount())
-        .<List<?>>mapToObj(row -> List.of(batch.getKey(row), batch.eventTimes()[row], batch.knownTimes()[row], batch.recordIds()[row], batch.deleted()[row],
-             batch.columns().stream().map(column -> column.getValue(row)).toList()))
+        .<List<?>>mapToObj(row ->
+            List.of(
+                batch.getKey(row),
+                batch.eventTimes()[row],
+                batch.knownTimes()[row],
+                batch.recordIds()[row],
+                batch.deleted()[row],
+                batch.columns().stream().map(column -> column.getValue(row)).toList()))
         .toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.node;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -7,13 +8,12 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeSpec;
-import io.fenceline.rpc.cluster.ClusterConfig;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.transport.Address;
-import io.fenceline.rpc.transport.NodeCredentials;
-import io.fenceline.rpc.transport.RpcServer;
+import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.transport.Address;
+import io.fenceline.transport.NodeCredentials;
+import io.fenceline.transport.RpcServer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

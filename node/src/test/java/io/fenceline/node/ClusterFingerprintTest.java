@@ -3,7 +3,7 @@ package io.fenceline.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.transport.ClusterSecret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

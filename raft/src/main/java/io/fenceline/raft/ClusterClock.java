@@ -2,7 +2,7 @@ package io.fenceline.raft;
 
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

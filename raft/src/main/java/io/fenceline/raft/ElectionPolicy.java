@@ -1,7 +1,7 @@
 package io.fenceline.raft;
 
 import io.fenceline.core.GroupId;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

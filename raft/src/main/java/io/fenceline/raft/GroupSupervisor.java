@@ -2,7 +2,7 @@ package io.fenceline.raft;
 
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

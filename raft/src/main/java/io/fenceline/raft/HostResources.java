@@ -3,8 +3,8 @@ package io.fenceline.raft;
 import io.fenceline.core.TimeSource;
 import io.fenceline.raft.storage.LogDatabase;
 import io.fenceline.raft.storage.RaftDirectory;
-import io.fenceline.rpc.transport.Address;
-import io.fenceline.rpc.transport.Transport;
+import io.fenceline.transport.Address;
+import io.fenceline.transport.Transport;
 import java.util.List;
 
 /** What the replicas in one process share. {@code founders} are the members of a new group. */

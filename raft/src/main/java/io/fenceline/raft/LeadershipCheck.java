@@ -1,8 +1,8 @@
 package io.fenceline.raft;
 
 import io.fenceline.core.GroupId;
-import io.fenceline.rpc.transport.Address;
-import io.fenceline.rpc.transport.Request;
+import io.fenceline.transport.Address;
+import io.fenceline.transport.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

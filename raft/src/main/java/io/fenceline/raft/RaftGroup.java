@@ -8,7 +8,7 @@ import io.fenceline.raft.state.GroupListener;
 import io.fenceline.raft.state.Replica;
 import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.raft.state.StateMachine;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,7 +6,7 @@ import com.google.protobuf.Message;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import io.fenceline.rpc.transport.Request;
+import io.fenceline.transport.Request;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -1,7 +1,7 @@
 package io.fenceline.raft;
 
 import io.fenceline.raft.storage.LogPosition;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -11,7 +11,7 @@ import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.SPI;
 import com.google.protobuf.Message;
 import io.fenceline.core.Futures;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
 import io.fenceline.raft.state.ManualClock;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

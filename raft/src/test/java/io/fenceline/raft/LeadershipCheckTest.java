@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

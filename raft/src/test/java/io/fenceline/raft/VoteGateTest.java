@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.raft.VoteGate.Phase;
 import io.fenceline.raft.storage.LogPosition;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,10 +1,10 @@
 package io.fenceline.store;
 
+import io.fenceline.cluster.GroupClient;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.GroupId;
-import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
-import io.fenceline.rpc.blob.FencingProtocol.Verdict;
-import io.fenceline.rpc.cluster.GroupClient;
+import io.fenceline.protocol.blob.FencingProtocol.GetVerdicts;
+import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.store.disk.RateLimiter;
 import java.util.List;
 import java.util.NavigableSet;

@@ -1,12 +1,12 @@
 package io.fenceline.store;
 
+import io.fenceline.cluster.GroupClient;
+import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.blob.FencingProtocol.FindCommittedBlobs;
-import io.fenceline.rpc.cluster.GroupClient;
-import io.fenceline.rpc.cluster.NodeMetrics;
+import io.fenceline.protocol.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.store.disk.BlobDisk;
 import java.util.ArrayDeque;
 import java.util.Deque;

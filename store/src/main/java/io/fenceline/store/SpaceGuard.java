@@ -4,9 +4,9 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.blob.SpacePriority;
-import io.fenceline.rpc.transport.Ack;
+import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.transport.Ack;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 

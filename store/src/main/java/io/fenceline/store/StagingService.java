@@ -1,17 +1,17 @@
 package io.fenceline.store;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import io.fenceline.rpc.blob.Receipt;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.blob.StoreProtocol.StageBlobs;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.transport.Payload;
+import io.fenceline.protocol.blob.Receipt;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.transport.Payload;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,14 @@
 package io.fenceline.store;
 
+import io.fenceline.cluster.GroupClient;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
-import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
-import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
-import io.fenceline.rpc.cluster.GroupClient;
-import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
+import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.protocol.blob.FencingProtocol.StoreEpoch;
+import io.fenceline.protocol.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,17 +2,17 @@ package io.fenceline.store;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.blob.FencingProtocol.Verdict;
-import io.fenceline.rpc.blob.StoreProtocol;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.blob.StoreProtocol;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.store.disk.BlobDisk;
 import java.io.IOException;
 import java.nio.file.Path;

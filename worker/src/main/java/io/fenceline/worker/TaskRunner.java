@@ -2,8 +2,8 @@ package io.fenceline.worker;
 
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.driver.Driver;
 import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.input.PlanCache;

@@ -1,14 +1,14 @@
 package io.fenceline.worker;
 
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.cluster.gate.FlowClient;
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.gate.FlowClient;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.WorkerCapacity;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.WorkerCapacity;
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.bars.BlockService;
 import io.fenceline.worker.driver.BatchDriver;

@@ -1,11 +1,11 @@
 package io.fenceline.benchmarks.coordinator;
 
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.RegistryEntry;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
 import java.util.function.Consumer;

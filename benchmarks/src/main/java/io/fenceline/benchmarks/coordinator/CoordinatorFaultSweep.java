@@ -1,15 +1,15 @@
 package io.fenceline.benchmarks.coordinator;
 
+import io.fenceline.cluster.GroupClient;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.catalog.CatalogCommand.PutEntry;
-import io.fenceline.rpc.catalog.CatalogQuery.GetEntry;
-import io.fenceline.rpc.catalog.RegistryEntry;
-import io.fenceline.rpc.cluster.GroupClient;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import io.fenceline.protocol.catalog.CatalogQuery.GetEntry;
+import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.fenceline.benchmarks.gate;
 
+import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
-import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.lease.LeaseKeeper;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;

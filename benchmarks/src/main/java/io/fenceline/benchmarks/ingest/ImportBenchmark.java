@@ -2,6 +2,8 @@ package io.fenceline.benchmarks.ingest;
 
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
@@ -15,8 +17,6 @@ import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.catalog.CatalogClient;
 import io.fenceline.testing.cluster.TestCluster;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package io.fenceline.benchmarks.store;
 
 import io.fenceline.benchmarks.gate.LeasedStream;
+import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.lease.Lease;
-import io.fenceline.rpc.lease.LeaseKeeper;
+import io.fenceline.protocol.lease.Lease;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.fenceline.benchmarks.store;
 
+import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.core.Codec;
 import io.fenceline.node.command.OperatorContext;
 import io.fenceline.node.config.ClusterDirectory;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.lease.Lease;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

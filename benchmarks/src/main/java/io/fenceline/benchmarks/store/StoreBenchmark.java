@@ -4,12 +4,12 @@ import static io.fenceline.benchmarks.store.StreamWriter.runConcurrently;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.benchmarks.gate.LeasedStream;
+import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.lease.LeaseKeeper;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.testing.faults.agent.NodeConditions;
 import io.fenceline.testing.faults.agent.NodeConditions.Disk;

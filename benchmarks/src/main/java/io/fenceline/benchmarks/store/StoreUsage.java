@@ -1,7 +1,7 @@
 package io.fenceline.benchmarks.store;
 
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.File;
 import java.io.IOException;

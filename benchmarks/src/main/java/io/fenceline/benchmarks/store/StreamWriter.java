@@ -1,19 +1,19 @@
 package io.fenceline.benchmarks.store;
 
 import io.fenceline.benchmarks.gate.LeasedStream;
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.GateCommand.CommitOutput;
-import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.gate.OutputPart;
-import io.fenceline.rpc.gate.Publication;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.gate.GateCommand.CommitOutput;
+import io.fenceline.protocol.gate.InputState;
+import io.fenceline.protocol.gate.OutputPart;
+import io.fenceline.protocol.gate.Publication;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -1,18 +1,18 @@
 package io.fenceline.coordinator.admin;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
+import io.fenceline.protocol.admin.AdminProtocol.GroupRecovery;
+import io.fenceline.protocol.admin.AdminProtocol.RecoverQuorum;
+import io.fenceline.protocol.admin.AdminProtocol.ResetGroup;
 import io.fenceline.raft.RaftHost;
 import io.fenceline.raft.ReplicaState;
-import io.fenceline.rpc.admin.AdminProtocol.ChangeMembership;
-import io.fenceline.rpc.admin.AdminProtocol.GroupRecovery;
-import io.fenceline.rpc.admin.AdminProtocol.RecoverQuorum;
-import io.fenceline.rpc.admin.AdminProtocol.ResetGroup;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.transport.Ack;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Ack;
+import io.fenceline.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
@@ -13,7 +14,6 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.RocksKeyValueStore;
-import io.fenceline.rpc.cluster.NodeContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,7 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.Codec;
 import io.fenceline.core.Directories;
@@ -7,14 +9,12 @@ import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.protocol.admin.AdminProtocol.DeleteExport;
+import io.fenceline.protocol.admin.AdminProtocol.ExportState;
+import io.fenceline.protocol.admin.AdminProtocol.ReadExport;
+import io.fenceline.protocol.admin.AdminProtocol.StateExport;
 import io.fenceline.raft.storage.RaftDirectory;
-import io.fenceline.rpc.admin.AdminProtocol.DeleteExport;
-import io.fenceline.rpc.admin.AdminProtocol.ExportState;
-import io.fenceline.rpc.admin.AdminProtocol.ReadExport;
-import io.fenceline.rpc.admin.AdminProtocol.StateExport;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.transport.Payload;
+import io.fenceline.transport.Payload;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;

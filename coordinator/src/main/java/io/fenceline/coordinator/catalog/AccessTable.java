@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.protocol.catalog.Author;
+import io.fenceline.protocol.catalog.CatalogCommand.ChangeAccess;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.catalog.Author;
-import io.fenceline.rpc.catalog.CatalogCommand.ChangeAccess;
-import io.fenceline.rpc.catalog.CatalogQuery;
-import io.fenceline.rpc.catalog.DatasetAccess;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

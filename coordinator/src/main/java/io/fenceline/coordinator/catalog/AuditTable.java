@@ -1,13 +1,13 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.protocol.catalog.AuditEntry;
+import io.fenceline.protocol.catalog.CatalogCommand.FinishAuditEntry;
+import io.fenceline.protocol.catalog.CatalogCommand.StartAuditEntry;
+import io.fenceline.protocol.catalog.CatalogQuery.ListAuditEntries;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.catalog.AuditEntry;
-import io.fenceline.rpc.catalog.CatalogCommand.FinishAuditEntry;
-import io.fenceline.rpc.catalog.CatalogCommand.StartAuditEntry;
-import io.fenceline.rpc.catalog.CatalogQuery.ListAuditEntries;
-import io.fenceline.rpc.transport.Ack;
+import io.fenceline.transport.Ack;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

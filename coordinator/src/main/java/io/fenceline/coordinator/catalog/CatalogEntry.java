@@ -2,11 +2,11 @@ package io.fenceline.coordinator.catalog;
 
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Polymorphic;
-import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
-import io.fenceline.rpc.catalog.CatalogCommand;
-import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.codec.TypeTag;
-import io.fenceline.rpc.lease.RenewLeases;
+import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.transport.codec.TypeTag;
 
 /** The commands in the catalog's log. */
 @Polymorphic

@@ -1,7 +1,7 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.core.ContentHash;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 
 /**
  * The stored form of one generation of a dataset.

@@ -1,13 +1,13 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.catalog.CatalogCommand.CommitImport;
+import io.fenceline.protocol.catalog.ImportedFile;
 import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.catalog.CatalogCommand.CommitImport;
-import io.fenceline.rpc.catalog.ImportedFile;
-import io.fenceline.rpc.transport.Ack;
+import io.fenceline.transport.Ack;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.protocol.catalog.LiveHold;
+import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.catalog.LiveHold;
-import io.fenceline.rpc.catalog.Snapshot;
-import io.fenceline.rpc.transport.Ack;
+import io.fenceline.transport.Ack;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -1,11 +1,11 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetSeal;
+import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.DatasetSeal;
-import io.fenceline.rpc.catalog.Snapshot;
 import java.util.HashMap;
 import java.util.Map;
 

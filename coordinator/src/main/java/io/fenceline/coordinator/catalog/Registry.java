@@ -2,13 +2,13 @@ package io.fenceline.coordinator.catalog;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogPolicy.CatalogLimits;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.catalog.CatalogCommand.PutEntry;
-import io.fenceline.rpc.catalog.CatalogQuery.ListEntries;
-import io.fenceline.rpc.catalog.RegistryEntry;
-import io.fenceline.rpc.transport.Ack;
+import io.fenceline.transport.Ack;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.catalog.RepeatRule;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

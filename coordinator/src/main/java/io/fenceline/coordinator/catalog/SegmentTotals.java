@@ -3,7 +3,7 @@ package io.fenceline.coordinator.catalog;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.segment.SegmentStatistics;
-import io.fenceline.rpc.catalog.DatasetStatistics;
+import io.fenceline.protocol.catalog.DatasetStatistics;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

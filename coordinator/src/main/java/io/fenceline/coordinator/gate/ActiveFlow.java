@@ -2,7 +2,7 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.coordinator.gate.WorkEvent.PendingChanged;
 import io.fenceline.core.ContentHash;
-import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.protocol.gate.TaskKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

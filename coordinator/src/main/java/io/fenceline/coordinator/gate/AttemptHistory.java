@@ -3,11 +3,11 @@ package io.fenceline.coordinator.gate;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.lease.LeaseTable;
+import io.fenceline.protocol.gate.AttemptEvent;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.lease.Lease;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.gate.AttemptEvent;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.lease.Lease;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

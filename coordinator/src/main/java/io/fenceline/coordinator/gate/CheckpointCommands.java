@@ -1,11 +1,11 @@
 package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.gate.GateCommand;
+import io.fenceline.protocol.gate.StoredCheckpoint;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
-import io.fenceline.rpc.gate.GateCommand;
-import io.fenceline.rpc.gate.StoredCheckpoint;
-import io.fenceline.rpc.transport.Ack;
+import io.fenceline.transport.Ack;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,11 +3,11 @@ package io.fenceline.coordinator.gate;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.core.Polymorphic;
-import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
-import io.fenceline.rpc.codec.TypeTag;
-import io.fenceline.rpc.gate.GateCommand;
-import io.fenceline.rpc.gate.GateCommand.CommitOutput;
-import io.fenceline.rpc.lease.RenewLeases;
+import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.protocol.gate.GateCommand;
+import io.fenceline.protocol.gate.GateCommand.CommitOutput;
+import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.transport.codec.TypeTag;
 import java.util.List;
 import java.util.Objects;
 

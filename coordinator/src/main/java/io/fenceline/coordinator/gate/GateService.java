@@ -1,15 +1,15 @@
 package io.fenceline.coordinator.gate;
 
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
 import io.fenceline.coordinator.gate.WorkProtocol.WatchWork;
 import io.fenceline.coordinator.lease.FencedGroup;
+import io.fenceline.protocol.cluster.GroupRequest;
+import io.fenceline.protocol.gate.GateBatch;
+import io.fenceline.protocol.gate.GateCommand;
+import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.raft.state.ReplicatedGroup;
-import io.fenceline.rpc.cluster.GroupRequest;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.PeriodicTask;
-import io.fenceline.rpc.gate.GateBatch;
-import io.fenceline.rpc.gate.GateCommand;
-import io.fenceline.rpc.gate.GateQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,9 +2,9 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.Publication;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.gate.Publication;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

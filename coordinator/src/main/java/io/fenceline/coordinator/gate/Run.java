@@ -2,13 +2,13 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.RunFailure;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.RunState;
-import io.fenceline.rpc.gate.RunStatus;
-import io.fenceline.rpc.gate.Supervision;
-import io.fenceline.rpc.gate.TaskTimes;
+import io.fenceline.protocol.gate.RunFailure;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.RunState;
+import io.fenceline.protocol.gate.RunStatus;
+import io.fenceline.protocol.gate.Supervision;
+import io.fenceline.protocol.gate.TaskTimes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

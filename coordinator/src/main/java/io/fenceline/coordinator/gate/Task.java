@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.TaskKind;
+import io.fenceline.protocol.lease.Lease;
 import io.fenceline.raft.state.LogTime;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.lease.Lease;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,9 +3,9 @@ package io.fenceline.coordinator.gate;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.TaskKind;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

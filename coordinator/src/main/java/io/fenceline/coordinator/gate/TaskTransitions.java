@@ -6,11 +6,11 @@ import io.fenceline.coordinator.gate.WorkEvent.TaskChanged;
 import io.fenceline.coordinator.gate.WorkEvent.TaskRemoved;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.AttemptEvent;
+import io.fenceline.protocol.gate.RunFailure;
+import io.fenceline.protocol.gate.TaskKind;
+import io.fenceline.protocol.lease.Lease;
 import io.fenceline.raft.state.LogTime;
-import io.fenceline.rpc.gate.AttemptEvent;
-import io.fenceline.rpc.gate.RunFailure;
-import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.lease.Lease;
 import java.util.Objects;
 
 /**

@@ -2,9 +2,9 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.Polymorphic;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.TaskTimes;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.TaskTimes;
 import java.util.List;
 
 /** A change to a shard's schedulable work. */

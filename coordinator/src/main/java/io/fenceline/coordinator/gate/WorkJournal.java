@@ -8,7 +8,7 @@ import io.fenceline.coordinator.gate.WorkProtocol.WorkCursor;
 import io.fenceline.coordinator.gate.WorkProtocol.WorkUpdate;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.RunId;
+import io.fenceline.protocol.gate.RunId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -3,8 +3,8 @@ package io.fenceline.coordinator.gate;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.cluster.GroupRequest;
-import io.fenceline.rpc.gate.RunId;
+import io.fenceline.protocol.cluster.GroupRequest;
+import io.fenceline.protocol.gate.RunId;
 import java.util.List;
 
 /**

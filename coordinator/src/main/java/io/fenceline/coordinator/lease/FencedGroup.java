@@ -1,12 +1,12 @@
 package io.fenceline.coordinator.lease;
 
-import io.fenceline.rpc.blob.FencingProtocol.CheckTokens;
-import io.fenceline.rpc.blob.FencingProtocol.FindCommittedBlobs;
-import io.fenceline.rpc.blob.FencingProtocol.GetVerdicts;
-import io.fenceline.rpc.blob.FencingProtocol.RaiseStoreEpoch;
-import io.fenceline.rpc.cluster.GroupRequest;
-import io.fenceline.rpc.lease.RenewLeases;
-import io.fenceline.rpc.transport.RequestRouter;
+import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
+import io.fenceline.protocol.blob.FencingProtocol.FindCommittedBlobs;
+import io.fenceline.protocol.blob.FencingProtocol.GetVerdicts;
+import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.protocol.cluster.GroupRequest;
+import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.transport.RequestRouter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;

@@ -1,12 +1,12 @@
 package io.fenceline.coordinator.lease;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.blob.BlobCommit;
-import io.fenceline.rpc.blob.Receipt;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.protocol.blob.BlobCommit;
+import io.fenceline.protocol.blob.Receipt;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.transport.ClusterSecret;
 
 /**
  * The checks of a blob's receipts that depend on the cluster's configuration. The leader runs them

@@ -3,12 +3,12 @@ package io.fenceline.coordinator.lease;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
+import io.fenceline.protocol.blob.FencingProtocol.StoreEpoch;
+import io.fenceline.protocol.blob.Receipt;
+import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.blob.FencingProtocol.StoreEpoch;
-import io.fenceline.rpc.blob.Receipt;
-import io.fenceline.rpc.blob.StagedBlob;
 import java.util.HashMap;
 import java.util.Map;
 

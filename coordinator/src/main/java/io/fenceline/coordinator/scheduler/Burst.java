@@ -1,6 +1,6 @@
 package io.fenceline.coordinator.scheduler;
 
-import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.protocol.gate.RunSpec;
 import java.util.LinkedHashSet;
 import java.util.Set;
 

@@ -2,7 +2,7 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.coordinator.scheduler.RunIndex.Position;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.protocol.gate.RunSpec;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.protocol.gate.TaskKind;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.core.Times;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.transport.PeerHealth;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.TaskKind;
+import io.fenceline.transport.PeerHealth;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.TaskKind;
-import io.fenceline.rpc.gate.TaskTimes;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.TaskKind;
+import io.fenceline.protocol.gate.TaskTimes;
 import org.jspecify.annotations.Nullable;
 
 /** A task on a worker: a reservation while its grant is in flight, or an attempt with its lease. */

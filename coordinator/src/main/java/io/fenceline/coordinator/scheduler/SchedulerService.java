@@ -1,14 +1,14 @@
 package io.fenceline.coordinator.scheduler;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.gate.GateEntry;
 import io.fenceline.coordinator.gate.GateMachine;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.gate.SchedulerRequest;
 import io.fenceline.raft.state.GroupListener;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.ReplicatedGroup;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.gate.SchedulerRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the scheduler while this coordinator leads its host group. Thread-safe. */

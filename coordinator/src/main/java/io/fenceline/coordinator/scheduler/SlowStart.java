@@ -2,8 +2,8 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.gate.FlowDescriptor;
-import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.protocol.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.TaskKind;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collections;
 import java.util.Comparator;

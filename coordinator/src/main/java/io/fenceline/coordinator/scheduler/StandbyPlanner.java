@@ -1,9 +1,9 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.core.Times;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.TaskKind;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;

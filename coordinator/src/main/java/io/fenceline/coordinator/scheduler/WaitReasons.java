@@ -1,7 +1,7 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.coordinator.gate.Task;
-import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import java.util.List;
 import java.util.Optional;
 

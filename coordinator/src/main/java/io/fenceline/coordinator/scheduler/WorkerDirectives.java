@@ -1,8 +1,8 @@
 package io.fenceline.coordinator.scheduler;
 
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.SchedulerRequest.Directives;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.SchedulerRequest.Directives;
+import io.fenceline.protocol.lease.Lease;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.fenceline.coordinator.scheduler;
 
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.RunId;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.RunId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.fenceline.coordinator.scheduler;
 
-import io.fenceline.rpc.gate.WorkerCapacity;
+import io.fenceline.protocol.gate.WorkerCapacity;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

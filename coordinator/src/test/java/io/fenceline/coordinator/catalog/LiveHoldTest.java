@@ -2,10 +2,10 @@ package io.fenceline.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.rpc.catalog.CatalogCommand;
-import io.fenceline.rpc.catalog.CatalogQuery;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.LiveHold;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.LiveHold;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
-import io.fenceline.rpc.catalog.CatalogCommand.DeleteEntry;
-import io.fenceline.rpc.catalog.CatalogCommand.PutEntry;
-import io.fenceline.rpc.catalog.CatalogQuery.GetEntry;
-import io.fenceline.rpc.catalog.CatalogQuery.ListEntries;
-import io.fenceline.rpc.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.CatalogCommand.DeleteEntry;
+import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import io.fenceline.protocol.catalog.CatalogQuery.GetEntry;
+import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,9 +3,9 @@ package io.fenceline.coordinator.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
-import io.fenceline.rpc.catalog.CatalogQuery;
-import io.fenceline.rpc.catalog.DatasetSeal;
-import io.fenceline.rpc.catalog.Snapshot;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetSeal;
+import io.fenceline.protocol.catalog.Snapshot;
 import org.junit.jupiter.api.Test;
 
 class SealTest {

@@ -6,8 +6,8 @@ import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
-import io.fenceline.rpc.blob.FencingProtocol.Verdict;
-import io.fenceline.rpc.catalog.ProducerInfo;
+import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.catalog.ProducerInfo;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.AttemptEvent;
-import io.fenceline.rpc.gate.CostEstimate;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.AttemptEvent;
+import io.fenceline.protocol.gate.CostEstimate;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunMode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -2,12 +2,12 @@ package io.fenceline.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.AttemptEvent;
-import io.fenceline.rpc.gate.GateQuery.GetRun;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunState;
-import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.AttemptEvent;
+import io.fenceline.protocol.gate.GateQuery.GetRun;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunState;
+import io.fenceline.protocol.gate.RunStatus;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -3,8 +3,8 @@ package io.fenceline.coordinator.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.lease.Lease;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.CostEstimate;
-import io.fenceline.rpc.gate.GateCommand.StopStream;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.protocol.gate.CostEstimate;
+import io.fenceline.protocol.gate.GateCommand.StopStream;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunMode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

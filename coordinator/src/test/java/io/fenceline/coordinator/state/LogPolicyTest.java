@@ -9,15 +9,15 @@ import io.fenceline.coordinator.lease.ReceiptPolicy;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.protocol.catalog.CatalogCommand.AcquireCatalogLease;
+import io.fenceline.protocol.lease.Lease;
 import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.InMemoryKeyValueStore;
 import io.fenceline.raft.state.LogPolicy;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.LoggedCommand;
 import io.fenceline.raft.state.Replica;
-import io.fenceline.rpc.catalog.CatalogCommand.AcquireCatalogLease;
-import io.fenceline.rpc.lease.Lease;
-import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.transport.ClusterSecret;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.coordinator.catalog.CatalogEntry;
 import io.fenceline.coordinator.gate.GateEntry;
-import io.fenceline.rpc.blob.BlobCommit;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.catalog.CatalogCommand;
-import io.fenceline.rpc.codec.TypeTag;
-import io.fenceline.rpc.gate.GateCommand;
+import io.fenceline.protocol.blob.BlobCommit;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.gate.GateCommand;
+import io.fenceline.transport.codec.TypeTag;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;

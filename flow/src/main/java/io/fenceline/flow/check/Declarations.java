@@ -13,6 +13,8 @@ import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Plugin;
+import io.fenceline.flow.operator.PluginVerifier;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.flow.syntax.CompileException;
@@ -21,9 +23,6 @@ import io.fenceline.flow.syntax.Position;
 import io.fenceline.flow.syntax.Statement;
 import io.fenceline.flow.syntax.Suggestions;
 import io.fenceline.flow.syntax.Token;
-import io.fenceline.flow.operator.Plugin;
-import io.fenceline.flow.operator.PluginVerifier;
-import java.util.ServiceLoader;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +121,11 @@ final class Declarations {
                     .createError(
                         "Unknown plug-in '%s'".formatted(name.text()),
                         "Upload it with 'fenceline plugin add'."));
-    Plugin plugin = ServiceLoader.load(PluginVerifier.class, PluginVerifier.class.getClassLoader()).findFirst().orElseThrow().verifyJar(jar, version);
+    Plugin plugin =
+        ServiceLoader.load(PluginVerifier.class, PluginVerifier.class.getClassLoader())
+            .findFirst()
+            .orElseThrow()
+            .verifyJar(jar, version);
     if (!pluginIds.add(plugin.getId())) {
       return;
     }

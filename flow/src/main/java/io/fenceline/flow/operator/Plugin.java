@@ -9,6 +9,4 @@ public interface Plugin {
   ContentHash getId();
 
   List<OperatorDefinition> createDefinitions();
-
-  
 }

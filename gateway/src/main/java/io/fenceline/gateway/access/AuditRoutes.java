@@ -1,15 +1,15 @@
 package io.fenceline.gateway.access;
 
 import io.fenceline.client.users.AuditApi;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Times;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
-import io.fenceline.rpc.catalog.AuditEntry;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.CatalogQuery;
-import io.fenceline.rpc.catalog.DatasetAccess;
+import io.fenceline.protocol.catalog.AuditEntry;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetAccess;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;

@@ -1,7 +1,7 @@
 package io.fenceline.gateway.access;
 
 import io.fenceline.core.ContentHash;
-import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.transport.ClusterSecret;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

@@ -2,23 +2,23 @@ package io.fenceline.gateway.admin;
 
 import io.fenceline.client.cluster.NodeApi;
 import io.fenceline.client.http.Empty;
+import io.fenceline.cluster.GroupClient;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
-import io.fenceline.rpc.admin.AdminProtocol.ChangeMembership;
-import io.fenceline.rpc.admin.AdminProtocol.DrainNode;
-import io.fenceline.rpc.admin.AdminProtocol.ForgetNode;
-import io.fenceline.rpc.cluster.GroupClient;
-import io.fenceline.rpc.cluster.MembershipProtocol;
-import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
-import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
-import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
+import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
+import io.fenceline.protocol.admin.AdminProtocol.ForgetNode;
+import io.fenceline.protocol.cluster.MembershipProtocol;
+import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
+import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.util.Map;
 
 /** Serves {@link NodeApi}. */

@@ -1,16 +1,16 @@
 package io.fenceline.gateway.admin;
 
 import io.fenceline.client.cluster.StopSafety;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.blob.StoreProtocol.IsRepaired;
-import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
-import io.fenceline.rpc.cluster.MembershipProtocol.GetMetrics;
-import io.fenceline.rpc.cluster.MembershipProtocol.ListNodes;
-import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.transport.Address;
-import io.fenceline.rpc.transport.Request;
+import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
+import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
+import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
+import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.transport.Address;
+import io.fenceline.transport.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -2,14 +2,14 @@ package io.fenceline.gateway.cluster;
 
 import io.fenceline.client.cluster.CacheApi;
 import io.fenceline.client.http.Empty;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.Futures;
 import io.fenceline.gateway.flows.NodeUses;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
-import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.worker.WorkerProtocol.DropBarCache;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.worker.WorkerProtocol.DropBarCache;
 
 /** Serves {@link CacheApi}. */
 public record CacheRoutes(NodeContext context, NodeUses nodeUses) implements RouteGroup {

@@ -1,15 +1,15 @@
 package io.fenceline.gateway.datasets;
 
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.runs.RunMetadata;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.RunStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -10,7 +10,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.query.DatasetReader;
 import io.fenceline.core.segment.query.RecordQuery;
 import io.fenceline.gateway.ClusterClients;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

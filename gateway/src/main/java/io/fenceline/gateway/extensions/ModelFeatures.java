@@ -2,13 +2,13 @@ package io.fenceline.gateway.extensions;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.flow.model.TreeModel;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -2,6 +2,7 @@ package io.fenceline.gateway.extensions;
 
 import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.client.extensions.ExtensionApi.PluginSummary;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.flow.operator.Parameter;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.http.Arguments;
@@ -9,8 +10,7 @@ import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.plugin.PluginJar;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.List;
 import java.util.Optional;
 

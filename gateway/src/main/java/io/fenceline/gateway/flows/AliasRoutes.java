@@ -3,6 +3,7 @@ package io.fenceline.gateway.flows;
 import static io.fenceline.gateway.http.Arguments.checkArgument;
 
 import io.fenceline.client.flows.AliasApi;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
@@ -13,8 +14,7 @@ import io.fenceline.gateway.flows.FlowAliases.Move;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
-import io.fenceline.rpc.gate.FlowClient;
-import io.fenceline.rpc.gate.GateQuery.FlowState;
+import io.fenceline.protocol.gate.GateQuery.FlowState;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

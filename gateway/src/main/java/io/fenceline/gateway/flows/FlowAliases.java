@@ -1,12 +1,12 @@
 package io.fenceline.gateway.flows;
 
 import io.fenceline.client.flows.FlowApi;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.http.Arguments;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -11,7 +11,7 @@ import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.gateway.extensions.ModelFeatures;
 import io.fenceline.gateway.http.Arguments;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

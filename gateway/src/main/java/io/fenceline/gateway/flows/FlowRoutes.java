@@ -1,6 +1,7 @@
 package io.fenceline.gateway.flows;
 
 import io.fenceline.client.flows.FlowApi;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.flow.plan.Input;
@@ -10,8 +11,7 @@ import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

@@ -4,7 +4,7 @@ import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -4,7 +4,7 @@ import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;

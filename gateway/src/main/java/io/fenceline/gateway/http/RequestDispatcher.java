@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
-import io.fenceline.rpc.cluster.NodeMetrics;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,6 +3,7 @@ package io.fenceline.gateway.ingest;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.KafkaApi;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.datasets.LiveStreams;
@@ -13,7 +14,6 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.compaction.Compactor;
 import io.fenceline.ingest.kafka.KafkaRegistry;
 import io.fenceline.ingest.kafka.KafkaSupervisor;
-import io.fenceline.rpc.cluster.NodeContext;
 
 /** The routes that bring data in, and their background work: Kafka sources and compaction. */
 public final class IngestRoutes implements RouteGroup {

@@ -1,10 +1,10 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.FlowClient;
-import io.fenceline.rpc.gate.GateQuery.FlowState;
-import io.fenceline.rpc.gate.Publication;
+import io.fenceline.protocol.gate.GateQuery.FlowState;
+import io.fenceline.protocol.gate.Publication;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;

@@ -9,7 +9,7 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.CapacityLimit;
-import io.fenceline.rpc.gate.Publication;
+import io.fenceline.protocol.gate.Publication;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashSet;

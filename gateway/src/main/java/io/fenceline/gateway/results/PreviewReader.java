@@ -1,13 +1,13 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.runs.PreviewSession;
 import io.fenceline.gateway.runs.Previews;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.Publication;
-import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.protocol.gate.Publication;
+import io.fenceline.protocol.gate.RunStatus;
 import java.io.IOException;
 import java.util.Optional;
 

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.blob.BlobBatches;
-import io.fenceline.rpc.gate.Publication;
+import io.fenceline.protocol.gate.Publication;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -9,7 +9,7 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.WindowResolver;
-import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.protocol.gate.RunStatus;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

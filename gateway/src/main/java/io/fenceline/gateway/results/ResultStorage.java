@@ -5,7 +5,7 @@ import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
-import io.fenceline.rpc.gate.Publication;
+import io.fenceline.protocol.gate.Publication;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;

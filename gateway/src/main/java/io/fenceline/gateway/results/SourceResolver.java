@@ -1,6 +1,7 @@
 package io.fenceline.gateway.results;
 
 import io.fenceline.client.flows.FlowApi;
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.WindowRange;
@@ -11,9 +12,8 @@ import io.fenceline.gateway.flows.FlowReference;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.runs.RunMetadata;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

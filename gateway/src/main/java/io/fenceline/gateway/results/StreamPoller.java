@@ -1,14 +1,14 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.cluster.Batcher;
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.cluster.Batcher;
-import io.fenceline.rpc.gate.GateBatch.ReadyPage;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.GateQuery.ReadRun;
-import io.fenceline.rpc.gate.GateQuery.RunPage;
+import io.fenceline.protocol.gate.GateBatch.ReadyPage;
+import io.fenceline.protocol.gate.GateQuery.ReadRun;
+import io.fenceline.protocol.gate.GateQuery.RunPage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
@@ -7,8 +8,7 @@ import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.MemoryBudget;
-import io.fenceline.rpc.blob.BlobBatches;
-import io.fenceline.rpc.gate.Publication;
+import io.fenceline.protocol.gate.Publication;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayDeque;

@@ -3,7 +3,7 @@ package io.fenceline.gateway.runs;
 import io.fenceline.client.runs.TaskAttempt;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.rpc.gate.AttemptEvent;
+import io.fenceline.protocol.gate.AttemptEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -12,7 +12,7 @@ import io.fenceline.flow.syntax.Statement;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.gateway.runs.SegmentTimes.Sample;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

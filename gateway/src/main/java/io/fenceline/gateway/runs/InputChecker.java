@@ -11,7 +11,7 @@ import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.gateway.http.Arguments;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -10,11 +10,11 @@ import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.status.StoreSpace;
-import io.fenceline.rpc.blob.SpacePriority;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.gate.Publication;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.Publication;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunSpec;
 import java.util.List;
 
 /** Refuses runs whose output would not fit the stores or their user's quota. Thread-safe. */

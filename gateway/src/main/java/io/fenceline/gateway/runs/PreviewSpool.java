@@ -11,7 +11,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.segment.DiskSpace;
-import io.fenceline.rpc.gate.PreviewRequest;
+import io.fenceline.protocol.gate.PreviewRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -10,14 +11,13 @@ import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
-import io.fenceline.rpc.gate.FlowClient;
-import io.fenceline.rpc.gate.PreviewRequest;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.RunStatus;
-import io.fenceline.rpc.transport.Payload;
-import io.fenceline.rpc.transport.RequestRouter;
+import io.fenceline.protocol.gate.PreviewRequest;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.RunStatus;
+import io.fenceline.transport.Payload;
+import io.fenceline.transport.RequestRouter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

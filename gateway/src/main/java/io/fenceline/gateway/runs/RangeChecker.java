@@ -7,7 +7,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.InputReads;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;

@@ -1,14 +1,14 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.http.Principal;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.RunStatus;
-import io.fenceline.rpc.gate.SchedulerRequest.ClusterLoad;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.RunStatus;
+import io.fenceline.protocol.gate.SchedulerRequest.ClusterLoad;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -5,10 +5,10 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.StoredFlows;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.gate.GateQuery.RunningRun;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.gate.GateQuery.RunningRun;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunStatus;
 import org.jspecify.annotations.Nullable;
 
 /**

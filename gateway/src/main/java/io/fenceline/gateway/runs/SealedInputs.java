@@ -1,14 +1,14 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.gateway.datasets.Snapshots;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.CatalogCommand;
-import io.fenceline.rpc.catalog.CatalogQuery;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.DatasetSeal;
-import io.fenceline.rpc.catalog.Snapshot;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetSeal;
+import io.fenceline.protocol.catalog.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

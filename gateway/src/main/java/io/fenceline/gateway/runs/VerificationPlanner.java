@@ -13,17 +13,17 @@ import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.StoredFlows;
-import io.fenceline.rpc.catalog.CatalogCommand;
-import io.fenceline.rpc.catalog.CatalogQuery;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.Snapshot;
-import io.fenceline.rpc.gate.ColumnChoice;
-import io.fenceline.rpc.gate.CostEstimate;
-import io.fenceline.rpc.gate.FlowDescriptor;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunMode;
-import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.gate.RunStatus;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.Snapshot;
+import io.fenceline.protocol.gate.ColumnChoice;
+import io.fenceline.protocol.gate.CostEstimate;
+import io.fenceline.protocol.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.RunStatus;
 import java.util.List;
 
 /** Plans the runs that verify other runs. Thread-safe. */

@@ -6,7 +6,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.http.Arguments;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.fenceline.gateway.status;
 
 import io.fenceline.client.cluster.ClusterStatus;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.blob.SpacePriority;
-import io.fenceline.rpc.gate.AttemptEvent;
-import io.fenceline.rpc.gate.GateStatistics;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.gate.AttemptEvent;
+import io.fenceline.protocol.gate.GateStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -2,9 +2,9 @@ package io.fenceline.gateway.status;
 
 import io.fenceline.client.cluster.ClusterStatus;
 import io.fenceline.core.ByteSizes;
-import io.fenceline.rpc.blob.SpacePriority;
-import io.fenceline.rpc.cluster.ClusterConfig;
-import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

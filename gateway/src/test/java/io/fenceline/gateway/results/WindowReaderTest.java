@@ -15,7 +15,7 @@ import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.http.MemoryBudget;
-import io.fenceline.rpc.gate.Publication;
+import io.fenceline.protocol.gate.Publication;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

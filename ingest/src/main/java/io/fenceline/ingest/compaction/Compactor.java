@@ -1,5 +1,6 @@
 package io.fenceline.ingest.compaction;
 
+import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -7,12 +8,11 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.sort.TaskGroup;
-import io.fenceline.rpc.blob.SpacePriority;
-import io.fenceline.rpc.catalog.CatalogQuery;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.Manifest;
-import io.fenceline.rpc.cluster.PeriodicTask;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.lease.Lease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,19 +1,19 @@
 package io.fenceline.ingest.feed;
 
 import io.fenceline.client.ingest.FeedApi.ProducerLease;
+import io.fenceline.cluster.blob.BlobWriter;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.ingest.IngestContext;
-import io.fenceline.rpc.blob.BlobWriter;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.CatalogCommand.AppendBatch;
-import io.fenceline.rpc.catalog.CatalogCommand.AppendResult;
-import io.fenceline.rpc.catalog.CatalogQuery.GetAppendResult;
-import io.fenceline.rpc.catalog.StagedSegment;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.catalog.CatalogCommand.AppendBatch;
+import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
+import io.fenceline.protocol.catalog.CatalogQuery.GetAppendResult;
+import io.fenceline.protocol.catalog.StagedSegment;
+import io.fenceline.protocol.lease.Lease;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -13,7 +13,7 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.ingest.IngestContext;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

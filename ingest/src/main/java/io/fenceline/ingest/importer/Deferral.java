@@ -2,8 +2,8 @@ package io.fenceline.ingest.importer;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.LiveHold;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.LiveHold;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.fenceline.ingest.importer;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.CatalogQuery;
-import io.fenceline.rpc.catalog.ImportDetails;
-import io.fenceline.rpc.catalog.ImportedFile;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.ImportDetails;
+import io.fenceline.protocol.catalog.ImportedFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

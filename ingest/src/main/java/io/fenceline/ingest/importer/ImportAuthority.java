@@ -1,6 +1,6 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.rpc.catalog.Author;
+import io.fenceline.protocol.catalog.Author;
 import java.util.function.LongConsumer;
 
 /**

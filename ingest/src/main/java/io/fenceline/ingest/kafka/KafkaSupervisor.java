@@ -1,10 +1,10 @@
 package io.fenceline.ingest.kafka;
 
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.ingest.IngestContext;
-import io.fenceline.rpc.cluster.PeriodicTask;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.fenceline.ingest.kafka;
 
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.ProducerInfo;
-import io.fenceline.rpc.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.ProducerInfo;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

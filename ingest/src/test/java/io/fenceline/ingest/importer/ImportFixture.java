@@ -21,7 +21,7 @@ import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.table.SourceFile;
-import io.fenceline.rpc.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;

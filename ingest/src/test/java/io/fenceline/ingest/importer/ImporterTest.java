@@ -11,7 +11,7 @@ import io.fenceline.core.Codec;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.sort.Workspace;
-import io.fenceline.rpc.catalog.Author;
+import io.fenceline.protocol.catalog.Author;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package io.fenceline.node.command;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.backup.BackupDirectory;
 import io.fenceline.coordinator.backup.BackupWriter;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.cluster.NodeContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

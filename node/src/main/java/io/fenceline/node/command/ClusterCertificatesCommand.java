@@ -2,7 +2,7 @@ package io.fenceline.node.command;
 
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.Topology;
-import io.fenceline.rpc.transport.CertificateGenerator;
+import io.fenceline.transport.CertificateGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

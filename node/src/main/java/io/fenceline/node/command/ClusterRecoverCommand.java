@@ -1,12 +1,12 @@
 package io.fenceline.node.command;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.admin.AdminProtocol.GroupRecovery;
-import io.fenceline.rpc.admin.AdminProtocol.RecoverQuorum;
-import io.fenceline.rpc.cluster.MembershipProtocol.GetLeadership;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.protocol.admin.AdminProtocol.GroupRecovery;
+import io.fenceline.protocol.admin.AdminProtocol.RecoverQuorum;
+import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
+import io.fenceline.transport.Address;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;

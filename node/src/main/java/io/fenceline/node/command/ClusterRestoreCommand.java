@@ -1,5 +1,6 @@
 package io.fenceline.node.command;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.backup.BackupDirectory;
 import io.fenceline.coordinator.backup.BackupRestorer;
 import io.fenceline.core.ErrorCode;
@@ -9,8 +10,7 @@ import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

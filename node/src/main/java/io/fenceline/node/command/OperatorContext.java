@@ -1,16 +1,16 @@
 package io.fenceline.node.command;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.launcher.LocalCluster;
-import io.fenceline.rpc.cluster.ClusterConfig;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.transport.Address;
-import io.fenceline.rpc.transport.NodeCredentials;
-import io.fenceline.rpc.transport.RpcServer;
+import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.transport.Address;
+import io.fenceline.transport.NodeCredentials;
+import io.fenceline.transport.RpcServer;
 
 /** Gives a command the internal protocol's clients, for work that needs no gateway. */
 public final class OperatorContext {

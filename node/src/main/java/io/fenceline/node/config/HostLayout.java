@@ -2,7 +2,7 @@ package io.fenceline.node.config;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.fenceline.node.config;
 
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 
 /** The number of nodes of each role on one host. */
 public record NodeCounts(int coordinators, int stores, int gateways, int workers) {

@@ -1,8 +1,8 @@
 package io.fenceline.node.config;
 
 import io.fenceline.core.NodeId;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,7 @@ package io.fenceline.node.config;
 import static java.util.Objects.requireNonNullElse;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.lang.management.ManagementFactory;
 
 /**

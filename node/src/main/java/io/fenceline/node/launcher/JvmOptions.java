@@ -3,7 +3,7 @@ package io.fenceline.node.launcher;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.config.WorkerSize;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -10,7 +10,7 @@ import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

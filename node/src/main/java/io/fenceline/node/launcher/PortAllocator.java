@@ -4,7 +4,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.util.HashSet;

@@ -2,7 +2,7 @@ package io.fenceline.node.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import org.junit.jupiter.api.Test;
 
 class WorkerSizeTest {

@@ -7,7 +7,7 @@ import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.fenceline.raft.state;
 
 import io.fenceline.core.Times;
-import io.fenceline.rpc.catalog.RegistryEntry;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.lease.Lease;
 
 /**
  * The rules and limits under which a command is applied. The leader logs them with each command, so

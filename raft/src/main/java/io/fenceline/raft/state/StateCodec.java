@@ -1,9 +1,9 @@
 package io.fenceline.raft.state;
 
 import io.fenceline.core.Polymorphic;
-import io.fenceline.rpc.codec.CompactCodec;
-import io.fenceline.rpc.codec.CompactReader;
-import io.fenceline.rpc.codec.CompactWriter;
+import io.fenceline.transport.codec.CompactCodec;
+import io.fenceline.transport.codec.CompactReader;
+import io.fenceline.transport.codec.CompactWriter;
 import java.util.Arrays;
 import java.util.List;
 

@@ -11,7 +11,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.raft.state.EntryCodec;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.LoggedCommand;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

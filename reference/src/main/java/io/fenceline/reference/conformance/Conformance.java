@@ -8,7 +8,6 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.plan.Plan;
-
 import io.fenceline.reference.TestCatalog;
 import io.fenceline.reference.WindowRows;
 import java.nio.file.Path;

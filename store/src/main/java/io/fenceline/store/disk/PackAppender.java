@@ -1,7 +1,7 @@
 package io.fenceline.store.disk;
 
 import io.fenceline.core.BlobId;
-import io.fenceline.rpc.transport.Payload;
+import io.fenceline.transport.Payload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

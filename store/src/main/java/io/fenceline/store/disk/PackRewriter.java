@@ -1,7 +1,7 @@
 package io.fenceline.store.disk;
 
+import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.core.BlobId;
-import io.fenceline.rpc.blob.BlobBatches;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

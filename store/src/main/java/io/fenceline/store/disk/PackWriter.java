@@ -1,7 +1,7 @@
 package io.fenceline.store.disk;
 
 import io.fenceline.core.DurableFiles;
-import io.fenceline.rpc.transport.Payload;
+import io.fenceline.transport.Payload;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;

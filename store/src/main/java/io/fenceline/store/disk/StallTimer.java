@@ -2,7 +2,7 @@ package io.fenceline.store.disk;
 
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
-import io.fenceline.rpc.blob.StoreProtocol.DiskStall;
+import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import java.io.Closeable;
 
 /** Measures how long a disk has had operations in progress without finishing one. Thread-safe. */

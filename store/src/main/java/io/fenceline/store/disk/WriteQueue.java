@@ -2,7 +2,7 @@ package io.fenceline.store.disk;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.transport.Ack;
+import io.fenceline.transport.Ack;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

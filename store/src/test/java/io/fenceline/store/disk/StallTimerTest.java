@@ -3,7 +3,7 @@ package io.fenceline.store.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
-import io.fenceline.rpc.blob.StoreProtocol.DiskStall;
+import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.store.ManualTimeSource;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;

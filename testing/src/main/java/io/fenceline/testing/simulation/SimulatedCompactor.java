@@ -2,12 +2,12 @@ package io.fenceline.testing.simulation;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.catalog.CatalogCommand.AcquireCatalogLease;
-import io.fenceline.rpc.catalog.CatalogCommand.CommitCompaction;
-import io.fenceline.rpc.catalog.Manifest;
-import io.fenceline.rpc.catalog.StagedSegment;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.catalog.CatalogCommand.AcquireCatalogLease;
+import io.fenceline.protocol.catalog.CatalogCommand.CommitCompaction;
+import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.StagedSegment;
+import io.fenceline.protocol.lease.Lease;
 import java.util.List;
 import java.util.function.Consumer;
 

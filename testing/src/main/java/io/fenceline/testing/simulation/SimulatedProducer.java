@@ -3,11 +3,11 @@ package io.fenceline.testing.simulation;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentStatistics;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.catalog.CatalogCommand.AppendBatch;
-import io.fenceline.rpc.catalog.CatalogCommand.OpenProducer;
-import io.fenceline.rpc.catalog.StagedSegment;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.catalog.CatalogCommand.AppendBatch;
+import io.fenceline.protocol.catalog.CatalogCommand.OpenProducer;
+import io.fenceline.protocol.catalog.StagedSegment;
+import io.fenceline.protocol.lease.Lease;
 import java.nio.charset.StandardCharsets;
 
 /** A feed producer's protocol. Two processes can share a producer id, and then fence each other. */

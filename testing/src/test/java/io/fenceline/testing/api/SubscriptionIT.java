@@ -10,7 +10,7 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
 import java.time.Instant;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.KafkaApi;
 import io.fenceline.core.Futures;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.fenceline.testing.ingest;
 
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
 import java.util.Collections;

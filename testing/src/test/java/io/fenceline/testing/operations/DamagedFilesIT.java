@@ -5,10 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.testing.faults.inject.FileDamage;
+import io.fenceline.transport.ClusterSecret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

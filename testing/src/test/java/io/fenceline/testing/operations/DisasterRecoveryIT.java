@@ -3,10 +3,10 @@ package io.fenceline.testing.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.lease.Lease;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;

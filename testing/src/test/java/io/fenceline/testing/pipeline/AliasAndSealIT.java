@@ -10,7 +10,7 @@ import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;

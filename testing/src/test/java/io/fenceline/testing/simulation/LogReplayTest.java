@@ -10,7 +10,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.raft.state.InMemoryKeyValueStore;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.rpc.transport.ClusterSecret;
+import io.fenceline.transport.ClusterSecret;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -33,23 +33,23 @@ class LogReplayTest {
       Map.of(
           17, "coordinator.catalog.Dataset",
           18, "coordinator.catalog.DatasetTable$SegmentEntry",
-          21, "rpc.catalog.Snapshot",
-          23, "rpc.catalog.ProducerInfo",
+          21, "protocol.catalog.Snapshot",
+          23, "protocol.catalog.ProducerInfo",
           24, "coordinator.catalog.ProducerTable$Activity",
-          25, "rpc.catalog.CatalogCommand$AppendResult");
+          25, "protocol.catalog.CatalogCommand$AppendResult");
 
   private static final Map<Integer, String> GATE_TABLES =
       Map.ofEntries(
           entry(16, "coordinator.gate.GateCounters$Stored"),
-          entry(17, "rpc.gate.RunSpec"),
+          entry(17, "protocol.gate.RunSpec"),
           entry(18, "coordinator.gate.Run$Stored"),
           entry(19, "coordinator.gate.Run$Stored"),
           entry(21, "coordinator.gate.Task"),
           entry(23, "coordinator.gate.PublicationIndex$PublishedWindows"),
-          entry(24, "rpc.gate.Publication"),
+          entry(24, "protocol.gate.Publication"),
           entry(25, "coordinator.gate.CommitCommands$OverlapWrite"),
-          entry(26, "rpc.gate.AttemptEvent"),
-          entry(27, "rpc.gate.AttemptEvent"));
+          entry(26, "protocol.gate.AttemptEvent"),
+          entry(27, "protocol.gate.AttemptEvent"));
 
   private static final int LAST_TABLE_TAG = 27;
 

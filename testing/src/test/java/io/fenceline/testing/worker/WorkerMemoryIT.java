@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Instant;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

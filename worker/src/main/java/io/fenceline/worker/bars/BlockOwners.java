@@ -1,15 +1,15 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.Rendezvous;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
-import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.cluster.Rendezvous;
-import io.fenceline.rpc.transport.Payload;
-import io.fenceline.rpc.transport.Transport;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.transport.Payload;
+import io.fenceline.transport.Transport;
 import io.fenceline.worker.bars.GetBlocks.Definition;
 import io.fenceline.worker.bars.GetBlocks.Reply;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.columns.ColumnRange;
 import io.fenceline.engine.columns.FragmentLoader;
-import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import java.util.List;
 
 /** All that another worker needs to rebuild a {@link BlockJob}. */

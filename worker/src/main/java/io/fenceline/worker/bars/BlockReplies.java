@@ -2,7 +2,7 @@ package io.fenceline.worker.bars;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import io.fenceline.rpc.transport.Payload;
+import io.fenceline.transport.Payload;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;
 import java.io.IOException;

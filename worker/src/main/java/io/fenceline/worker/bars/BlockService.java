@@ -1,17 +1,17 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.gate.FlowDescriptor;
-import io.fenceline.rpc.transport.Ack;
-import io.fenceline.rpc.transport.Payload;
-import io.fenceline.rpc.worker.WorkerProtocol.DropBarCache;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.FlowDescriptor;
+import io.fenceline.protocol.worker.WorkerProtocol.DropBarCache;
+import io.fenceline.transport.Ack;
+import io.fenceline.transport.Payload;
 import io.fenceline.worker.bars.BlockCache.Origin;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;

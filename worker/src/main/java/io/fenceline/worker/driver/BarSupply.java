@@ -6,7 +6,7 @@ import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.engine.bars.live.Series;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.worker.live.LiveInputs;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.fenceline.worker.driver;
 
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.engine.bars.live.PrivateAggregator;
-import io.fenceline.rpc.gate.FlowClient;
 import io.fenceline.worker.task.TaskContext;
 
 /**

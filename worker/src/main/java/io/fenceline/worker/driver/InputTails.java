@@ -1,5 +1,6 @@
 package io.fenceline.worker.driver;
 
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -10,9 +11,8 @@ import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
-import io.fenceline.rpc.catalog.Manifest;
-import io.fenceline.rpc.gate.FlowClient;
-import io.fenceline.rpc.gate.Publication;
+import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.gate.Publication;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.task.TaskContext;

@@ -14,7 +14,7 @@ import io.fenceline.engine.bars.live.Series;
 import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.live.ViewMemory;

@@ -1,11 +1,11 @@
 package io.fenceline.worker.driver;
 
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.engine.state.Checkpoint;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.gate.FlowClient;
-import io.fenceline.rpc.gate.StoredCheckpoint;
+import io.fenceline.protocol.gate.StoredCheckpoint;
 import io.fenceline.worker.task.TaskContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

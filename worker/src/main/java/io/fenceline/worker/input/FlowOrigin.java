@@ -1,16 +1,16 @@
 package io.fenceline.worker.input;
 
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.PreviewRequest;
-import io.fenceline.rpc.gate.Publication;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.RunSpec;
-import io.fenceline.rpc.transport.Address;
-import io.fenceline.rpc.transport.Transport;
+import io.fenceline.protocol.gate.PreviewRequest;
+import io.fenceline.protocol.gate.Publication;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.transport.Address;
+import io.fenceline.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

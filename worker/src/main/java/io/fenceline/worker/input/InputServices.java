@@ -1,13 +1,13 @@
 package io.fenceline.worker.input;
 
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.protocol.gate.RunSpec;
 import java.util.List;
 import java.util.Map;
 

@@ -9,7 +9,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.protocol.catalog.Manifest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.FlowDescriptor;
 
 /** Compiles each flow once. Thread-safe. */
 public final class PlanCache {

@@ -1,5 +1,7 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -8,10 +10,8 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.catalog.CatalogClient;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.Manifest;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.Manifest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

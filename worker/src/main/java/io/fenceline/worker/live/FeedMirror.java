@@ -6,7 +6,7 @@ import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.Series;
-import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.worker.live.PartitionProtocol.PartitionId;
 import java.util.ArrayList;
 import java.util.Arrays;

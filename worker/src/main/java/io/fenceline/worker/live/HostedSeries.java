@@ -4,8 +4,8 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
-import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.transport.Payload;
+import io.fenceline.protocol.gate.InputState;
+import io.fenceline.transport.Payload;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,17 +1,17 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.catalog.DatasetInfo;
-import io.fenceline.rpc.catalog.Manifest;
-import io.fenceline.rpc.catalog.Snapshot;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.cluster.PeriodicTask;
-import io.fenceline.rpc.gate.FlowDescriptor;
-import io.fenceline.rpc.gate.InputState;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.Snapshot;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.InputState;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.live.MirroredSeries.Reader;

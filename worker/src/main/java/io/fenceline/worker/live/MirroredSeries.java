@@ -6,7 +6,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
-import io.fenceline.rpc.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.worker.live.PartitionProtocol.SeriesRequest;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.rpc.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.worker.live.PartitionProtocol.Failure;
 import io.fenceline.worker.live.PartitionProtocol.FetchMode;
 import io.fenceline.worker.live.PartitionProtocol.FetchSteps;

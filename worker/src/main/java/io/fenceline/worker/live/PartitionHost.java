@@ -10,7 +10,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
-import io.fenceline.rpc.gate.InputState;
+import io.fenceline.protocol.gate.InputState;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.live.PartitionProtocol.PartitionId;
 import io.fenceline.worker.live.RunningAggregator.Update;

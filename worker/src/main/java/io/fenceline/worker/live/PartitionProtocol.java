@@ -4,10 +4,10 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.KeyTails;
-import io.fenceline.rpc.gate.FlowDescriptor;
-import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.transport.Payload;
-import io.fenceline.rpc.transport.Request;
+import io.fenceline.protocol.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.InputState;
+import io.fenceline.transport.Payload;
+import io.fenceline.transport.Request;
 import java.util.List;
 
 /**

@@ -1,6 +1,6 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.rpc.transport.RequestRouter;
+import io.fenceline.transport.RequestRouter;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.live.PartitionProtocol.FetchSteps;
 import io.fenceline.worker.live.PartitionProtocol.GetKeyTails;

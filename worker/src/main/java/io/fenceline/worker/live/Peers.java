@@ -1,9 +1,9 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.rpc.cluster.MembershipProtocol.NodeStatus;
-import io.fenceline.rpc.cluster.NodeInfo;
-import io.fenceline.rpc.cluster.Rendezvous;
-import io.fenceline.rpc.transport.Transport;
+import io.fenceline.cluster.Rendezvous;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.transport.Transport;
 import io.fenceline.worker.live.PartitionProtocol.PartitionId;
 import java.util.List;
 import java.util.function.Supplier;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.Times;
 import io.fenceline.engine.bars.live.Demand;
-import io.fenceline.rpc.gate.InputState;
+import io.fenceline.protocol.gate.InputState;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;

@@ -6,7 +6,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.Series;
-import io.fenceline.rpc.gate.InputState;
+import io.fenceline.protocol.gate.InputState;
 import io.fenceline.worker.live.MirroredSeries.Reader;
 import io.fenceline.worker.live.PartitionProtocol.StepRange;
 import io.fenceline.worker.task.TaskContext;

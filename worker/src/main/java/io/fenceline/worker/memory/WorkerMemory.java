@@ -1,10 +1,10 @@
 package io.fenceline.worker.memory;
 
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.NodeMetrics;
+import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.segment.DiskSpace;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeMetrics;
-import io.fenceline.rpc.cluster.PeriodicTask;
 import io.fenceline.worker.WorkerOptions;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,13 +1,13 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.cluster.GroupClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.rpc.cluster.GroupClient;
-import io.fenceline.rpc.gate.AttemptRequest;
-import io.fenceline.rpc.gate.GateCommand.FailAttempt;
-import io.fenceline.rpc.gate.RunFailure;
-import io.fenceline.rpc.gate.SchedulerRequest.AttemptProgress;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.gate.AttemptRequest;
+import io.fenceline.protocol.gate.GateCommand.FailAttempt;
+import io.fenceline.protocol.gate.RunFailure;
+import io.fenceline.protocol.gate.SchedulerRequest.AttemptProgress;
+import io.fenceline.protocol.lease.Lease;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;

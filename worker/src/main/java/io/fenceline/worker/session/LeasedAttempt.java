@@ -3,10 +3,10 @@ package io.fenceline.worker.session;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.GateCommand.ConfirmCaughtUp;
-import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.gate.RunMode;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.GateCommand.ConfirmCaughtUp;
+import io.fenceline.protocol.gate.InputState;
+import io.fenceline.protocol.gate.RunMode;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** An attempt that holds its task's lease. */

@@ -2,9 +2,9 @@ package io.fenceline.worker.session;
 
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.gate.OutputPart;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.gate.InputState;
+import io.fenceline.protocol.gate.OutputPart;
 
 /** A result blob that holds exactly {@code windows}. */
 record ResultPart(WindowRange windows, byte[] content, InputState inputs) {

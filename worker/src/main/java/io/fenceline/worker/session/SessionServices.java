@@ -1,12 +1,12 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.cluster.LatencyHistogram;
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.cluster.gate.PublicationReader;
 import io.fenceline.core.TimeSource;
-import io.fenceline.rpc.blob.BlobClient;
-import io.fenceline.rpc.cluster.LatencyHistogram;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.gate.GateClient;
-import io.fenceline.rpc.gate.PublicationReader;
-import io.fenceline.rpc.transport.Transport;
+import io.fenceline.transport.Transport;
 
 /** The clients that all attempts of one session share. */
 record SessionServices(

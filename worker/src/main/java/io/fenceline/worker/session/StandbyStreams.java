@@ -2,9 +2,9 @@ package io.fenceline.worker.session;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.RunId;
-import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.TaskKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

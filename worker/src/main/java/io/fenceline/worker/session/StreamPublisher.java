@@ -1,17 +1,17 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.cluster.Batcher;
+import io.fenceline.cluster.GroupClient;
+import io.fenceline.cluster.LatencyHistogram;
+import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import io.fenceline.rpc.blob.BlobWriter;
-import io.fenceline.rpc.blob.StagedBlob;
-import io.fenceline.rpc.cluster.Batcher;
-import io.fenceline.rpc.cluster.GroupClient;
-import io.fenceline.rpc.cluster.LatencyHistogram;
-import io.fenceline.rpc.gate.GateBatch.CommitOutcome;
-import io.fenceline.rpc.gate.GateBatch.CommitOutputs;
-import io.fenceline.rpc.gate.GateCommand.CommitOutput;
-import io.fenceline.rpc.gate.GateCommand.CommitResult;
-import io.fenceline.rpc.lease.Lease;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.gate.GateBatch.CommitOutcome;
+import io.fenceline.protocol.gate.GateBatch.CommitOutputs;
+import io.fenceline.protocol.gate.GateCommand.CommitOutput;
+import io.fenceline.protocol.gate.GateCommand.CommitResult;
+import io.fenceline.protocol.lease.Lease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

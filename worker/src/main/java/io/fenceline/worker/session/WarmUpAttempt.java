@@ -1,8 +1,8 @@
 package io.fenceline.worker.session;
 
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.InputState;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.InputState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.WorkerCapacity;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.WorkerCapacity;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;

@@ -4,7 +4,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.session.TaskAttempt;
 import java.util.concurrent.CompletableFuture;

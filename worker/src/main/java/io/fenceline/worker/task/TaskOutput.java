@@ -6,7 +6,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.InputState;
+import io.fenceline.protocol.gate.InputState;
 import io.fenceline.worker.session.TaskAttempt;
 import org.jspecify.annotations.Nullable;
 

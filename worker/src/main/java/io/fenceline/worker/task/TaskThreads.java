@@ -1,6 +1,6 @@
 package io.fenceline.worker.task;
 
-import io.fenceline.rpc.gate.RunSpec;
+import io.fenceline.protocol.gate.RunSpec;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;

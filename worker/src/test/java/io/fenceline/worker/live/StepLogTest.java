@@ -3,7 +3,7 @@ package io.fenceline.worker.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ContentHash;
-import io.fenceline.rpc.gate.InputState;
+import io.fenceline.protocol.gate.InputState;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

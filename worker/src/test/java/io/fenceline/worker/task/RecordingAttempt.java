@@ -1,9 +1,9 @@
 package io.fenceline.worker.task;
 
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.rpc.gate.Assignment;
-import io.fenceline.rpc.gate.InputState;
-import io.fenceline.rpc.gate.TaskKind;
+import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.InputState;
+import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.worker.session.TaskAttempt;
 import java.util.ArrayList;
 import java.util.List;

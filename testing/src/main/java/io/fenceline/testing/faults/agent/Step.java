@@ -1,22 +1,22 @@
 package io.fenceline.testing.faults.agent;
 
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The methods before and after which {@link FaultAgent} can crash or pause a node. */
 public enum Step {
-  WORKER_STAGE("rpc.blob.BlobStager", "stageBlobs"),
+  WORKER_STAGE("cluster.blob.BlobStager", "stageBlobs"),
   WORKER_COMMIT("worker.session.OutputCommitter", "commitParts"),
   WORKER_GATE_CALL("worker.session.AttemptLease", "callGate"),
   STORE_WRITE("store.disk.PackWriter", "writeFully"),
   STORE_SYNC("store.disk.PackWriter", "syncRecords"),
-  STORE_RECEIPT("rpc.blob.Receipt", "sign"),
+  STORE_RECEIPT("protocol.blob.Receipt", "sign"),
   STORE_VERDICT("store.GarbageCollector", "applyVerdicts"),
   STORE_DELETE("store.disk.BlobDisk", "deleteBlob"),
   STORE_PACK_REWRITE("store.disk.PackRewriter", "moveSurvivors"),
   STORE_REPAIR("store.Replicator", "sendCopy"),
-  GATEWAY_STAGE("rpc.blob.BlobStager", "stageBlobs"),
+  GATEWAY_STAGE("cluster.blob.BlobStager", "stageBlobs"),
   GATEWAY_APPEND("ingest.feed.FeedAppender", "appendSegment"),
   GATEWAY_IMPORT("ingest.importer.ImportAttempt", "commitImport"),
   GATEWAY_COMPACTION_STAGE("ingest.compaction.Compaction", "stageSegment"),

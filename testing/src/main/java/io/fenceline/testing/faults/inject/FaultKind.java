@@ -1,9 +1,9 @@
 package io.fenceline.testing.faults.inject;
 
-import static io.fenceline.rpc.cluster.NodeRole.COORDINATOR;
-import static io.fenceline.rpc.cluster.NodeRole.STORE;
+import static io.fenceline.protocol.cluster.NodeRole.COORDINATOR;
+import static io.fenceline.protocol.cluster.NodeRole.STORE;
 
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 
 /** The faults that affect the nodes of one role. */
 enum FaultKind {

@@ -1,11 +1,11 @@
 package io.fenceline.testing.faults.inject;
 
 import io.fenceline.client.ClientConfig;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.GroupId;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.cluster.NodeContext;
-import io.fenceline.rpc.cluster.NodeRole;
-import io.fenceline.rpc.gate.GateQuery.GetGateStatistics;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.GateQuery.GetGateStatistics;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.testing.faults.agent.Step;
 import io.fenceline.testing.faults.check.Report;

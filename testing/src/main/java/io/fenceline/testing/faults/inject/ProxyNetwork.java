@@ -1,7 +1,7 @@
 package io.fenceline.testing.faults.inject;
 
 import io.fenceline.core.Futures;
-import io.fenceline.rpc.transport.Address;
+import io.fenceline.transport.Address;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;

@@ -4,7 +4,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.rpc.cluster.NodeRole;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.faults.agent.AgentControl;
 import io.fenceline.testing.faults.agent.NodeConditions;
 import io.fenceline.testing.faults.agent.NodeConditions.Breakpoint;

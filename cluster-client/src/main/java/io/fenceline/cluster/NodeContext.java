@@ -1,0 +1,131 @@
+package io.fenceline.cluster;
+
+import io.fenceline.core.NodeId;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
+import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.protocol.cluster.MembershipProtocol;
+import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
+import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
+import io.fenceline.protocol.cluster.MembershipProtocol.HeartbeatReply;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.transport.NodeCredentials;
+import io.fenceline.transport.RequestRouter;
+import io.fenceline.transport.RpcServer;
+import io.fenceline.transport.SocketTransport;
+import io.fenceline.transport.Transport;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every role of node is built on: its identity, clocks, listener and clients. A node opens the
+ * context, starts its role on it, and then calls {@link #startHeartbeats}. Thread-safe.
+ */
+public final class NodeContext implements AutoCloseable {
+  public static final String UPTIME_METRIC = "uptime_seconds";
+
+  private final ClusterConfig config;
+  private final NodeInfo nodeInfo;
+  private final NodeCredentials credentials;
+  private final TimeSource timeSource;
+  private final RpcServer server;
+  private final SocketTransport transport;
+  private final GroupClient groupClient;
+  private final NodeDirectory nodeDirectory;
+  private final NodeMetrics metrics = new NodeMetrics();
+  private volatile @Nullable PeriodicTask heartbeats;
+  private volatile boolean isDraining;
+
+  /** Takes ownership of {@code server}, which {@code nodeInfo.address()} must reach. */
+  public NodeContext(
+      ClusterConfig config,
+      NodeInfo nodeInfo,
+      NodeCredentials credentials,
+      RpcServer server,
+      TimeSource timeSource) {
+    this.config = config;
+    this.nodeInfo = nodeInfo;
+    this.credentials = credentials;
+    this.timeSource = timeSource;
+    this.server = server;
+    transport = new SocketTransport(credentials);
+    groupClient = new GroupClient(transport, config);
+    nodeDirectory = new NodeDirectory(groupClient);
+    long startNanos = System.nanoTime();
+    metrics.registerGauge(UPTIME_METRIC, () -> (System.nanoTime() - startNanos) / Times.SECOND);
+    Runtime runtime = Runtime.getRuntime();
+    metrics.registerGauge("heap_used_bytes", () -> runtime.totalMemory() - runtime.freeMemory());
+    server.getRouter().register(GetMetrics.class, _ -> metrics.readValues());
+  }
+
+  /** Registers the node in the catalog and keeps it marked as up. */
+  public void startHeartbeats() {
+    heartbeats =
+        PeriodicTask.start("heartbeat", MembershipProtocol.HEARTBEAT_INTERVAL, this::sendHeartbeat);
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public NodeInfo getNodeInfo() {
+    return nodeInfo;
+  }
+
+  public NodeId getNodeId() {
+    return nodeInfo.nodeId();
+  }
+
+  public Path getDataDirectory() {
+    return Path.of(nodeInfo.dataDirectory());
+  }
+
+  public NodeCredentials getCredentials() {
+    return credentials;
+  }
+
+  public TimeSource getTimeSource() {
+    return timeSource;
+  }
+
+  public RequestRouter getRouter() {
+    return server.getRouter();
+  }
+
+  public Transport getTransport() {
+    return transport;
+  }
+
+  public GroupClient getGroupClient() {
+    return groupClient;
+  }
+
+  public NodeDirectory getNodeDirectory() {
+    return nodeDirectory;
+  }
+
+  public NodeMetrics getMetrics() {
+    return metrics;
+  }
+
+  /** Returns whether the last heartbeat's reply said that the node should take no new work. */
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  @Override
+  public void close() {
+    PeriodicTask task = heartbeats;
+    if (task != null) {
+      task.close();
+    }
+    server.close();
+    transport.close();
+  }
+
+  private void sendHeartbeat() {
+    HeartbeatReply reply = groupClient.call(new Heartbeat(nodeInfo, metrics.readValues()));
+    isDraining = reply.isDraining();
+    groupClient.addCoordinatorAddresses(reply.coordinatorAddresses());
+  }
+}

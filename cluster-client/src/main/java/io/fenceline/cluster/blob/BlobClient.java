@@ -1,0 +1,133 @@
+package io.fenceline.cluster.blob;
+
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.NodeDirectory;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ByteRange;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.blob.StoreProtocol;
+import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.transport.Payload;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Stages and reads blobs, failing over between stores. Calls block, and hash the content on the
+ * calling thread. Thread-safe.
+ */
+public final class BlobClient {
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RETRY_BACKOFF = Duration.ofMillis(200);
+
+  private final NodeContext context;
+  private final StallDetector stallDetector;
+
+  public BlobClient(NodeContext context) {
+    this.context = context;
+    stallDetector = new StallDetector(context.getTransport());
+  }
+
+  /** Stages {@code content} as bulk data. It must not change afterwards. */
+  public StagedBlob stage(BlobId blobId, byte[] content) {
+    return stage(blobId, Payload.of(content), SpacePriority.BULK);
+  }
+
+  /**
+   * Stores {@code content} durably in {@code copyCount} failure domains, or in 2 if no more are
+   * reachable. Repeating a call is safe, and gives new receipts after {@code STALE_STORE_EPOCH}.
+   * The payload's source is read several times, concurrently. Only {@link BlobWriter} may choose
+   * ids.
+   *
+   * @throws FencelineException {@code STALE_FENCE_TOKEN}, {@code DISK_FULL} or {@code UNAVAILABLE}
+   */
+  public StagedBlob stage(BlobId blobId, Payload content, SpacePriority priority) {
+    if (content.getByteCount() > BlobRef.MAX_BYTE_COUNT) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Blob %s has %d bytes; the limit is %d"
+              .formatted(blobId, content.getByteCount(), BlobRef.MAX_BYTE_COUNT));
+    }
+    return stageAll(new StoreProtocol.StageBlobs(List.of(blobId), List.of(content), priority))
+        .getFirst();
+  }
+
+  /** Stages blobs that {@link BlobPlacement#colocate} has named. It fails as a whole. */
+  List<StagedBlob> stageAll(StoreProtocol.StageBlobs request) {
+    ClusterConfig config = context.getConfig();
+    var policy = new StagingPolicy(config.copyCount(), config.getMinCopyCount(), request.isBulk());
+    return callStores(stores ->
+        new BlobStager(
+                context.getTransport(),
+                stallDetector,
+                policy,
+                context.getCredentials().secret(),
+                request)
+            .stageBlobs(stores));
+  }
+
+  /**
+   * Returns the blob's bytes after verifying their hash.
+   *
+   * @throws FencelineException {@code BLOB_NOT_FOUND} if all stores lack it, as they do once
+   *     compaction has retired it; {@code BLOB_UNAVAILABLE} if the reachable ones do; {@code
+   *     CORRUPT_DATA} or {@code UNAVAILABLE}
+   */
+  public byte[] read(BlobRef blobRef) {
+    return readRanges(blobRef, List.of(new ByteRange(0, blobRef.byteCount())), blobRef::hasContent);
+  }
+
+  /**
+   * Returns the concatenated {@code ranges} of a copy for which {@code verifier} accepts them, or
+   * fails as {@link #read} does.
+   */
+  public byte[] readRanges(BlobRef blobRef, List<ByteRange> ranges, Predicate<byte[]> verifier) {
+    return callStores(stores -> createReader(stores).readRanges(blobRef, ranges, verifier));
+  }
+
+  /** Returns what {@link #read} does for each blob, with one request for many small ones. */
+  public List<byte[]> readAll(List<BlobRef> blobRefs) {
+    Map<BlobRef, byte[]> contents =
+        callStores(stores -> createReader(stores).readBatches(blobRefs));
+    return blobRefs.stream().map(blobRef -> contents.computeIfAbsent(blobRef, this::read)).toList();
+  }
+
+  private BlobReader createReader(List<NodeStatus> stores) {
+    return new BlobReader(context.getTransport(), context.getGroupClient(), stores);
+  }
+
+  /** Retries once on a reloaded store list, and for longer while stores are unavailable. */
+  private <T> T callStores(Function<List<NodeStatus>, T> operation) {
+    NodeDirectory directory = context.getNodeDirectory();
+    long startNanos = System.nanoTime();
+    List<NodeStatus> stores = directory.getNodes(NodeRole.STORE);
+    if (stores.size() < context.getConfig().copyCount()) {
+      stores = directory.reloadNodes(NodeRole.STORE);
+    }
+    for (boolean isRetry = false; ; isRetry = true) {
+      try {
+        return operation.apply(stores);
+      } catch (FencelineException e) {
+        boolean isRetryable =
+            e.getErrorCode() == ErrorCode.UNAVAILABLE
+                || (e.getErrorCode().isMissingBlob() && !isRetry);
+        if (!isRetryable || (isRetry && System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos())) {
+          throw e;
+        }
+      }
+      if (isRetry) {
+        Futures.sleep(RETRY_BACKOFF);
+      }
+      stores = directory.reloadNodes(NodeRole.STORE);
+    }
+  }
+}

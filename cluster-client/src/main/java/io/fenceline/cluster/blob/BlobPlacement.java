@@ -1,0 +1,52 @@
+package io.fenceline.cluster.blob;
+
+import io.fenceline.cluster.Rendezvous;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.cluster.NodeInfo;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Decides which stores should hold a blob. Writers, readers and repair share this order. */
+public final class BlobPlacement {
+  private static final String KEY_PREFIX = "#@";
+  private static final int KEY_DIGIT_COUNT = 8;
+
+  private BlobPlacement() {}
+
+  /**
+   * Returns the ids with a common key after their resources, which places them on the same stores.
+   */
+  static List<BlobId> colocate(List<BlobId> blobIds) {
+    String suffix =
+        KEY_PREFIX
+            + ContentHash.of(blobIds.getFirst().toString())
+                .toString()
+                .substring(0, KEY_DIGIT_COUNT);
+    return blobIds.stream()
+        .map(id -> new BlobId(id.groupId(), id.resource() + suffix, id.fenceToken(), id.part()))
+        .toList();
+  }
+
+  public static List<NodeInfo> rankStores(BlobId blobId, Collection<NodeInfo> stores) {
+    String resource = blobId.resource();
+    int keyStart = resource.length() - KEY_DIGIT_COUNT;
+    boolean isColocated = resource.startsWith(KEY_PREFIX, keyStart - KEY_PREFIX.length());
+    String key = isColocated ? resource.substring(keyStart) : blobId.toString();
+    return Rendezvous.rankNodes(ContentHash.of(key).toLong(), stores);
+  }
+
+  /** Returns the best {@code copyCount} stores in distinct failure domains, or all there are. */
+  public static List<NodeInfo> selectStores(
+      BlobId blobId, Collection<NodeInfo> stores, int copyCount) {
+    Map<String, NodeInfo> storesByDomain = new LinkedHashMap<>();
+    for (NodeInfo store : rankStores(blobId, stores)) {
+      if (storesByDomain.size() < copyCount) {
+        storesByDomain.putIfAbsent(store.failureDomain(), store);
+      }
+    }
+    return List.copyOf(storesByDomain.values());
+  }
+}

@@ -1,0 +1,198 @@
+package io.fenceline.cluster.blob;
+
+import io.fenceline.cluster.blob.StagingPolicy.Decision;
+import io.fenceline.cluster.blob.StagingPolicy.DeferredStores;
+import io.fenceline.cluster.blob.StagingPolicy.RequestState;
+import io.fenceline.cluster.blob.StagingPolicy.StoreState;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.blob.Receipt;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.transport.ClusterSecret;
+import io.fenceline.transport.Payload;
+import io.fenceline.transport.Transport;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to collect the receipts of colocated blobs from distinct failure domains. Confined to
+ * one thread.
+ */
+final class BlobStager {
+  private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
+
+  private record FirstReceipt(NodeInfo store, long elapsedNanos) {}
+
+  private final Transport transport;
+  private final StallDetector stallDetector;
+  private final StagingPolicy policy;
+  private final ClusterSecret secret;
+  private final StageBlobs request;
+  private final Map<String, List<Receipt>> receiptsByDomain = new LinkedHashMap<>();
+  private @Nullable FirstReceipt firstReceipt;
+
+  BlobStager(
+      Transport transport,
+      StallDetector stallDetector,
+      StagingPolicy policy,
+      ClusterSecret secret,
+      StageBlobs request) {
+    this.transport = transport;
+    this.policy = policy;
+    this.secret = secret;
+    this.stallDetector = stallDetector;
+    this.request = request;
+  }
+
+  List<StagedBlob> stageBlobs(List<NodeStatus> stores) {
+    List<NodeStatus> activeStores = stores.stream().filter(store -> !store.isDraining()).toList();
+    List<NodeInfo> upStores =
+        activeStores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
+    List<NodeInfo> candidates = rankCandidates(activeStores, upStores);
+    try (var call = new HedgedCall<>(transport, request, candidates, HEDGE_DELAY)) {
+      boolean expectsReceipt = startAttempts(call, upStores);
+      List<StagedBlob> expected =
+          IntStream.range(0, request.blobIds().size()).mapToObj(this::describeBlob).toList();
+      while (expectsReceipt) {
+        call.pollReply().ifPresent(reply -> recordReceipts(call, reply, expected));
+        probeLateStores(call);
+        expectsReceipt = startAttempts(call, upStores);
+      }
+      if (receiptsByDomain.size() < policy.minCopyCount()) {
+        throw new FencelineException(
+            call.getErrorCodes().contains(ErrorCode.DISK_FULL)
+                ? ErrorCode.DISK_FULL
+                : ErrorCode.UNAVAILABLE,
+            "Blob %s got %d of the required %d receipts from %d stores: %s"
+                .formatted(
+                    request.blobIds().getFirst(),
+                    receiptsByDomain.size(),
+                    policy.minCopyCount(),
+                    candidates.size(),
+                    call.describeFailures()));
+      }
+      return IntStream.range(0, expected.size())
+          .mapToObj(index ->
+              expected
+                  .get(index)
+                  .withReceipts(
+                      receiptsByDomain.values().stream()
+                          .map(receipts -> receipts.get(index))
+                          .toList()))
+          .toList();
+    }
+  }
+
+  /** Puts the best store that is up in each failure domain first. */
+  private List<NodeInfo> rankCandidates(List<NodeStatus> stores, List<NodeInfo> upStores) {
+    Set<NodeInfo> ranked =
+        new LinkedHashSet<>(
+            BlobPlacement.selectStores(request.blobIds().getFirst(), upStores, upStores.size()));
+    stores.forEach(store -> ranked.add(store.node()));
+    return List.copyOf(ranked);
+  }
+
+  /** Observes each store once, and returns whether another receipt is expected. */
+  private boolean startAttempts(HedgedCall<List<Receipt>> call, List<NodeInfo> upStores) {
+    if (receiptsByDomain.size() >= policy.copyCount()) {
+      return false;
+    }
+    List<StoreState> stores = new ArrayList<>();
+    for (NodeInfo store : call.listPendingStores()) {
+      RequestState state = call.isOverdue(store) ? RequestState.OVERDUE : RequestState.PENDING;
+      stores.add(observeStore(call, store, state));
+    }
+    HedgedCall.UntriedStores untried = call.listUntriedStores();
+    untried
+        .candidates()
+        .forEach(store -> stores.add(observeStore(call, store, RequestState.UNSENT)));
+    Decision decision =
+        policy.decideStep(
+            receiptsByDomain.keySet(), stores, observeDeferred(call, untried.deferred(), upStores));
+    decision.targets().forEach(call::sendRequest);
+    return decision.expectsReceipt();
+  }
+
+  private StoreState observeStore(
+      HedgedCall<List<Receipt>> call, NodeInfo store, RequestState state) {
+    return new StoreState(store, state, call.isResponsive(store), stallDetector.isStalled(store));
+  }
+
+  private DeferredStores observeDeferred(
+      HedgedCall<List<Receipt>> call, List<NodeInfo> deferredStores, List<NodeInfo> upStores) {
+    // An overloaded writer briefly suspects every store, which must not cost it a copy.
+    boolean ignoresSuspicion = call.getElapsedNanos() < HEDGE_DELAY.toNanos();
+    for (NodeInfo store : deferredStores) {
+      if (upStores.contains(store)
+          && (ignoresSuspicion || !transport.isSuspected(store.address()))) {
+        return DeferredStores.HEALTHY;
+      }
+    }
+    return deferredStores.isEmpty() ? DeferredStores.NONE : DeferredStores.UNHEALTHY;
+  }
+
+  private void probeLateStores(HedgedCall<List<Receipt>> call) {
+    if (firstReceipt != null
+        && call.isDelayed()
+        && call.getElapsedNanos() > StallDetector.MAX_DELAY_RATIO * firstReceipt.elapsedNanos()) {
+      for (NodeInfo store : call.listPendingStores()) {
+        stallDetector.compareDisks(store, firstReceipt.store(), firstReceipt.elapsedNanos());
+      }
+    }
+  }
+
+  private void recordReceipts(
+      HedgedCall<List<Receipt>> call,
+      HedgedCall.Reply<List<Receipt>> reply,
+      List<StagedBlob> expected) {
+    List<Receipt> receipts = reply.value();
+    if (IntStream.range(0, expected.size())
+        .allMatch(index -> receipts.get(index).isValidFor(expected.get(index), secret))) {
+      String domain = receipts.getFirst().failureDomain();
+      receiptsByDomain.putIfAbsent(domain, receipts);
+      call.excludeStores(store -> store.failureDomain().equals(domain));
+      if (firstReceipt == null) {
+        firstReceipt = new FirstReceipt(reply.store(), call.getElapsedNanos());
+        // A slow first receipt shows a busy cluster, which a hedge would only load further.
+        call.extendHedgeDelay(StallDetector.MAX_DELAY_RATIO * firstReceipt.elapsedNanos());
+      }
+    } else {
+      call.recordFailure(
+          reply.store(),
+          new FencelineException(
+              ErrorCode.INVALID_RECEIPT,
+              "A receipt is not for the hash of the bytes that were sent"));
+    }
+  }
+
+  private StagedBlob describeBlob(int index) {
+    Payload content = request.contents().get(index);
+    MessageDigest digest = ContentHash.createDigest();
+    try {
+      content.writeTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new StagedBlob(
+        request.blobIds().get(index),
+        ContentHash.fromDigest(digest),
+        content.getByteCount(),
+        List.of());
+  }
+}

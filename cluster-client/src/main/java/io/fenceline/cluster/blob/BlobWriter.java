@@ -1,0 +1,103 @@
+package io.fenceline.cluster.blob;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.blob.StoreProtocol;
+import io.fenceline.protocol.lease.Lease;
+import io.fenceline.transport.Payload;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Stages and commits the blobs of one lease. Every task, roll-up, import, feed batch and compaction
+ * writes through this class.
+ *
+ * <p>Invariant: a blob id never names two contents. The writer assigns the ids, and either is its
+ * lease's only writer and uses each part once, or makes the content's hash part of the id.
+ * Thread-safe.
+ */
+public final class BlobWriter {
+  private static final int MAX_RESTAGE_COUNT = 3;
+
+  private final BlobClient blobs;
+  private final SpacePriority priority;
+  private final Function<byte[], BlobId> idAllocator;
+
+  private BlobWriter(
+      BlobClient blobs, SpacePriority priority, Function<byte[], BlobId> idAllocator) {
+    this.priority = priority;
+    this.blobs = blobs;
+    this.idAllocator = idAllocator;
+  }
+
+  /** Returns the only writer of {@code lease}, which numbers its blobs from 0. */
+  public static BlobWriter forLease(BlobClient blobs, Lease lease, SpacePriority priority) {
+    var nextPart = new AtomicLong();
+    return new BlobWriter(blobs, priority, _ -> lease.getBlobId(nextPart.getAndIncrement()));
+  }
+
+  /**
+   * Returns a writer of one part of a lease that several processes share. They can stage different
+   * contents for the part, of which the group commits at most one.
+   */
+  public static BlobWriter forSharedPart(BlobClient blobs, Lease lease, long part) {
+    return new BlobWriter(
+        blobs, SpacePriority.FEED, content -> lease.getBlobId(part, ContentHash.of(content)));
+  }
+
+  /** Blocks until {@code content} is durable, and fails as {@link BlobClient#stage} does. */
+  public StagedBlob stageBlob(byte[] content) {
+    return blobs.stage(idAllocator.apply(content), Payload.of(content), priority);
+  }
+
+  /**
+   * Stages one content for each of {@code writers}, whose leases are of one group and priority,
+   * with one request to each store. It fails as a whole, also for one stale token.
+   */
+  public static List<StagedBlob> stageTogether(List<BlobWriter> writers, List<byte[]> contents) {
+    List<BlobId> blobIds =
+        IntStream.range(0, writers.size())
+            .mapToObj(index -> writers.get(index).idAllocator.apply(contents.get(index)))
+            .toList();
+    BlobWriter first = writers.getFirst();
+    List<Payload> payloads = contents.stream().map(Payload::of).toList();
+    return first.blobs.stageAll(
+        new StoreProtocol.StageBlobs(BlobPlacement.colocate(blobIds), payloads, first.priority));
+  }
+
+  /**
+   * Passes {@code stagedBlobs} to {@code commit}. If a store's restart has voided their receipts,
+   * stages them again and passes the same blobs, in the same order, with new receipts.
+   */
+  public <R> R commitBlobs(List<StagedBlob> stagedBlobs, Function<List<StagedBlob>, R> commit) {
+    for (int restageCount = 0; ; restageCount++) {
+      try {
+        return commit.apply(stagedBlobs);
+      } catch (FencelineException e) {
+        if (e.getErrorCode() != ErrorCode.STALE_STORE_EPOCH || restageCount == MAX_RESTAGE_COUNT) {
+          throw e;
+        }
+      }
+      stagedBlobs = stagedBlobs.stream().map(this::renewReceipts).toList();
+    }
+  }
+
+  /** Reads the content back, because an import's blobs need not fit in memory. */
+  private StagedBlob renewReceipts(StagedBlob blob) {
+    try {
+      return blobs.stage(blob.blobId(), Payload.of(blobs.read(blob.toBlobRef())), priority);
+    } catch (FencelineException e) {
+      if (!e.getErrorCode().isMissingBlob()) {
+        throw e;
+      }
+      // The stores delete the blobs of a lease that has ended, which the next commit reports.
+      return blob;
+    }
+  }
+}

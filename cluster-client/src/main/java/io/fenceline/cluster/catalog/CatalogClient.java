@@ -1,0 +1,152 @@
+package io.fenceline.cluster.catalog;
+
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.core.Times;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.protocol.catalog.CatalogCommand.AcquireCatalogLease;
+import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import io.fenceline.protocol.catalog.CatalogQuery.GetEntry;
+import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
+import io.fenceline.protocol.catalog.CatalogRequest;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.ReadManifest;
+import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.lease.Lease;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The blocking client of the catalog. See each request's record for its rules. Thread-safe. */
+public final class CatalogClient {
+  private static final Duration FRONTIER_TIMEOUT = Duration.ofSeconds(5);
+
+  private final NodeContext context;
+
+  public CatalogClient(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Returns a producer's lease with {@code fenceToken}. Its holder is no particular node. */
+  public static Lease getProducerLease(String datasetName, String producerId, long fenceToken) {
+    String resource = "producer/" + datasetName + "/" + producerId;
+    return new Lease(GroupId.CATALOG, resource, new NodeId("producer"), fenceToken);
+  }
+
+  /** Sends any {@link CatalogCommand} or {@link CatalogQuery}. */
+  public <R> R call(CatalogRequest<R> request) {
+    return context.getGroupClient().call(request);
+  }
+
+  /** Sends a request, and maps {@code NOT_FOUND} to an empty result. */
+  public <R> Optional<R> find(CatalogRequest<R> request) {
+    try {
+      return Optional.of(call(request));
+    } catch (FencelineException e) {
+      if (e.getErrorCode() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** Acquires the lease of a new import. Any number of imports can run at once. */
+  public Lease acquireImportLease() {
+    return acquireLease("import/" + UUID.randomUUID());
+  }
+
+  /** Acquires a dataset's only compaction lease, or fails with {@code LEASE_HELD}. */
+  public Lease acquireCompactionLease(String datasetName) {
+    return acquireLease("compaction/" + datasetName);
+  }
+
+  /** Returns all current segments of a generation. */
+  public Manifest getManifest(ContentHash datasetId) {
+    return readPages(new ReadManifest(datasetId, 0, DatasetInfo.NO_FRONTIER, false, 0));
+  }
+
+  /**
+   * Returns all segments of a generation, with a frontier of at least {@code minFrontier}.
+   *
+   * @throws FencelineException {@code BEYOND_FRONTIER}
+   */
+  public Manifest getManifest(ContentHash datasetId, long minFrontier) {
+    Manifest manifest = tailManifest(datasetId, 0, minFrontier, false, FRONTIER_TIMEOUT);
+    if (manifest.dataset().frontier() < minFrontier) {
+      throw new FencelineException(
+          ErrorCode.BEYOND_FRONTIER,
+          "Dataset '%s' is not sealed up to %s"
+              .formatted(manifest.dataset().name(), Times.format(minFrontier)));
+    }
+    return manifest;
+  }
+
+  /**
+   * Waits as {@link ReadManifest} describes, and returns all segments from {@code fromOrdinal}. To
+   * follow a dataset, pass each reply's row count as the next {@code fromOrdinal}.
+   */
+  public Manifest tailManifest(
+      ContentHash datasetId,
+      long fromOrdinal,
+      long minFrontier,
+      boolean wakesOnAppend,
+      Duration timeout) {
+    return readPages(
+        new ReadManifest(datasetId, fromOrdinal, minFrontier, wakesOnAppend, timeout.toMillis()));
+  }
+
+  public Optional<RegistryEntry> findEntry(String namespace, String key) {
+    return find(new GetEntry(namespace, key));
+  }
+
+  public List<RegistryEntry> listEntries(String namespace, String keyPrefix) {
+    List<RegistryEntry> page = call(new ListEntries(namespace, keyPrefix, null));
+    List<RegistryEntry> entries = new ArrayList<>(page);
+    while (ListEntries.isFullPage(page)) {
+      page = call(new ListEntries(namespace, keyPrefix, page.getLast().key()));
+      entries.addAll(page);
+    }
+    return entries;
+  }
+
+  /** Writes an entry, or fails with {@code SEQUENCE_CONFLICT} if it has another version. */
+  public RegistryEntry putEntry(String namespace, String key, byte[] value, long expectedVersion) {
+    return call(new PutEntry(namespace, key, value, expectedVersion, createRequestId()));
+  }
+
+  private Lease acquireLease(String resource) {
+    return call(new AcquireCatalogLease(resource, context.getNodeId()));
+  }
+
+  private static long createRequestId() {
+    return ThreadLocalRandom.current().nextLong();
+  }
+
+  /** Starts again if a compaction runs between two pages, because it moves versions across them. */
+  private Manifest readPages(ReadManifest request) {
+    Manifest page = call(request);
+    List<SegmentRef> segments = new ArrayList<>(page.segments());
+    while (page.segments().size() == ReadManifest.PAGE_SIZE) {
+      long compactionCount = page.compactionCount();
+      long nextOrdinal = segments.getLast().statistics().maxOrdinal() + 1;
+      page =
+          call(
+              new ReadManifest(
+                  request.datasetId(), nextOrdinal, DatasetInfo.NO_FRONTIER, false, 0));
+      if (page.compactionCount() != compactionCount) {
+        segments.clear();
+        page = call(request);
+      }
+      segments.addAll(page.segments());
+    }
+    return new Manifest(page.dataset(), page.compactionCount(), segments, page.silentProducerIds());
+  }
+}

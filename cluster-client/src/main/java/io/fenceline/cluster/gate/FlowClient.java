@@ -1,0 +1,84 @@
+package io.fenceline.cluster.gate;
+
+import io.fenceline.cluster.GroupClient;
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.GateCommand;
+import io.fenceline.protocol.gate.GateQuery;
+import io.fenceline.protocol.gate.GateQuery.FlowState;
+import io.fenceline.protocol.gate.GateQuery.RunningRun;
+import io.fenceline.protocol.gate.Publication;
+import io.fenceline.protocol.gate.RunFailure;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunStatus;
+import io.fenceline.protocol.gate.StoredCheckpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Follows flows across their runs, and controls supervised runs. Thread-safe. */
+public final class FlowClient {
+  private final GroupClient groupClient;
+  private final int shardCount;
+
+  public FlowClient(NodeContext context) {
+    groupClient = context.getGroupClient();
+    shardCount = context.getConfig().gateShardCount();
+  }
+
+  /** See {@link GateQuery.ReadFlow}. */
+  public CompletableFuture<List<Publication>> readFlow(
+      ContentHash flowId, WindowRange windows, Duration wait) {
+    return groupClient.send(
+        new GateQuery.ReadFlow(findShard(flowId), flowId, windows, wait.toMillis()));
+  }
+
+  public FlowState getFlowState(ContentHash flowId, WindowRange windows) {
+    return groupClient.call(new GateQuery.GetFlowState(findShard(flowId), flowId, windows));
+  }
+
+  /** Lists a flow's checkpoints in window order. */
+  public List<StoredCheckpoint> listCheckpoints(ContentHash flowId) {
+    return groupClient.call(new GateQuery.ListCheckpoints(findShard(flowId), flowId));
+  }
+
+  public Optional<RunStatus> findRun(RunId runId) {
+    try {
+      return Optional.of(groupClient.call(new GateQuery.GetRun(runId, 0)));
+    } catch (FencelineException e) {
+      if (e.getErrorCode() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** Lists the supervised runs of all shards. */
+  public List<RunningRun> listSupervisedRuns() {
+    List<CompletableFuture<List<RunningRun>>> replies =
+        IntStream.range(0, shardCount)
+            .mapToObj(GroupId::ofGateShard)
+            .map(groupId -> groupClient.send(new GateQuery.ListSupervisedRuns(groupId)))
+            .toList();
+    return replies.stream().flatMap(reply -> Futures.await(reply).stream()).toList();
+  }
+
+  public void releaseRun(RunningRun run) {
+    groupClient.call(new GateCommand.ReleaseRun(run.status().runId(), run.retryCount()));
+  }
+
+  public void failRun(RunningRun run, RunFailure failure) {
+    groupClient.call(new GateCommand.FailRun(run.status().runId(), run.retryCount(), failure));
+  }
+
+  private GroupId findShard(ContentHash flowId) {
+    return GateClient.findShard(flowId, shardCount);
+  }
+}

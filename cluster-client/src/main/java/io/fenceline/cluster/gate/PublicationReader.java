@@ -1,0 +1,55 @@
+package io.fenceline.cluster.gate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.gate.Provenance;
+import io.fenceline.protocol.gate.ProvenanceBlob;
+import io.fenceline.protocol.gate.Publication;
+import java.util.List;
+
+/**
+ * Reads the blobs of publications. A roll-up can retire a blob after its publication was listed;
+ * the reader then reads the roll-up, which holds the same windows. Thread-safe.
+ */
+public final class PublicationReader {
+  private final GateClient gateClient;
+  private final BlobClient blobClient;
+
+  public PublicationReader(GateClient gateClient, BlobClient blobClient) {
+    this.gateClient = gateClient;
+    this.blobClient = blobClient;
+  }
+
+  /** Returns a result blob that holds {@code publication.windows()}, and possibly other windows. */
+  public byte[] readResultBlob(ContentHash flowId, Publication publication) {
+    try {
+      return blobClient.read(publication.blob());
+    } catch (FencelineException e) {
+      if (!e.getErrorCode().isMissingBlob()) {
+        throw e;
+      }
+      Publication rollUp =
+          gateClient
+              .streamPublications(flowId, publication.windows())
+              .findFirst()
+              .filter(current -> !current.blob().equals(publication.blob()))
+              .orElseThrow(() -> e);
+      return blobClient.read(rollUp.blob());
+    }
+  }
+
+  /** Returns the provenance of each commit that published any of the publication's windows. */
+  public List<Provenance> readProvenance(Publication publication) {
+    BlobRef provenanceBlob = publication.provenanceBlob();
+    if (provenanceBlob == null) {
+      return List.of(requireNonNull(publication.provenance()));
+    }
+    return ProvenanceBlob.decode(blobClient.read(provenanceBlob)).stream()
+        .filter(entry -> !entry.windows().intersect(publication.windows()).isEmpty())
+        .toList();
+  }
+}

@@ -1,0 +1,75 @@
+package io.fenceline.protocol.admin;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.protocol.catalog.CatalogRequest;
+import io.fenceline.protocol.cluster.GroupRequest;
+import io.fenceline.transport.Ack;
+import io.fenceline.transport.Address;
+import io.fenceline.transport.Payload;
+import io.fenceline.transport.Request;
+import java.time.Duration;
+import java.util.List;
+
+/** The operator's requests to coordinators. */
+public final class AdminProtocol {
+  private AdminProtocol() {}
+
+  /** Starts or cancels the draining of a node. */
+  public record DrainNode(NodeId nodeId, boolean isDraining) implements CatalogRequest<Ack> {}
+
+  /** Deletes a node from the node list. Its next heartbeat would register it again. */
+  public record ForgetNode(NodeId nodeId) implements CatalogRequest<Ack> {}
+
+  /** Makes a coordinator a voter of one group once it has caught up, or removes it. */
+  public record ChangeMembership(GroupId groupId, Address address, boolean isMember)
+      implements GroupRequest<Ack> {
+    @Override
+    public Duration getTimeout() {
+      return Duration.ofMinutes(10);
+    }
+  }
+
+  /**
+   * Asks any coordinator which groups have no leader. If {@code isConfirmed}, it also rebuilds them
+   * from the reachable replicas, which can lose acknowledged entries.
+   */
+  public record RecoverQuorum(boolean isConfirmed) implements Request<List<GroupRecovery>> {
+    @Override
+    public Duration getTimeout() {
+      return Duration.ofMinutes(30);
+    }
+  }
+
+  /** How one group is rebuilt: from the log of {@code source}, which ends at {@code lastIndex}. */
+  public record GroupRecovery(
+      GroupId groupId,
+      Address source,
+      long lastIndex,
+      List<Address> keptMembers,
+      List<Address> lostMembers) {}
+
+  /** Makes the receiver a group's only member, and starts a new token epoch. */
+  public record ResetGroup(GroupId groupId) implements Request<Ack> {}
+
+  /**
+   * Makes the leader write a checkpoint with every acknowledged entry. It replaces the last one.
+   */
+  public record ExportState(GroupId groupId) implements GroupRequest<StateExport> {}
+
+  /** A checkpoint on the coordinator at {@code address}. */
+  public record StateExport(
+      GroupId groupId, Address address, long exportId, List<String> fileNames) {}
+
+  /** Reads the next bytes of a checkpoint's file. The reply is empty at the end of the file. */
+  public record ReadExport(GroupId groupId, long exportId, String fileName, long offset)
+      implements Request<Payload> {
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
+
+  /** Deletes a checkpoint. */
+  public record DeleteExport(GroupId groupId, long exportId) implements Request<Ack> {}
+}

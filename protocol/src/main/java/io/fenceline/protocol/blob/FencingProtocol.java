@@ -1,0 +1,47 @@
+package io.fenceline.protocol.blob;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.protocol.cluster.GroupRequest;
+import java.util.List;
+
+/** What stores ask of the catalog and of each gate shard. Every answer is linearizable. */
+public final class FencingProtocol {
+  private FencingProtocol() {}
+
+  /**
+   * Raises a store's epoch to {@code proposed} if that epoch is above the current one (initially
+   * 0). The reply is the current epoch afterwards.
+   */
+  public record RaiseStoreEpoch(GroupId groupId, NodeId storeId, StoreEpoch proposed)
+      implements GroupRequest<StoreEpoch> {}
+
+  /** An epoch and the incarnation of the store process that owns it. */
+  public record StoreEpoch(long epoch, long incarnation) {}
+
+  /** Asks, for each blob, whether its token is the current unexpired token of its resource. */
+  public record CheckTokens(GroupId groupId, List<BlobId> blobIds)
+      implements GroupRequest<List<Boolean>> {}
+
+  /** Asks for each blob's verdict. */
+  public record GetVerdicts(GroupId groupId, List<BlobId> blobIds)
+      implements GroupRequest<List<Verdict>> {}
+
+  /** Asks for the references to those of the blobs that are committed. */
+  public record FindCommittedBlobs(GroupId groupId, List<BlobId> blobIds)
+      implements GroupRequest<List<BlobRef>> {}
+
+  /** Whether a store must keep a blob. It deletes only the {@link #DEAD}. */
+  public enum Verdict {
+    /** The group's state references the blob. Compaction can make it dead later. */
+    COMMITTED,
+    /** The blob is not referenced, but its token can still commit it. */
+    PENDING,
+    /** The blob is not referenced and never can be. */
+    DEAD,
+    /** The group has no record of issuing the token, as after a restore from an older backup. */
+    UNKNOWN
+  }
+}

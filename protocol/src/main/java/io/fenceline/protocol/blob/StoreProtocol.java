@@ -1,0 +1,97 @@
+package io.fenceline.protocol.blob;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ByteRange;
+import io.fenceline.transport.Ack;
+import io.fenceline.transport.Payload;
+import io.fenceline.transport.Request;
+import java.time.Duration;
+import java.util.List;
+
+/** The requests that a store serves. */
+public final class StoreProtocol {
+  private static final int MIN_BULK_BYTE_COUNT = 1 << 20;
+
+  private StoreProtocol() {}
+
+  /** A request that carries or returns a blob. Its caller hedges instead of timing out early. */
+  public interface Transfer<R> extends Request<R> {
+    int byteCount();
+
+    @Override
+    default Duration getTimeout() {
+      return Duration.ofSeconds(60);
+    }
+
+    @Override
+    default Duration getSilenceTimeout() {
+      return Duration.ofSeconds(8);
+    }
+
+    @Override
+    default boolean isBulk() {
+      return byteCount() >= MIN_BULK_BYTE_COUNT;
+    }
+  }
+
+  /**
+   * Stores blobs of one group durably, and returns a receipt for each. Fails with {@code
+   * STALE_FENCE_TOKEN} unless every blob's token is current.
+   */
+  public record StageBlobs(List<BlobId> blobIds, List<Payload> contents, SpacePriority priority)
+      implements Transfer<List<Receipt>> {
+    @Override
+    public int byteCount() {
+      return contents.stream().mapToInt(Payload::getByteCount).sum();
+    }
+  }
+
+  /** Stores a copy of a committed blob durably, for repair and restore. It earns no receipt. */
+  public record CopyBlob(BlobId blobId, Payload content) implements Transfer<Ack> {
+    @Override
+    public int byteCount() {
+      return content.getByteCount();
+    }
+  }
+
+  /**
+   * Returns the concatenated {@code ranges} of a blob unverified, or fails with {@code
+   * BLOB_NOT_FOUND}. Bytes past the end of the store's copy are zeros.
+   */
+  public record ReadBlob(BlobId blobId, List<ByteRange> ranges) implements Transfer<Payload> {
+    /** Asks for a whole blob. */
+    public ReadBlob(BlobId blobId, int byteCount) {
+      this(blobId, List.of(new ByteRange(0, byteCount)));
+    }
+
+    @Override
+    public int byteCount() {
+      return ranges.stream().mapToInt(ByteRange::byteCount).sum();
+    }
+  }
+
+  /** Returns each blob's bytes unverified, or no bytes if the store lacks it. */
+  public record ReadBlobs(List<BlobId> blobIds, int byteCount) implements Transfer<List<Payload>> {}
+
+  /** Asks how long the store's disk has had writes in progress without completing one. */
+  public record GetDiskStall() implements Request<DiskStall> {}
+
+  /** The current stall, and a decaying maximum of it and the earlier ones. */
+  public record DiskStall(long currentNanos, long recentNanos) {}
+
+  /**
+   * Asks, for each blob, for the fingerprint of the store's durable, readable copy: its size and
+   * checksum, or {@link #NO_COPY}.
+   */
+  public record FindBlobs(List<BlobId> blobIds) implements Request<List<Long>> {
+    public static final long NO_COPY = -1;
+  }
+
+  /**
+   * Makes the store check its copy now, and discard it if it is corrupt or not the committed one.
+   */
+  public record ScrubBlob(BlobId blobId) implements Request<Ack> {}
+
+  /** Asks whether every blob of a store has all its copies, on stores that answer. */
+  public record IsRepaired() implements Request<Boolean> {}
+}

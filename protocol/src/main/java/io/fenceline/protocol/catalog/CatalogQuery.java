@@ -1,0 +1,89 @@
+package io.fenceline.protocol.catalog;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's linearizable reads. A {@code Get} of something absent fails with NOT_FOUND. */
+public sealed interface CatalogQuery {
+  /** Reads a dataset's current generation. */
+  record GetDataset(String name) implements CatalogQuery, CatalogRequest<DatasetInfo> {}
+
+  /** Lists each dataset's current generation, by name. */
+  record ListDatasets() implements CatalogQuery, CatalogRequest<List<DatasetInfo>> {}
+
+  /** Reads a snapshot, or the newest if {@code snapshotId} is null. */
+  record GetSnapshot(@Nullable ContentHash snapshotId)
+      implements CatalogQuery, CatalogRequest<Snapshot> {}
+
+  /** Lists the newest snapshots, newest first. */
+  record ListSnapshots(int maxCount) implements CatalogQuery, CatalogRequest<List<Snapshot>> {}
+
+  /** Lists the imported datasets that live streams read or have read. */
+  record ListLiveHolds() implements CatalogQuery, CatalogRequest<List<LiveHold>> {}
+
+  /** Lists each dataset with its newest seal, by name. */
+  record ListSeals() implements CatalogQuery, CatalogRequest<List<DatasetSeal>> {}
+
+  /** Returns those of {@code fileHashes} that the dataset has imported. */
+  record FindImportedFiles(String datasetName, List<ContentHash> fileHashes)
+      implements CatalogQuery, CatalogRequest<List<ImportedFile>> {}
+
+  /** Reads the rule of a producer, or else of its dataset, which need not exist. */
+  record GetRepeatRule(String datasetName, @Nullable String producerId)
+      implements CatalogQuery, CatalogRequest<RepeatRule> {}
+
+  /** Reads who may use a dataset. */
+  record GetAccess(String datasetName) implements CatalogQuery, CatalogRequest<DatasetAccess> {}
+
+  /** Lists who may use each dataset, by name. */
+  record ListAccess(boolean onlyPrivate)
+      implements CatalogQuery, CatalogRequest<List<DatasetAccess>> {}
+
+  /** Sums the segments of each user's datasets. */
+  record CountBytesByOwner() implements CatalogQuery, CatalogRequest<OwnerBytes> {}
+
+  /** The bytes of one copy. */
+  record OwnerBytes(Map<String, Long> byteCountsByOwner) {}
+
+  /** Lists the snapshot of the revert with {@code idempotencyKey}, if that has been committed. */
+  record FindRevert(String datasetName, String idempotencyKey)
+      implements CatalogQuery, CatalogRequest<List<Snapshot>> {}
+
+  /** Reads the content that a revert would restore, or fails as the revert would. */
+  record GetRevertTarget(String datasetName, @Nullable ContentHash snapshotId)
+      implements CatalogQuery, CatalogRequest<DatasetInfo> {}
+
+  /** Lists one page of the changes before a time, newest first. */
+  record ListAuditEntries(long beforeTime)
+      implements CatalogQuery, CatalogRequest<List<AuditEntry>> {
+    public static final int PAGE_SIZE = 200;
+  }
+
+  /** Reads a producer's position. */
+  record GetProducer(String datasetName, String producerId)
+      implements CatalogQuery, CatalogRequest<ProducerInfo> {}
+
+  /** Reads the result of one of a producer's last 256 batches. */
+  record GetAppendResult(String datasetName, String producerId, long sequence)
+      implements CatalogQuery, CatalogRequest<AppendResult> {}
+
+  /** Reads a registry entry. */
+  record GetEntry(String namespace, String key)
+      implements CatalogQuery, CatalogRequest<RegistryEntry> {}
+
+  /** Lists one page of the entries whose keys start with {@code keyPrefix}, in key order. */
+  record ListEntries(String namespace, String keyPrefix, @Nullable String afterKey)
+      implements CatalogQuery, CatalogRequest<List<RegistryEntry>> {
+    public static final int PAGE_SIZE = 1_000;
+    private static final int PAGE_BYTE_COUNT = 16 << 20;
+
+    /** Returns whether more entries may follow {@code page}. */
+    public static boolean isFullPage(List<RegistryEntry> page) {
+      return page.size() >= PAGE_SIZE
+          || page.stream().mapToInt(entry -> entry.value().length).sum() >= PAGE_BYTE_COUNT;
+    }
+  }
+}

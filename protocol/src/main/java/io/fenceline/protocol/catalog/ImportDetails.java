@@ -1,0 +1,12 @@
+package io.fenceline.protocol.catalog;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an import read its files.
+ *
+ * @param flags the flags that were given, by their names in snake_case
+ * @param timeZoneVersion the release of the time zone database that converted local times
+ */
+public record ImportDetails(Map<String, String> flags, @Nullable String timeZoneVersion) {}

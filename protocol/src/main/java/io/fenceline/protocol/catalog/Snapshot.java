@@ -1,0 +1,26 @@
+package io.fenceline.protocol.catalog;
+
+import io.fenceline.core.ContentHash;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * Sealed datasets. The id hashes their identities, chain heads and frontiers. A dataset's versions
+ * in the snapshot are those with an ordinal below its row count here.
+ *
+ * @param sealTime when it was last sealed
+ */
+public record Snapshot(ContentHash snapshotId, long sealTime, List<DatasetInfo> datasets) {
+  /** Returns the id of the snapshot of {@code infos}, which are in order of name. */
+  public static ContentHash computeId(List<DatasetInfo> infos) {
+    return ContentHash.of(
+        infos.stream()
+            .map(info -> info.datasetId() + " " + info.chainHead() + " " + info.frontier())
+            .collect(Collectors.joining("\n", "snapshot\n", "")));
+  }
+
+  public Optional<DatasetInfo> findDataset(String name) {
+    return datasets.stream().filter(dataset -> dataset.name().equals(name)).findFirst();
+  }
+}

@@ -1,0 +1,50 @@
+package io.fenceline.protocol.cluster;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.transport.Address;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The settings that all nodes of a cluster share, stored as {@code cluster.json}.
+ *
+ * @param coordinators the founding coordinators, from which nodes learn the current ones
+ * @param copyCount the number of copies of each blob: 3, or the store count if that is lower
+ */
+public record ClusterConfig(
+    int formatVersion, List<Coordinator> coordinators, int gateShardCount, int copyCount) {
+  public static final int FORMAT_VERSION = 1;
+  public static final int DEFAULT_GATE_SHARD_COUNT = 8;
+  public static final int DEFAULT_COPY_COUNT = 3;
+
+  /** A coordinator's name and advertised address. */
+  public record Coordinator(NodeId nodeId, Address address) {}
+
+  public ClusterConfig {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "The cluster configuration has format_version=%d; this release reads %d"
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+    if (coordinators.isEmpty() || gateShardCount < 1 || copyCount < 1) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The coordinator count (%d), gate_shard_count (%d) and copy_count (%d) must be at least 1"
+              .formatted(coordinators.size(), gateShardCount, copyCount));
+    }
+  }
+
+  /** Returns the fewest receipts from distinct failure domains that a commit accepts. */
+  public int getMinCopyCount() {
+    return Math.min(2, copyCount);
+  }
+
+  /** Returns the catalog, then each gate shard. */
+  public List<GroupId> listGroupIds() {
+    return IntStream.rangeClosed(0, gateShardCount).mapToObj(GroupId::new).toList();
+  }
+}

@@ -1,0 +1,67 @@
+package io.fenceline.protocol.cluster;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.transport.Address;
+import io.fenceline.transport.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The messages by which nodes find each other. Coordinators serve all but {@link GetMetrics}. */
+public final class MembershipProtocol {
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
+
+  private MembershipProtocol() {}
+
+  /** Asks any coordinator which groups it leads. */
+  public record GetLeadership() implements Request<Leadership> {}
+
+  /**
+   * The groups that a coordinator leads, and all the coordinators that it knows.
+   *
+   * @param followedLeaders the other groups' leaders that it reaches, and can relay requests to
+   * @param awaitedAddresses while one of its groups has no leader, the members that do not answer
+   */
+  public record Leadership(
+      List<GroupId> ledGroupIds,
+      List<Address> coordinatorAddresses,
+      Map<GroupId, Address> followedLeaders,
+      List<Address> awaitedAddresses) {}
+
+  /** Registers a node, or reports that it is still alive. */
+  public record Heartbeat(NodeInfo node, Map<String, Long> metrics)
+      implements GroupRequest<HeartbeatReply> {
+    @Override
+    public GroupId groupId() {
+      return GroupId.CATALOG;
+    }
+  }
+
+  /** Tells a node whether an operator is draining it, and where the coordinators are. */
+  public record HeartbeatReply(boolean isDraining, List<Address> coordinatorAddresses) {}
+
+  /** Lists the registered nodes of {@code role}, or of all roles if it is null. */
+  public record ListNodes(@Nullable NodeRole role) implements GroupRequest<List<NodeStatus>> {
+    @Override
+    public GroupId groupId() {
+      return GroupId.CATALOG;
+    }
+  }
+
+  /**
+   * A registered node. The registry is durable; liveness and metrics are the leader's soft state.
+   *
+   * @param silenceMillis the time since its last heartbeat or the leader's election, whichever is
+   *     later
+   */
+  public record NodeStatus(
+      NodeInfo node,
+      boolean isUp,
+      boolean isDraining,
+      long silenceMillis,
+      Map<String, Long> metrics) {}
+
+  /** Asks any node for its current metrics. */
+  public record GetMetrics() implements Request<Map<String, Long>> {}
+}

@@ -1,0 +1,35 @@
+package io.fenceline.protocol.cluster;
+
+import io.fenceline.core.NodeId;
+import io.fenceline.transport.Address;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+
+/**
+ * Describes one running process of a node.
+ *
+ * @param address the advertised address of its RPC server
+ * @param failureDomain names what fails together with it, such as its host or rack
+ * @param incarnation a random number drawn at each start
+ */
+public record NodeInfo(
+    NodeId nodeId,
+    NodeRole role,
+    Address address,
+    String failureDomain,
+    String dataDirectory,
+    long pid,
+    long incarnation) {
+  /** Describes the current process. */
+  public static NodeInfo create(
+      NodeId nodeId, NodeRole role, Address address, String failureDomain, Path dataDirectory) {
+    return new NodeInfo(
+        nodeId,
+        role,
+        address,
+        failureDomain,
+        dataDirectory.toAbsolutePath().toString(),
+        ProcessHandle.current().pid(),
+        new SecureRandom().nextLong());
+  }
+}

@@ -1,0 +1,19 @@
+package io.fenceline.protocol.gate;
+
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.lease.Lease;
+
+/**
+ * A leased task, as its worker receives it.
+ *
+ * @param windows the task's unfinished windows, which the attempt must publish in order
+ * @param isPublished whether all of them were published at the grant, so that none needs staging
+ * @param attemptIndex the number of consecutive attempts that ended without progress
+ */
+public record Assignment(
+    Lease lease,
+    TaskKind kind,
+    RunSpec run,
+    WindowRange windows,
+    boolean isPublished,
+    int attemptIndex) {}

@@ -1,0 +1,35 @@
+package io.fenceline.protocol.gate;
+
+import io.fenceline.core.schedule.WindowRange;
+
+/**
+ * What the scheduler assumes of a flow. Estimates decide task sizes and placement, never results,
+ * and measured task durations correct them.
+ *
+ * @param setupNanos the CPU time of a task before its first window: mostly the lookback
+ * @param windowNanos the CPU time of each window
+ * @param memoryBytes the heap that one task or stream needs
+ * @param isSequential whether each window needs the one before it, so that one task is fastest
+ * @param bucketSetupNanos the CPU time of the lookback of the columns that are split into buckets,
+ *     which tasks only wait for
+ * @param bucketWindowNanos the same for each window
+ */
+public record CostEstimate(
+    long setupNanos,
+    long windowNanos,
+    long memoryBytes,
+    boolean isSequential,
+    long bucketSetupNanos,
+    long bucketWindowNanos) {
+  public CostEstimate(long setupNanos, long windowNanos, long memoryBytes) {
+    this(setupNanos, windowNanos, memoryBytes, false, 0, 0);
+  }
+
+  public double estimateTaskNanos(WindowRange windows) {
+    return setupNanos + (double) windowNanos * windows.getWindowCount();
+  }
+
+  public double estimateBucketNanos(WindowRange windows) {
+    return bucketSetupNanos + (double) bucketWindowNanos * windows.getWindowCount();
+  }
+}

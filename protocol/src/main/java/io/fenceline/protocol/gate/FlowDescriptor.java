@@ -1,0 +1,30 @@
+package io.fenceline.protocol.gate;
+
+import io.fenceline.core.ContentHash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A flow as the gate sees it.
+ *
+ * @param definition what a worker needs to rebuild the plan; opaque to the gate
+ * @param kernelVersion only workers with this version of the numeric kernels get its tasks
+ * @param inputKey equal for flows that share input work, such as a hash of their datasets and
+ *     schedule; such flows are placed together
+ * @param columns null evaluates the flow as one fragment
+ */
+public record FlowDescriptor(
+    ContentHash flowId,
+    byte[] definition,
+    int kernelVersion,
+    ContentHash inputKey,
+    CostEstimate cost,
+    @Nullable ColumnChoice columns) {
+  public FlowDescriptor(
+      ContentHash flowId,
+      byte[] definition,
+      int kernelVersion,
+      ContentHash inputKey,
+      CostEstimate cost) {
+    this(flowId, definition, kernelVersion, inputKey, cost, null);
+  }
+}

@@ -1,0 +1,39 @@
+package io.fenceline.protocol.gate;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.protocol.cluster.GroupRequest;
+import io.fenceline.protocol.gate.GateCommand.CommitOutput;
+import io.fenceline.protocol.gate.GateCommand.CommitResult;
+import io.fenceline.protocol.gate.GateQuery.ReadRun;
+import io.fenceline.protocol.gate.GateQuery.RunPage;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Requests that carry those of many streams to one shard. */
+public sealed interface GateBatch {
+  /**
+   * Logs {@code commits} together. Each is checked and applied as if it had come alone. The reply
+   * has an outcome for each, in order.
+   */
+  record CommitOutputs(GroupId groupId, List<CommitOutput> commits)
+      implements GateBatch, GroupRequest<List<CommitOutcome>> {}
+
+  /** {@code result} is null if the commit failed, which repeating it alone explains. */
+  record CommitOutcome(@Nullable CommitResult result) {}
+
+  /**
+   * Waits for up to {@code waitMillis} until any of {@code reads} need not wait, and answers all
+   * such reads.
+   */
+  record ReadRuns(GroupId groupId, List<ReadRun> reads, long waitMillis)
+      implements GateBatch, GroupRequest<List<ReadyPage>> {
+    @Override
+    public Duration getTimeout() {
+      return GroupRequest.super.getTimeout().plusMillis(waitMillis);
+    }
+  }
+
+  /** The answer to the read at {@code index}. */
+  record ReadyPage(int index, RunPage page) {}
+}

@@ -1,0 +1,136 @@
+package io.fenceline.protocol.gate;
+
+import io.fenceline.core.Polymorphic;
+import io.fenceline.core.result.ResultIndex;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.blob.BlobCommit;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.lease.Lease;
+import io.fenceline.transport.Ack;
+import io.fenceline.transport.codec.TypeTag;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that change a gate shard. Each is applied atomically, and is idempotent. */
+@Polymorphic
+public sealed interface GateCommand {
+  /** Creates a run, or returns the run that an earlier submission created with the same id. */
+  @TypeTag(1)
+  record SubmitRun(RunSpec spec) implements GateCommand, RunRequest<RunStatus> {
+    @Override
+    public RunId runId() {
+      return spec.runId();
+    }
+  }
+
+  /** Cancels a running run. Its published windows stay. */
+  @TypeTag(2)
+  record CancelRun(RunId runId) implements GateCommand, RunRequest<RunStatus> {}
+
+  /**
+   * Ends a running stream at its cursor, as a success.
+   *
+   * @param user null in the logs of release 0.3.0 and earlier
+   */
+  @TypeTag(3)
+  record StopStream(RunId runId, @Nullable String user)
+      implements GateCommand, RunRequest<RunStatus> {}
+
+  /** Resumes a failed or cancelled run with its unfinished windows. */
+  @TypeTag(4)
+  record RetryRun(RunId runId) implements GateCommand, RunRequest<RunStatus> {}
+
+  /**
+   * Publishes contiguous parts that start at the task's first unfinished window. The task completes
+   * with its last window. An attempt sends its next commit only after this one's reply.
+   */
+  @TypeTag(5)
+  record CommitOutput(Lease lease, List<OutputPart> parts, @Nullable TaskTimes times)
+      implements GateCommand, AttemptRequest<CommitResult>, BlobCommit {
+    public CommitOutput(Lease lease, List<OutputPart> parts) {
+      this(lease, parts, null);
+    }
+
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return parts.stream().map(OutputPart::blob).toList();
+    }
+
+    public CommitOutput withoutSignatures() {
+      return new CommitOutput(
+          lease, parts.stream().map(OutputPart::withoutSignatures).toList(), times);
+    }
+  }
+
+  /**
+   * The reply to a commit, which has published every window that had no version.
+   *
+   * @param overlaps the windows that already had a version in other bytes. If there are any, the
+   *     task advances only after the worker has compared them and sent {@link ConfirmWindows}
+   */
+  record CommitResult(List<WindowRange> overlaps) {}
+
+  /**
+   * Advances a task over published windows whose hashes equal those that the worker computed, or
+   * over a preview's windows that its gateway has received.
+   */
+  @TypeTag(6)
+  record ConfirmWindows(Lease lease, WindowRange windows)
+      implements GateCommand, AttemptRequest<Ack> {}
+
+  /** Ends a stream's recovery without a commit: its state is rebuilt and no window is due. */
+  @TypeTag(7)
+  record ConfirmCaughtUp(Lease lease) implements GateCommand, AttemptRequest<Ack> {}
+
+  /** Ends an attempt. A permanent failure fails the run; any other is retried. */
+  @TypeTag(8)
+  record FailAttempt(Lease lease, RunFailure failure) implements GateCommand, AttemptRequest<Ack> {}
+
+  /** Replaces publications by their roll-ups, and completes a {@link TaskKind#ROLL_UP} task. */
+  @TypeTag(9)
+  record CommitRollUps(Lease lease, List<RollUp> rollUps)
+      implements GateCommand, AttemptRequest<Ack>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return rollUps.stream()
+          .flatMap(rollUp -> Stream.of(rollUp.blob(), rollUp.provenanceBlob()))
+          .toList();
+    }
+  }
+
+  /**
+   * Stores the states of the run's flow after {@code window}, unless they are stored. It counts as
+   * progress of the task, whose parts must all be committed.
+   *
+   * @param maxCount the number of checkpoints that the flow keeps, at least 2
+   */
+  @TypeTag(60)
+  record CommitCheckpoint(Lease lease, long window, StagedBlob blob, int maxCount)
+      implements GateCommand, AttemptRequest<Ack>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return List.of(blob);
+    }
+  }
+
+  /** Lets a {@link Supervision#HELD} run get tasks, unless it was retried since it was listed. */
+  @TypeTag(30)
+  record ReleaseRun(RunId runId, int retryCount) implements GateCommand, RunRequest<RunStatus> {}
+
+  /** Fails a running run, unless it was retried since it was listed. */
+  @TypeTag(31)
+  record FailRun(RunId runId, int retryCount, RunFailure failure)
+      implements GateCommand, RunRequest<RunStatus> {}
+
+  /** The merged result and provenance of the publications that exactly cover {@code windows}. */
+  record RollUp(
+      WindowRange windows,
+      StagedBlob blob,
+      StagedBlob provenanceBlob,
+      ResultIndex.@Nullable Reference index) {
+    public RollUp(WindowRange windows, StagedBlob blob, StagedBlob provenanceBlob) {
+      this(windows, blob, provenanceBlob, null);
+    }
+  }
+}

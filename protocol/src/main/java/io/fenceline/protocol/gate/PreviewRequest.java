@@ -1,0 +1,41 @@
+package io.fenceline.protocol.gate;
+
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.lease.Lease;
+import io.fenceline.transport.Ack;
+import io.fenceline.transport.Payload;
+import io.fenceline.transport.Request;
+import java.time.Duration;
+import java.util.List;
+
+/** What workers ask of the gateway that receives a preview's windows. */
+public interface PreviewRequest<R> extends Request<R> {
+  String BLOB_RESOURCE = "preview";
+
+  @Override
+  default Duration getSilenceTimeout() {
+    return Duration.ofSeconds(5);
+  }
+
+  @Override
+  default boolean isBulk() {
+    return true;
+  }
+
+  /** Hands over the task's next windows. The gateway confirms them at the gate under the lease. */
+  record DeliverPreview(RunId runId, Lease lease, WindowRange windows, Payload resultBlob)
+      implements PreviewRequest<Ack> {}
+
+  /**
+   * Lists windows of an upstream flow as publications. Those of windows that are only previewed
+   * have a blob of {@link #BLOB_RESOURCE}, which {@link ReadPreviewPart} reads.
+   */
+  record ListPreviewInput(RunId runId, ContentHash flowId, WindowRange windows)
+      implements PreviewRequest<List<Publication>> {}
+
+  record ReadPreviewPart(RunId runId, BlobRef blob) implements PreviewRequest<PreviewPart> {}
+
+  record PreviewPart(Payload resultBlob) {}
+}

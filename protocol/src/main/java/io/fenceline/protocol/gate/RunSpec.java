@@ -1,0 +1,90 @@
+package io.fenceline.protocol.gate;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.transport.Address;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable part of a run.
+ *
+ * @param snapshotId null for a live run
+ * @param windows {@link WindowRange#startingAt} for a live run
+ * @param recompute whether a batch run computes and verifies published windows too
+ * @param replaySpeed the multiple of real time at which a replay runs; 0 is flat out
+ * @param metadata opaque to the gate, and returned with every status; at most {@link
+ *     #MAX_OPAQUE_BYTE_COUNT} bytes together with the flow's definition
+ * @param group null for a run that is evaluated alone
+ * @param supervision null for a run that needs no gateway
+ * @param previewGateway for a preview, where its results go instead of the stores
+ */
+public record RunSpec(
+    RunId runId,
+    String owner,
+    FlowDescriptor flow,
+    @Nullable ContentHash snapshotId,
+    RunMode mode,
+    WindowRange windows,
+    boolean recompute,
+    double replaySpeed,
+    byte[] metadata,
+    @Nullable RunGroup group,
+    @Nullable Supervision supervision,
+    @Nullable Address previewGateway) {
+  public static final int MAX_OPAQUE_BYTE_COUNT = 4 << 20;
+
+  /** About the most work for which a user waits at the keyboard. */
+  public static final double MAX_SHORT_RUN_NANOS = 3e9;
+
+  /** Creates a run that publishes. */
+  public RunSpec(
+      RunId runId,
+      String owner,
+      FlowDescriptor flow,
+      @Nullable ContentHash snapshotId,
+      RunMode mode,
+      WindowRange windows,
+      boolean recompute,
+      double replaySpeed,
+      byte[] metadata,
+      @Nullable RunGroup group,
+      @Nullable Supervision supervision) {
+    this(
+        runId,
+        owner,
+        flow,
+        snapshotId,
+        mode,
+        windows,
+        recompute,
+        replaySpeed,
+        metadata,
+        group,
+        supervision,
+        null);
+  }
+
+  public boolean isPreview() {
+    return previewGateway != null;
+  }
+
+  /** Returns whether a clock paces the run, so that it is one long task that takes no slot. */
+  public boolean isStream() {
+    return mode == RunMode.LIVE || (mode == RunMode.REPLAY && replaySpeed > 0);
+  }
+
+  /** Returns whether its work takes seconds, so that workers let shorter runs go first. */
+  public boolean isLong() {
+    return !isStream() && estimateWorkNanos() > MAX_SHORT_RUN_NANOS;
+  }
+
+  /** Estimates the CPU time of a run that is not a stream. */
+  public double estimateWorkNanos() {
+    return flow.cost().estimateTaskNanos(windows) + flow.cost().estimateBucketNanos(windows);
+  }
+
+  /** Returns whether windows that other runs published count as finished. */
+  public boolean reusesPublications() {
+    return mode != RunMode.REPLAY && !recompute && !isPreview();
+  }
+}

@@ -1,0 +1,103 @@
+package io.fenceline.protocol.gate;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.core.Times;
+import io.fenceline.protocol.cluster.GroupRequest;
+import io.fenceline.protocol.lease.Lease;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** A request to the scheduler, which runs beside the leader of {@link #HOST_GROUP}. */
+public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
+  GroupId HOST_GROUP = GroupId.ofGateShard(0);
+
+  /** The time after which the scheduler answers a poll without directives. */
+  Duration POLL_WAIT = Duration.ofSeconds(10);
+
+  @Override
+  default GroupId groupId() {
+    return HOST_GROUP;
+  }
+
+  /**
+   * Registers a worker and waits for directives. An assignment is repeated until a poll
+   * acknowledges it.
+   *
+   * @param incarnation identifies the worker's process
+   * @param endedAttemptCount tells a new scheduler whether that process is warm
+   * @param receivedLeases acknowledges the assignments in the previous reply
+   * @param standbyRunIds the runs for which the worker has started a standby
+   */
+  record PollDirectives(
+      NodeId workerId,
+      long incarnation,
+      long endedAttemptCount,
+      WorkerCapacity capacity,
+      boolean isDraining,
+      List<Lease> receivedLeases,
+      List<RunId> standbyRunIds)
+      implements SchedulerRequest<Directives> {
+    @Override
+    public Duration getTimeout() {
+      return POLL_WAIT.multipliedBy(2);
+    }
+
+    /** An idle worker pings rarely. One that gets work must leave a silent scheduler sooner. */
+    @Override
+    public Duration getSilenceTimeout() {
+      return Duration.ofSeconds(receivedLeases.isEmpty() ? 2 : 1);
+    }
+  }
+
+  /**
+   * The reply to a poll.
+   *
+   * @param endedLeases a hint that these leases have ended, which their shards must confirm
+   * @param startedStandbys other workers' live streams, which this one should compute too
+   * @param warmUpTasks tasks that other workers have completed, which this one may compute to warm
+   *     up
+   */
+  record Directives(
+      List<Assignment> assignments,
+      List<Lease> endedLeases,
+      List<Assignment> startedStandbys,
+      List<RunId> stoppedStandbys,
+      List<Assignment> warmUpTasks) {
+    public static final Directives NONE =
+        new Directives(List.of(), List.of(), List.of(), List.of(), List.of());
+  }
+
+  /** Shows that a worker is alive, and lists its attempts and the standbys that have caught up. */
+  record ReportProgress(
+      NodeId workerId, List<AttemptProgress> attempts, List<RunId> readyStandbyRunIds)
+      implements SchedulerRequest<ReportInterval> {}
+
+  /** The time until the next report of a worker that has attempts or standbys. */
+  record ReportInterval(long nanos) {
+    public static final long MIN_NANOS = 60 * Times.MILLISECOND;
+  }
+
+  /** The work that an attempt has done, in units that are comparable within one run. */
+  record AttemptProgress(Lease lease, long workUnitCount) {}
+
+  /** Asks why no worker computes each of these runs. The reply omits those that one does. */
+  record ListWaitReasons(List<RunId> runIds) implements SchedulerRequest<Map<RunId, String>> {}
+
+  /** Asks for the scheduler's view of the cluster. */
+  record GetClusterLoad() implements SchedulerRequest<ClusterLoad> {}
+
+  /**
+   * Capacity and demand over all shards.
+   *
+   * @param maxWorkerMemoryBytes the largest memory estimate that a known worker accepts
+   */
+  record ClusterLoad(
+      int workerCount,
+      int slotCount,
+      int busySlotCount,
+      int streamCount,
+      long maxWorkerMemoryBytes,
+      Map<String, Integer> activeRunCountByOwner) {}
+}

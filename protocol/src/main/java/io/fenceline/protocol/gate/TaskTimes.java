@@ -1,0 +1,21 @@
+package io.fenceline.protocol.gate;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where tasks spent their time.
+ *
+ * @param inputNanos waiting for bars and columns, and computing masks
+ * @param evaluationNanos evaluating and encoding windows
+ * @param stagingNanos waiting for stores after the last window of a commit
+ */
+public record TaskTimes(long inputNanos, long evaluationNanos, long stagingNanos) {
+  public TaskTimes addTimes(@Nullable TaskTimes other) {
+    return other == null
+        ? this
+        : new TaskTimes(
+            inputNanos + other.inputNanos,
+            evaluationNanos + other.evaluationNanos,
+            stagingNanos + other.stagingNanos);
+  }
+}

@@ -1,8 +1,0 @@
-package io.fenceline.rpc.gate;
-
-/** The driver that evaluates a run's windows. */
-public enum RunMode {
-  BATCH,
-  REPLAY,
-  LIVE
-}

@@ -1,9 +1,0 @@
-package io.fenceline.rpc.gate;
-
-/** The state of a run. A failed or cancelled run can be retried; a stopped stream has succeeded. */
-public enum RunState {
-  RUNNING,
-  SUCCEEDED,
-  FAILED,
-  CANCELLED
-}

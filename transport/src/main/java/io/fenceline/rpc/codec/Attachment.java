@@ -1,4 +1,0 @@
-package io.fenceline.rpc.codec;
-
-/** A value that travels beside an encoded message, which holds only its index. */
-public interface Attachment {}

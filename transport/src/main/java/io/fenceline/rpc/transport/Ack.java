@@ -1,6 +1,0 @@
-package io.fenceline.rpc.transport;
-
-/** The reply to a request that returns no data. */
-public record Ack() {
-  public static final Ack INSTANCE = new Ack();
-}

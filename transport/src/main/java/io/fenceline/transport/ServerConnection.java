@@ -1,0 +1,58 @@
+package io.fenceline.transport;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/** Serves the requests of one accepted socket. Confined to that socket's {@link ReaderLoop}. */
+final class ServerConnection {
+  private static final int MIN_BUDGETED_BYTE_COUNT = 1 << 20;
+
+  /** Bounds how long a sender that is paused within a frame holds part of the memory budget. */
+  private static final int STALLED_FRAME_TIMEOUT_MILLIS = 5_000;
+
+  private final Connection connection;
+  private final RequestRouter router;
+  private final Semaphore memoryBudget;
+  private int reservedByteCount;
+
+  ServerConnection(Connection connection, RequestRouter router, Semaphore memoryBudget) {
+    this.connection = connection;
+    this.router = router;
+    this.memoryBudget = memoryBudget;
+  }
+
+  void startReader() {
+    ReaderLoop.start("rpc-server", this::openConnection, this::handleReaderStop);
+  }
+
+  private ReaderLoop.FrameSource openConnection() throws IOException {
+    Connection.Inbound inbound = connection.openAsServer();
+    var caller = new Caller(inbound.clientId(), connection.getCloseReason());
+    return () -> serveRequest(connection.readFrame(inbound.input(), this::reserveMemory), caller);
+  }
+
+  private void handleReaderStop(String reason) {
+    memoryBudget.release(reservedByteCount);
+    connection.close(reason);
+  }
+
+  private void serveRequest(Frame request, Caller caller) throws IOException {
+    CompletableFuture<Frame> reply = router.routeRequest(request, caller);
+    reply.thenAccept(connection::sendFrame);
+    int byteCount = reservedByteCount;
+    if (byteCount > 0) {
+      reservedByteCount = 0;
+      reply.whenComplete((_, _) -> memoryBudget.release(byteCount));
+      connection.setReadTimeout(0);
+    }
+  }
+
+  private void reserveMemory(int byteCount) throws IOException {
+    if (byteCount >= MIN_BUDGETED_BYTE_COUNT) {
+      memoryBudget.acquireUninterruptibly(byteCount);
+      reservedByteCount = byteCount;
+      connection.setReadTimeout(STALLED_FRAME_TIMEOUT_MILLIS);
+    }
+  }
+}
