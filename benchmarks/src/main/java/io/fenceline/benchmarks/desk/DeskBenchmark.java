@@ -13,11 +13,13 @@ import io.fenceline.core.Futures;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,6 +44,14 @@ public final class DeskBenchmark implements Callable<Integer> {
 
   @Option(names = "--streams", description = "The live streams, of which one in 50 is wide.")
   private int streamCount = 500;
+
+  @Option(
+      names = "--whole-history",
+      description = "Add one large run over all minute bars, at the start of the measurement.")
+  private boolean hasWholeHistoryRun;
+
+  @Option(names = "--staging", description = "Measure orphaned staging, which takes 30 s more.")
+  private boolean measuresStaging;
 
   @Option(names = "--cbor", description = "Subscribe in the encoding that release 0.3.0 has.")
   private boolean usesCbor;
@@ -92,6 +102,12 @@ public final class DeskBenchmark implements Callable<Integer> {
     TrialClock clock = schedule.startClock();
     var executor = new RunExecutor(snapshotId, clock, duration + drainSeconds);
     List<CompletableFuture<Outcome>> runs = scheduleRuns(executor, analysts, generator, random);
+    Optional<CompletableFuture<Outcome>> wholeHistoryRun =
+        hasWholeHistoryRun
+            ? Optional.of(
+                executor.scheduleRun(
+                    analysts.drawAnalyst(random), generator.generateWholeHistoryRun(), 0))
+            : Optional.empty();
     TickFeed feed = isLive ? new TickFeed(admin, options.data, clock, burstSecond) : null;
     var live =
         new LiveLoad(
@@ -111,6 +127,13 @@ public final class DeskBenchmark implements Callable<Integer> {
                     .map(nodes -> DeskHost.runTrial(nodes, admin, schedule, clock))
                     .orElse("no local nodes, so no faults were injected from here"),
             Thread.ofPlatform().daemon()::start);
+    Optional<CompletableFuture<String>> staging =
+        measuresStaging
+            ? Optional.of(
+                CompletableFuture.supplyAsync(
+                    () -> new StagingMeter(admin, clock).measureStaging(duration),
+                    Thread::startVirtualThread))
+            : Optional.empty();
     clock.waitUntil(-1);
     long startByteCount = readStoredBytes(admin);
     live.stopStreams(duration - 1, executor.deadlineSecond());
@@ -134,7 +157,12 @@ public final class DeskBenchmark implements Callable<Integer> {
         () ->
             "%.0f on %d cores"
                 .formatted(report.countFinishedRuns() * 3600.0 / duration / coreCount, coreCount));
-    addFailures(outcomes, live.getStreams());
+    staging.ifPresent(result -> addResult("staging", () -> Futures.await(result)));
+    Optional<Outcome> wholeHistory = wholeHistoryRun.map(Futures::await);
+    wholeHistory.ifPresent(
+        outcome -> addResult("whole history", () -> report.describeInterference(outcome)));
+    addFailures(
+        Stream.concat(outcomes.stream(), wholeHistory.stream()).toList(), live.getStreams());
     report.formatDetails().forEach(System.out::println);
     TrialReport.formatErrors(errors.stream()).forEach(System.out::println);
     report.formatRuns().forEach(System.out::println);

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toList;
 
 import io.fenceline.benchmarks.desk.data.DeskData;
 import io.fenceline.benchmarks.desk.data.Market;
+import io.fenceline.benchmarks.desk.data.Table;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.core.Codec;
 import io.fenceline.market.MarketOptions;
@@ -123,6 +124,27 @@ final class FlowGenerator {
         grid,
         Market.SESSION_COUNT - sessionCount - random.nextInt(slack + 1),
         sessionCount);
+  }
+
+  /** Returns one random member of a new sweep, as a single run. */
+  GeneratedRun generateSweepMember() {
+    GeneratedRun sweep = generateRun(LoadClass.SWEEP);
+    Map<String, Double> params = new HashMap<>(sweep.params());
+    sweep.grid().forEach((name, values) -> params.put(name, drawElement(values)));
+    return new GeneratedRun(
+        sweep.loadClass(),
+        sweep.flow(),
+        params,
+        Map.of(),
+        sweep.firstSession(),
+        sweep.sessionCount());
+  }
+
+  /** Returns a large run over every session that has minute bars. */
+  GeneratedRun generateWholeHistoryRun() {
+    int firstSession = data.getFirstSession(Table.MINUTE_BARS);
+    return generateRun(LoadClass.LARGE)
+        .withRange(firstSession, Market.SESSION_COUNT - firstSession);
   }
 
   /** Returns a live flow over 100 to 800 keys. */

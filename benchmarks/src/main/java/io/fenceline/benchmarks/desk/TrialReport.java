@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
@@ -117,6 +118,25 @@ record TrialReport(
     lines.add(
         formatRow("first window", streams.stream().mapToDouble(DeskStream::getFirstWindowSeconds)));
     return lines;
+  }
+
+  /**
+   * Describes a run that began with the measurement, and the interactive runs during and after it.
+   */
+  String describeInterference(Outcome run) {
+    Function<Boolean, String> summarize =
+        isDuring ->
+            formatSummary(
+                selectOutcomes(LoadClass.INTERACTIVE)
+                    .filter(outcome -> outcome.dueSecond() < run.getEndSecond() == isDuring)
+                    .mapToDouble(Outcome::seconds));
+    return "%d sessions in %.1f s (%.1f s to read); interactive during it %s; after it %s"
+        .formatted(
+            run.submission().sessionCount(),
+            run.seconds(),
+            run.readSeconds(),
+            summarize.apply(true),
+            summarize.apply(false));
   }
 
   /** Groups equal errors, whose ids and numbers can differ. */

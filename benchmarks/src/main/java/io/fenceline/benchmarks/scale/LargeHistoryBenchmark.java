@@ -1,5 +1,6 @@
 package io.fenceline.benchmarks.scale;
 
+import io.fenceline.benchmarks.support.HistoryImporter;
 import io.fenceline.benchmarks.support.ReferenceCheck;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
@@ -51,11 +52,9 @@ public final class LargeHistoryBenchmark {
       @Option(names = "--share-index", defaultValue = "0") int shareIndex,
       @Option(names = "--share-count", defaultValue = "1") int shareCount,
       @Option(names = "--threads", defaultValue = "3") int threadCount) {
-    ClientConfig config = ClientConfig.read(configFile);
-    String gateway = config.gateways().get(shareIndex % config.gateways().size());
     var client =
         new FencelineClient(
-            ClientConfig.of(List.of(gateway), config.token(), config.caCertificate()));
+            HistoryImporter.selectGateway(ClientConfig.read(configFile), shareIndex));
     long startNanos = System.nanoTime();
     long rowCount =
         IntStream.range(0, dayCount)

@@ -4,6 +4,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.core.Futures;
 import io.fenceline.node.launcher.LocalCluster;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,8 @@ public final class DeskHost implements Callable<Integer> {
   public static String runTrial(
       LocalCluster nodes, FencelineClient client, TrialSchedule schedule, TrialClock clock) {
     List<CompletableFuture<Void>> faults =
-        new FaultInjector(nodes, client, schedule, clock).scheduleFaults();
+        new ArrayList<>(new FaultInjector(nodes, client, schedule, clock).scheduleFaults());
+    faults.addAll(new HostFaultInjector(nodes, client, schedule, clock).scheduleFaults());
     clock.waitUntil(0);
     var meter = new ProcessMeter(nodes);
     for (int second = 1; second <= schedule.getDurationSeconds(); second++) {

@@ -45,7 +45,8 @@ record FaultInjector(
           clock.scheduleTask(
               second,
               () ->
-                  findNode(id)
+                  findNode(nodes, id)
+                      .filter(NodeProcess::isRunning)
                       .ifPresent(node -> {
                         awaitLease(id, second + 3);
                         fault.accept(node);
@@ -54,7 +55,8 @@ record FaultInjector(
     if (schedule.getFaults() == TrialSchedule.Faults.ALL) {
       double second = schedule.getDurationSeconds() / 4.0;
       String storeId = listNodeIds(NodeRole.STORE).getLast();
-      faults.add(clock.scheduleTask(second, () -> findNode(storeId).ifPresent(this::killNode)));
+      faults.add(
+          clock.scheduleTask(second, () -> findNode(nodes, storeId).ifPresent(this::killNode)));
       faults.add(clock.scheduleTask(second - 3, () -> killGateLeader(second)));
     }
     return faults;
@@ -62,13 +64,20 @@ record FaultInjector(
 
   /** Selects the leader early, so that no host sees its successor. */
   private void killGateLeader(double second) {
-    Optional<NodeProcess> leader =
-        client.getClusterStatus().nodes().stream()
-            .filter(node -> node.ledGroups().contains("gate-0"))
-            .findFirst()
-            .flatMap(node -> findNode(node.id()));
+    Optional<NodeProcess> leader = findGateLeader(nodes, client);
     clock.waitUntil(second);
     leader.ifPresent(this::killNode);
+  }
+
+  /** Returns the leader of the scheduler's shard, if it runs on this host. */
+  static Optional<NodeProcess> findGateLeader(LocalCluster nodes, FencelineClient client) {
+    if (nodes.listNodes(NodeRole.COORDINATOR).isEmpty()) {
+      return Optional.empty();
+    }
+    return client.getClusterStatus().nodes().stream()
+        .filter(node -> node.ledGroups().contains("gate-0"))
+        .findFirst()
+        .flatMap(node -> findNode(nodes, node.id()));
   }
 
   private void awaitLease(String workerId, double deadlineSecond) {
@@ -81,7 +90,7 @@ record FaultInjector(
         System.out.println(workerId + " holds no lease");
         return;
       }
-      clock.waitUntil(clock.getSecond() + 0.02);
+      clock.waitUntil(clock.getSecond() + 0.1);
     }
   }
 
@@ -92,6 +101,10 @@ record FaultInjector(
     command.addAll(List.of(process.arguments().orElseThrow()));
     node.kill();
     awaitEnd("Killed " + node, DOWN_SECONDS);
+    if (!Files.exists(nodes.getDirectory().getRunDirectory())) {
+      // HostFault.DESTROY has struck meanwhile.
+      return;
+    }
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     try {
@@ -120,7 +133,7 @@ record FaultInjector(
         .toList();
   }
 
-  private Optional<NodeProcess> findNode(String id) {
+  private static Optional<NodeProcess> findNode(LocalCluster nodes, String id) {
     return nodes.listNodes().stream().filter(node -> node.getNodeId().name().equals(id)).findAny();
   }
 }

@@ -2,6 +2,8 @@ package io.fenceline.benchmarks.desk.cluster;
 
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,6 +25,13 @@ public final class TrialSchedule {
   @Option(names = "--faults", description = "${COMPLETION-CANDIDATES}.")
   private Faults faults = Faults.ALL;
 
+  @Option(
+      names = "--host-faults",
+      split = ",",
+      description =
+          "Faults of whole hosts, which need DeskHost on each: any of ${COMPLETION-CANDIDATES}. CUT_OFF needs root, and DESTROY deletes that host's data.")
+  private Set<HostFault> hostFaults = EnumSet.noneOf(HostFault.class);
+
   @Option(names = "--start-time", description = "When the warm-up starts. Default: at once.")
   private @Nullable String startTime;
 
@@ -36,6 +45,10 @@ public final class TrialSchedule {
 
   public Faults getFaults() {
     return faults;
+  }
+
+  Set<HostFault> getHostFaults() {
+    return hostFaults;
   }
 
   public TrialClock startClock() {

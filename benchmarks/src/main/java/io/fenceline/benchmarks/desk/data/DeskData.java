@@ -70,21 +70,43 @@ public final class DeskData {
             .map(Dataset::name)
             .toList();
     for (Table table : tables) {
-      String name = table.getDatasetName();
-      if (sealedNames.contains(name)) {
-        continue;
+      if (!sealedNames.contains(table.getDatasetName())) {
+        long endTime = TimeSource.SYSTEM.getWallNanos();
+        importShare(config, table, endTime, 0, 1);
+        sealTable(client, table, endTime);
       }
-      long startTime = TimeSource.SYSTEM.getWallNanos();
-      boolean isTicks = table == Table.QUOTES || table == Table.TRADES;
-      long rowCount =
-          importParts(config, table, isTicks ? splitTicks(table, startTime) : splitHistory(table));
-      long lastClose = Market.CALENDAR.closes()[Market.SESSION_COUNT - 1];
-      client.sealSnapshot(
-          List.of(name), Times.toInstant(isTicks ? startTime : lastClose + 100 * Times.DAY));
-      System.out.printf(
-          "Imported %,d rows of %s in %.0f s%n",
-          rowCount, name, (TimeSource.SYSTEM.getWallNanos() - startTime) / 1e9);
     }
+  }
+
+  /**
+   * Imports one of {@code shareCount} disjoint shares of {@code table}. Ticks end at {@code
+   * endTime}.
+   */
+  void importShare(ClientConfig config, Table table, long endTime, int shareIndex, int shareCount) {
+    long startNanos = System.nanoTime();
+    List<BatchSource> parts = isTicks(table) ? splitTicks(table, endTime) : splitHistory(table);
+    long rowCount =
+        importParts(
+            config,
+            table,
+            IntStream.range(0, parts.size())
+                .filter(index -> index % shareCount == shareIndex)
+                .mapToObj(parts::get)
+                .toList());
+    System.out.printf(
+        "Imported %,d rows of %s in %.0f s%n",
+        rowCount, table.getDatasetName(), (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  static void sealTable(FencelineClient client, Table table, long endTime) {
+    long lastClose = Market.CALENDAR.closes()[Market.SESSION_COUNT - 1];
+    client.sealSnapshot(
+        List.of(table.getDatasetName()),
+        Times.toInstant(isTicks(table) ? endTime : lastClose + 100 * Times.DAY));
+  }
+
+  private static boolean isTicks(Table table) {
+    return table == Table.QUOTES || table == Table.TRADES;
   }
 
   private static long importParts(ClientConfig config, Table table, List<BatchSource> parts) {
