@@ -70,7 +70,7 @@ public final class DeskFlowBenchmark implements Runnable {
   private boolean isVerbose;
 
   private final TestSegments segments = new TestSegments();
-  private final LocalBlocks blocks = new LocalBlocks();
+  private final LocalBlocks blocks = new LocalBlocks(() -> false);
   private final NodeUses nodeUses = new NodeUses();
 
   public static void main(String[] arguments) {

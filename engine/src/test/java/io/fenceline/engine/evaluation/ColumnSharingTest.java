@@ -77,7 +77,7 @@ class ColumnSharingTest {
       TestCatalog catalog = new DataGenerator(random, Precision.FULL).generateCatalog(KEYS);
       TestSegments segments = TestSegments.partitionRandomly(catalog, random);
       String text = generateFlow(random, catalog);
-      var blocks = new LocalBlocks();
+      var blocks = new LocalBlocks(new SplittableRandom(seed)::nextBoolean);
       for (int run = 0; run < 3; run++) {
         assertRunIsUnchanged(
             "seed=" + seed + "\n" + text,
@@ -134,7 +134,7 @@ class ColumnSharingTest {
                   "OTHER",
                   generator.generateCatalog(List.of("A")).calendars().get("TEST")));
       TestSegments segments = TestSegments.partitionRandomly(catalog, new SplittableRandom(seed));
-      var blocks = new LocalBlocks();
+      var blocks = new LocalBlocks(() -> false);
       for (String text : variants) {
         assertRunIsUnchanged(
             "seed=" + seed + "\n" + text,

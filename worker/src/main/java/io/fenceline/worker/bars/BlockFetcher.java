@@ -79,13 +79,14 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     Queue<PendingGroup> pendingGroups = new ArrayDeque<>();
     long byteCount = 0;
     long startNanos = System.nanoTime();
+    boolean isSliced = priority != BlockPriority.LOCAL && service.canSliceBuckets(groups);
     while (true) {
       int nextIndex = blocks.size() + pendingGroups.size();
       if (nextIndex < groups.size()
           && pendingGroups.size() < MAX_PENDING_GROUP_COUNT
           && (groups.get(nextIndex).extent().firstBar() <= lastRequiredBar
               || (byteCount < maxByteCount && pins.allowsReadAhead(priority)))) {
-        PendingGroup pending = requestGroup(groups.get(nextIndex), lastRequiredBar);
+        PendingGroup pending = requestGroup(groups.get(nextIndex), lastRequiredBar, isSliced);
         pendingGroups.add(pending);
         byteCount += pending.assumedByteCount;
       } else if (pendingGroups.isEmpty()
@@ -133,15 +134,15 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     pins.close();
   }
 
-  private PendingGroup requestGroup(BarBlockGroup group, long lastRequiredBar) {
+  private PendingGroup requestGroup(BarBlockGroup group, long lastRequiredBar, boolean isSliced) {
     boolean isRequired = group.extent().firstBar() <= lastRequiredBar;
+    BlockPriority groupPriority =
+        isRequired || priority != BlockPriority.URGENT ? priority : BlockPriority.BATCH;
     var pending =
         new PendingGroup(
-            service.getBarBlocks(
-                key.flow(),
-                group,
-                isRequired || priority != BlockPriority.URGENT ? priority : BlockPriority.BATCH,
-                pins),
+            isSliced
+                ? service.getSlicedBlocks(key.flow(), group, groupPriority, pins)
+                : service.getBarBlocks(key.flow(), group, groupPriority, pins),
             0);
     return isRequired || pending.isDone()
         ? pending

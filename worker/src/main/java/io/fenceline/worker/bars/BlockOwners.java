@@ -6,6 +6,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
+import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.transport.Payload;
@@ -52,21 +53,25 @@ final class BlockOwners {
 
   /** Returns empty if this worker should compute the blocks. */
   Optional<List<Payload>> fetchBlocks(
-      long placementKey, List<ContentHash> blockIds, Definition definition) {
+      long placementKey, List<ContentHash> blockIds, KeyBucket bucket, Definition definition) {
     List<NodeInfo> owners = listOwners(placementKey);
-    return findCachedBlocks(owners, blockIds)
-        .or(() -> requestComputation(owners, blockIds, definition));
+    return findCachedBlocks(owners, blockIds, bucket)
+        .or(() -> requestComputation(owners, blockIds, bucket, definition));
   }
 
   /** A restarted owner has lost its blocks, but its substitute or another reader still has them. */
   private Optional<List<Payload>> findCachedBlocks(
-      List<NodeInfo> owners, List<ContentHash> blockIds) {
+      List<NodeInfo> owners, List<ContentHash> blockIds, KeyBucket bucket) {
     int failedOwnerCount = 0;
     for (NodeInfo owner : owners) {
       if (!isLocal(owner) && !isSuspected(owner)) {
         var request =
             new GetBlocks(
-                blockIds, null, failedOwnerCount, !contactedOwners.contains(owner.nodeId()));
+                blockIds,
+                bucket,
+                null,
+                failedOwnerCount,
+                !contactedOwners.contains(owner.nodeId()));
         Optional<List<Payload>> blocks =
             callOwner(owner, () -> transport.call(owner.address(), request).getVerifiedBlocks());
         if (blocks.isEmpty()) {
@@ -81,20 +86,24 @@ final class BlockOwners {
 
   /** Suspected owners go last but are still asked, because a slow requester suspects them all. */
   private Optional<List<Payload>> requestComputation(
-      List<NodeInfo> owners, List<ContentHash> blockIds, Definition definition) {
+      List<NodeInfo> owners, List<ContentHash> blockIds, KeyBucket bucket, Definition definition) {
     List<NodeInfo> suspected = owners.stream().filter(this::isSuspected).toList();
     List<NodeInfo> ordered = new ArrayList<>(owners);
     ordered.removeAll(suspected);
     ordered.addAll(suspected);
     for (int index = 0; index < ordered.size() && !isLocal(ordered.get(index)); index++) {
       NodeInfo owner = ordered.get(index);
-      var request = new GetBlocks(blockIds, definition, index + suspected.size(), false);
+      var request = new GetBlocks(blockIds, bucket, definition, index + suspected.size(), false);
       Optional<List<Payload>> blocks = callOwner(owner, () -> pollOwner(owner, request));
       if (blocks.isPresent()) {
         return blocks;
       }
     }
     return Optional.empty();
+  }
+
+  int countWorkers() {
+    return (int) workers.get().stream().filter(NodeStatus::isUp).count();
   }
 
   /** Returns a count that grows while the owners that this worker waits for make progress. */

@@ -5,6 +5,8 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.BarBlockPlanner;
+import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -28,6 +30,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +52,7 @@ public final class BlockService implements AutoCloseable {
   private final FragmentCache fragments;
   private final SegmentCache segments;
   private final MemoryPool memoryPool;
+  private final long blockByteLimit;
   private final BlockCache cache;
   private final BlockOwners owners;
   private final Map<BlockPriority, ScanPool> scanPools = new EnumMap<>(BlockPriority.class);
@@ -65,7 +69,8 @@ public final class BlockService implements AutoCloseable {
     segments = inputs.segments();
     fragments = new FragmentCache(plans);
     memoryPool = memory.getPool();
-    cache = new BlockCache(memory.getBlockByteLimit(), memory.getDiskCache(), DISK_WRITE_DELAY);
+    blockByteLimit = memory.getBlockByteLimit();
+    cache = new BlockCache(blockByteLimit, memory.getDiskCache(), DISK_WRITE_DELAY);
     owners =
         new BlockOwners(
             context.getNodeId(),
@@ -108,6 +113,27 @@ public final class BlockService implements AutoCloseable {
   List<CompletableFuture<Entry>> getBarBlocks(
       FlowDescriptor flow, BarBlockGroup group, BlockPriority priority, Pins pins) {
     return getBlocks(new BarJob(flow, group, scanPools), priority, pins);
+  }
+
+  /**
+   * Tells whether the buckets of {@code groups} should be cut from blocks of all keys, which flows
+   * with any buckets then share. Those must stay cached until the last bucket has been cut.
+   */
+  boolean canSliceBuckets(List<BarBlockGroup> groups) {
+    return !groups.isEmpty()
+        && groups.getFirst().extent().bucket().count() > 1
+        && groups.stream().mapToLong(BarBlockPlanner::estimateWholeByteCount).sum()
+            < blockByteLimit * owners.countWorkers() / 2;
+  }
+
+  /** As {@link #getBarBlocks}, for a group that {@link #canSliceBuckets} accepts. */
+  List<CompletableFuture<Entry>> getSlicedBlocks(
+      FlowDescriptor flow, BarBlockGroup group, BlockPriority priority, Pins pins) {
+    return cache.getBlocks(
+        new BarJob(flow, group, scanPools),
+        new Origin(true, priority),
+        pins,
+        (missing, loadPins) -> sliceWholeBlocks((BarJob) missing, priority, loadPins));
   }
 
   CompletableFuture<Entry> getColumnBlock(
@@ -186,14 +212,45 @@ public final class BlockService implements AutoCloseable {
         owners.fetchBlocks(
             job.findPlacementKey().orElseThrow(),
             job.listBlockIds(),
+            KeyBucket.ALL,
             new GetBlocks.Definition(job.getRecipe(), priority));
     if (payloads.isEmpty()) {
       return getLocalBlocks(job, priority, pins).stream().map(Futures::await).toList();
     }
     fetchedBlockCount.add(payloads.get().size());
+    return addPayloads(job, payloads.get(), pins);
+  }
+
+  /** The owner of the whole blocks sends only the bucket's keys, and keeps no copy of them. */
+  private List<Entry> sliceWholeBlocks(BarJob job, BlockPriority priority, Pins pins) {
+    var whole = new BarJob(job.flow(), job.group().withAllKeys(), scanPools);
+    KeyBucket bucket = job.group().extent().bucket();
+    try (Pins wholePins = openPins()) {
+      List<Entry> entries = cache.findBlocks(whole.listBlockIds(), wholePins);
+      OptionalLong placementKey = whole.findPlacementKey();
+      if (entries.isEmpty() && placementKey.isPresent()) {
+        Optional<List<Payload>> slices =
+            owners.fetchBlocks(
+                placementKey.getAsLong(),
+                whole.listBlockIds(),
+                bucket,
+                new GetBlocks.Definition(whole.getRecipe(), priority));
+        if (slices.isPresent()) {
+          fetchedBlockCount.add(slices.get().size());
+          return addPayloads(job, slices.get(), pins);
+        }
+      }
+      if (entries.isEmpty()) {
+        entries = getLocalBlocks(whole, priority, wholePins).stream().map(Futures::await).toList();
+      }
+      return addPayloads(job, BlockReplies.sliceBlocks(entries, bucket), pins);
+    }
+  }
+
+  private List<Entry> addPayloads(BlockJob job, List<Payload> payloads, Pins pins) {
     return cache.addBlocks(
         job,
-        payloads.get().stream().map(payload -> MemorySegment.ofArray(payload.getBytes())).toList(),
+        payloads.stream().map(payload -> MemorySegment.ofArray(payload.getBytes())).toList(),
         0,
         pins);
   }
@@ -204,7 +261,7 @@ public final class BlockService implements AutoCloseable {
       List<Entry> entries = cache.findBlocks(request.blockIds(), pins);
       entries = entries.isEmpty() ? pollLocalBlocks(request, pins) : entries;
       if (!entries.isEmpty() || definition == null) {
-        return BlockReplies.createReply(entries, cache.getMemory());
+        return BlockReplies.createReply(entries, request.bucket(), cache.getMemory());
       }
     }
     return new Reply(

@@ -4,6 +4,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.segment.MappedCopy;
+import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.transport.Payload;
 import io.fenceline.transport.Request;
 import java.lang.foreign.MemorySegment;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Polls another worker for the blocks of one job.
  *
+ * @param bucket the keys to send of each block
  * @param definition null asks only for cached blocks, because a definition can hold a calendar and
  *     operator jars
  * @param failedOwnerCount the owners that the caller has already given up on
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record GetBlocks(
     List<ContentHash> blockIds,
+    KeyBucket bucket,
     @Nullable Definition definition,
     int failedOwnerCount,
     boolean isFirstContact)

@@ -130,6 +130,7 @@ class BlockOwnersTest {
     return owners.fetchBlocks(
         PLACEMENT_KEY,
         List.of(),
+        KeyBucket.ALL,
         new GetBlocks.Definition(
             new BlockRecipe.Bars(
                 null, List.of(), new BarBlockGroup.Extent(0, 1, 1, KeyBucket.ALL, Map.of())),

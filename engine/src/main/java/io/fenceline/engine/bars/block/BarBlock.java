@@ -152,19 +152,25 @@ public final class BarBlock {
     }
   }
 
+  /** Returns one of the steps that have revisions, or {@link Long#MAX_VALUE} after the last. */
+  long getRevisionStep(int stepIndex) {
+    return stepIndex < steps.getIntCount() ? firstBar + steps.getInt(stepIndex) : Long.MAX_VALUE;
+  }
+
+  /** Returns the index of the first step from {@code minStep} on that has revisions. */
+  int findStepIndex(long minStep) {
+    return BinarySearch.findFirst(
+        0, steps.getIntCount(), index -> getRevisionStep(index) >= minStep);
+  }
+
   /**
-   * Reports the revisions at the steps [firstStep, lastStep] of the bars from {@code minBar} on, in
-   * step order. It omits the keys without a slot.
+   * Reports the revisions at the steps with the indexes [fromIndex, toIndex) of the bars from
+   * {@code minBar} on, in step order. It omits the keys without a slot.
    */
   void readRevisions(
-      long firstStep,
-      long lastStep,
-      long minBar,
-      SlotMap map,
-      StringCodes codes,
-      RevisionSink sink) {
-    int end = findFirstRevision(lastStep + 1);
-    for (int index = findFirstRevision(firstStep); index < end; index++) {
+      int fromIndex, int toIndex, long minBar, SlotMap map, StringCodes codes, RevisionSink sink) {
+    int end = stepStarts.getInt(toIndex);
+    for (int index = stepStarts.getInt(fromIndex); index < end; index++) {
       int position = revisedPositions.getInt(index);
       long bar = firstRevisedBar + (position & ((1 << barBits) - 1));
       int slot = map.slotsByKey[position >>> barBits];
@@ -190,11 +196,5 @@ public final class BarBlock {
       }
       valueIndex += Long.bitCount(stored);
     }
-  }
-
-  private int findFirstRevision(long minStep) {
-    return stepStarts.getInt(
-        BinarySearch.findFirst(
-            0, steps.getIntCount(), index -> firstBar + steps.getInt(index) >= minStep));
   }
 }

@@ -74,6 +74,15 @@ public record BarBlockGroup(List<Node.Aggregate> aggregates, Schedule schedule, 
     return new BarBlockGroup(subset, schedule, extent);
   }
 
+  /** Returns the group of the same bars for all keys. */
+  public BarBlockGroup withAllKeys() {
+    return new BarBlockGroup(
+        aggregates,
+        schedule,
+        new Extent(
+            extent.firstBar, extent.barCount, extent.horizon, KeyBucket.ALL, extent.segments));
+  }
+
   BarRange createRange() {
     return new BarRange(schedule, extent.firstBar, extent.barCount, extent.horizon);
   }

@@ -41,6 +41,7 @@ public final class BarBlockPlanner {
   private static final int MIN_HORIZON = 512;
 
   private static final int HORIZON_GROWTH_FACTOR = 16;
+  private static final int MAX_COVERING_HORIZON = 8192;
 
   private final Schedule schedule;
   private final List<Node.Aggregate> planAggregates;
@@ -107,11 +108,7 @@ public final class BarBlockPlanner {
     // Without a calendar, bar 1 starts at the epoch, so ranges end at round times like segments.
     int origin = plan.getSchedule().getCalendar() == null ? 1 : 0;
     for (List<Node.Aggregate> aggregates : InputUsage.groupByScan(plan.getAggregates())) {
-      int keyCount =
-          manifests.getOrDefault(aggregates.getFirst().input().name(), List.of()).stream()
-              .mapToInt(segment -> segment.statistics().keyCount())
-              .max()
-              .orElse(0);
+      int keyCount = findMaxKeyCount(manifests, aggregates);
       var planner =
           new BarBlockPlanner(plan, aggregates, keyCount, bucket, firstWindow, lastWindow);
       long start = Math.floorDiv(planner.firstNeededBar - origin, size) * size + origin;
@@ -146,7 +143,8 @@ public final class BarBlockPlanner {
       planRange(start + size / 2, size / 2, segments);
     } else {
       var extent =
-          new BarBlockGroup.Extent(firstBar, range.getBarCount(), horizon, bucket, segments);
+          new BarBlockGroup.Extent(
+              firstBar, range.getBarCount(), chooseHorizon(lastBar, segments), bucket, segments);
       groups.add(
           new BarBlockGroup(
               sharesLookback ? aggregates : selectNeededAggregates(aggregates, range),
@@ -155,12 +153,52 @@ public final class BarBlockPlanner {
     }
   }
 
+  /**
+   * Returns the least horizon that covers all versions in {@code segments}, which then suits every
+   * lookback. It is the plan's own if there is none.
+   */
+  private int chooseHorizon(long lastBar, Map<String, List<SegmentRef>> segments) {
+    long maxKnownTime =
+        segments.values().stream()
+            .flatMap(List::stream)
+            .mapToLong(segment -> segment.statistics().maxKnownTime())
+            .max()
+            .orElseThrow();
+    for (int candidate = MIN_HORIZON;
+        candidate <= MAX_COVERING_HORIZON;
+        candidate *= HORIZON_GROWTH_FACTOR) {
+      if (new BarRange(schedule, lastBar, 1, candidate).getLastAsOfTime() >= maxKnownTime) {
+        return candidate;
+      }
+    }
+    return horizon;
+  }
+
   private boolean exceedsTargets(BarRange range, Map<String, List<SegmentRef>> segments) {
     double rowCount = estimateRowCount(range, segments);
     int blockCount =
         (sharesLookback ? planAggregates : selectNeededAggregates(planAggregates, range)).size();
     double byteCount = blockCount * estimateBlockBytes(keyCount, range, rowCount, hasAges);
     return rowCount > TARGET_ROW_COUNT || byteCount > TARGET_BYTE_COUNT;
+  }
+
+  /** Estimates the size of the blocks that {@code group} would have for all keys. */
+  public static long estimateWholeByteCount(BarBlockGroup group) {
+    BarRange range = group.createRange();
+    Map<String, List<SegmentRef>> segments = group.extent().segments();
+    int keyCount = findMaxKeyCount(segments, group.aggregates());
+    double rowCount = estimateRowCount(range, segments);
+    return group.aggregates().stream()
+        .mapToLong(each -> (long) estimateBlockBytes(keyCount, range, rowCount, isAge(each)))
+        .sum();
+  }
+
+  private static int findMaxKeyCount(
+      Map<String, List<SegmentRef>> segments, List<Node.Aggregate> aggregates) {
+    return segments.getOrDefault(aggregates.getFirst().input().name(), List.of()).stream()
+        .mapToInt(segment -> segment.statistics().keyCount())
+        .max()
+        .orElse(0);
   }
 
   /** Estimates the size of all blocks of {@code group}, which have {@code keys}. */

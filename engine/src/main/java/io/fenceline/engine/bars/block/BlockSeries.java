@@ -11,9 +11,39 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive blocks of one aggregate, or of one bucket of a column. Not thread-safe. */
 final class BlockSeries {
-  private record MappedBlock(BarBlock block, SlotMap map, StringCodes codes) {
+  private static final class MappedBlock {
+    private final BarBlock block;
+    private final SlotMap map;
+    private final StringCodes codes;
+
+    // Most reads continue the last one, and find no revision in most blocks.
+    private long unreadStep = Long.MIN_VALUE;
+    private int nextStepIndex;
+    private long nextRevisionStep;
+
+    MappedBlock(BarBlock block, SlotMap map, StringCodes codes) {
+      this.block = block;
+      this.map = map;
+      this.codes = codes;
+    }
+
     void readCells(long bar, double[] row) {
       block.readCells(bar, map, codes, row);
+    }
+
+    void readRevisions(long firstStep, long lastStep, long minBar, RevisionSink sink) {
+      if (firstStep != unreadStep) {
+        nextStepIndex = block.findStepIndex(firstStep);
+        nextRevisionStep = block.getRevisionStep(nextStepIndex);
+      }
+      unreadStep = Math.max(firstStep, lastStep + 1);
+      if (nextRevisionStep <= lastStep) {
+        int fromIndex = nextStepIndex;
+        while (nextRevisionStep <= lastStep) {
+          nextRevisionStep = block.getRevisionStep(++nextStepIndex);
+        }
+        block.readRevisions(fromIndex, nextStepIndex, minBar, map, codes, sink);
+      }
     }
   }
 
@@ -67,8 +97,7 @@ final class BlockSeries {
     for (int index = findFirstIndex(minBar);
         index < blocks.size() && blocks.get(index).block.getFirstRevisedBar() <= maxBar;
         index++) {
-      MappedBlock mapped = blocks.get(index);
-      mapped.block.readRevisions(firstStep, lastStep, minBar, mapped.map, mapped.codes, sink);
+      blocks.get(index).readRevisions(firstStep, lastStep, minBar, sink);
     }
   }
 
