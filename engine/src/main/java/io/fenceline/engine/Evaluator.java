@@ -7,6 +7,7 @@ import io.fenceline.engine.state.Checkpoint;
 import io.fenceline.engine.state.ResumedSource;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
+import java.util.List;
 
 /**
  * Stage 2: turns a source's versioned bars into window results. Batch, replay and live runs differ
@@ -18,6 +19,7 @@ import io.fenceline.flow.plan.Plan;
 public final class Evaluator implements AutoCloseable {
   private final Plan plan;
   private final BarSource source;
+  private final boolean canContinue;
   private final StateCursor cursor;
   private final NodeGraph graph;
   private final ResultAssembler assembler;
@@ -35,7 +37,11 @@ public final class Evaluator implements AutoCloseable {
     this.plan = plan;
     this.cursor = cursor;
     Checkpoint checkpoint = plan.hasStates() ? cursor.getCheckpoint(plan) : null;
-    this.source = checkpoint == null ? source : new ResumedSource(source, checkpoint.keys());
+    canContinue = source.hasAllKeys();
+    this.source =
+        checkpoint == null && !canContinue
+            ? source
+            : new ResumedSource(plan, source, checkpoint == null ? List.of() : checkpoint.keys());
     stateWindow = checkpoint == null ? 0 : checkpoint.window();
     graph = new NodeGraph(plan, this.source, checkpoint);
     assembler = new ResultAssembler(plan, graph, this.source);
@@ -60,6 +66,17 @@ public final class Evaluator implements AutoCloseable {
       cursor.setNewerStates(() -> StateCopier.copyStates(plan, graph, source, window));
     }
     return assembler.assembleResult(window);
+  }
+
+  /**
+   * Evaluates the next windows from {@code next}, which saves their warm-up. Returns false if
+   * either source omits keys, or if the rows are too narrow for the new keys.
+   */
+  public boolean continueWith(BarSource next) {
+    if (!canContinue || !next.hasAllKeys()) {
+      return false;
+    }
+    return ((ResumedSource) source).replaceSource(next, graph.getWidth() - 1);
   }
 
   /** Lets later evaluators reuse this one's memory. It is optional, and results stay valid. */

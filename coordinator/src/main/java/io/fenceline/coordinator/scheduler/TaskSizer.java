@@ -27,6 +27,14 @@ final class TaskSizer {
   private static final double BUSY_SETUP_RATIO = 4;
   private static final int MIN_IDLE_SLOT_SHARE = 4;
 
+  /**
+   * A run gets tasks below the busy ratio only while their setups together take this time, or they
+   * are this few.
+   */
+  private static final double SETUP_BUDGET_NANOS = 200e6;
+
+  private static final int MIN_BUDGETED_TASK_COUNT = 4;
+
   /** A task holds its slot through its grant, staging and commit, and must compute for longer. */
   private static final int MIN_GRANT_LATENCY_RATIO = 4;
 
@@ -40,7 +48,7 @@ final class TaskSizer {
     double minNanos =
         Math.max(
             isContended ? MIN_CONTENDED_TASK_NANOS : MIN_TASK_NANOS,
-            run.getSetupNanos() * setupRatio);
+            Math.max(run.getSetupNanos() * setupRatio, computeBudgetedTaskNanos(run)));
     double maxNanos =
         Math.max(
             slotShare == 0 ? MAX_QUEUED_TASK_NANOS : MAX_TASK_NANOS,
@@ -58,6 +66,14 @@ final class TaskSizer {
         Math.max(1, Math.round(gap.getWindowCount() * run.getWindowNanos() / taskNanos));
     return new WindowRange(
         gap.start(), gap.start() + Math.ceilDiv(gap.getWindowCount(), taskCount));
+  }
+
+  private static double computeBudgetedTaskNanos(RunDemand run) {
+    double taskCount =
+        Math.max(MIN_BUDGETED_TASK_COUNT, SETUP_BUDGET_NANOS / Math.max(1, run.getSetupNanos()));
+    return Math.min(
+        run.getSetupNanos() * BUSY_SETUP_RATIO,
+        run.spec.windows().getWindowCount() * run.getWindowNanos() / taskCount);
   }
 
   private static double selectSetupRatio(int slotShare, boolean isContended) {

@@ -89,6 +89,20 @@ class PlacementTest {
   }
 
   @Test
+  void longRunSpendsAFifthOfItsTimeOnSetupsOnAnIdleCluster() {
+    cluster.addWorkers(4, 8);
+
+    cluster.submitRun(
+        "alice",
+        RunMode.BATCH,
+        new WindowRange(0, 24_000),
+        "input",
+        new CostEstimate(Times.SECOND, Times.MILLISECOND, 0));
+
+    assertThat(cluster.listAssignments()).hasSize(6);
+  }
+
+  @Test
   void contentionMakesTasksFewerAndLonger() {
     cluster.addWorkers(4, 3);
     cluster.submitBatch("alice", 1);

@@ -34,6 +34,14 @@ public interface BarSource {
 
   String getKey(int slot);
 
+  /**
+   * Returns true if this is a batch source that omits no key with a value in its range. An
+   * evaluator can then move on from it to the next such source.
+   */
+  default boolean hasAllKeys() {
+    return false;
+  }
+
   StringDictionary getStrings();
 
   /** Returns the code of a string in this source's rows. Codes have equality, but no order. */

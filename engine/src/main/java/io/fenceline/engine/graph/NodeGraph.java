@@ -224,6 +224,11 @@ public final class NodeGraph {
     });
   }
 
+  /** Returns the number of slots in a row, of which at least one has no key. */
+  public int getWidth() {
+    return context.keys.getWidth();
+  }
+
   /** Returns the slots of all keys, in key order. */
   public int[] getSortedSlots() {
     return context.keys.getSortedSlots();

@@ -4,33 +4,72 @@ import io.fenceline.core.record.StringDictionary;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.BarSource.RevisionSink;
 import io.fenceline.flow.kernel.Rows;
+import io.fenceline.flow.plan.Plan;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
- * Adds a checkpoint's keys to a source, which lacks those without recent records. They are the
- * first slots. Not thread-safe.
+ * Keeps the slots of an evaluator's earlier keys, which a source lacks if they have no recent
+ * records. They are those of a checkpoint, or of the previous source. Not thread-safe.
  */
 public final class ResumedSource implements BarSource {
-  private final BarSource source;
+
   private final List<String> keys;
   private final Map<String, Integer> slotsByKey = new HashMap<>();
   private final IntArrayList slotsBySourceSlot = new IntArrayList();
+
+  /** The columns whose rows have one element. */
+  private final BitSet globalIndexes = new BitSet();
+
+  private BarSource source;
 
   /** Whether each slot of the source is the same slot here, so that rows need no copy. */
   private boolean hasSourceSlots = true;
 
   private double[] sourceRow = {};
 
-  public ResumedSource(BarSource source, List<String> checkpointKeys) {
+  public ResumedSource(Plan plan, BarSource source, List<String> checkpointKeys) {
+    int index = plan.getAggregates().size();
+    for (int id : plan.listColumnIds()) {
+      globalIndexes.set(index++, plan.getTyping(id).global());
+    }
     this.source = source;
     keys = new ArrayList<>(checkpointKeys);
-    keys.forEach(key -> slotsByKey.put(key, slotsByKey.size()));
+    indexKeys();
+  }
+
+  private void indexKeys() {
+    for (int slot = slotsByKey.size(); slot < keys.size(); slot++) {
+      slotsByKey.put(keys.get(slot), slot);
+    }
+  }
+
+  /**
+   * Reads from {@code next}, which has not been read yet. Keys keep their slots, and strings their
+   * codes. Returns false, and changes nothing, if there would be more than {@code maxKeyCount}
+   * keys.
+   */
+  public boolean replaceSource(BarSource next, int maxKeyCount) {
+    indexKeys();
+    long newKeyCount =
+        IntStream.range(0, next.getKeyCount())
+            .filter(slot -> !slotsByKey.containsKey(next.getKey(slot)))
+            .count();
+    if (keys.size() + newKeyCount > maxKeyCount) {
+      return false;
+    }
+    Arrays.stream(source.getStrings().toArray()).forEach(next::internString);
+    source = next;
+    slotsBySourceSlot.clear();
+    hasSourceSlots = true;
+    return true;
   }
 
   @Override
@@ -46,6 +85,7 @@ public final class ResumedSource implements BarSource {
       slotsBySourceSlot.add(slot);
       hasSourceSlots &= slot == sourceSlot;
     }
+    sourceRow = DoubleArrays.grow(sourceRow, slotsBySourceSlot.size(), 0);
     return keys.size();
   }
 
@@ -61,41 +101,47 @@ public final class ResumedSource implements BarSource {
 
   @Override
   public void readBar(int aggregateIndex, long bar, double[] row) {
-    source.readBar(aggregateIndex, bar, row);
-    if (hasSourceSlots) {
+    if (globalIndexes.get(aggregateIndex)) {
+      source.readBar(aggregateIndex, bar, row);
+    } else if (hasSourceSlots) {
+      source.readBar(aggregateIndex, bar, row);
       Arrays.fill(row, slotsBySourceSlot.size(), keys.size(), Double.NaN);
     } else {
-      moveValues(row);
+      source.readBar(aggregateIndex, bar, sourceRow);
+      scatterSourceRow(row);
     }
   }
 
   @Override
   public void readRevisions(int aggregateIndex, long step, long minBar, RevisionSink sink) {
-    source.readRevisions(aggregateIndex, step, minBar, mapSlots(sink));
+    source.readRevisions(aggregateIndex, step, minBar, mapSlots(aggregateIndex, sink));
   }
 
   @Override
   public void readRevisions(
       int aggregateIndex, long firstStep, long lastStep, long minBar, RevisionSink sink) {
-    source.readRevisions(aggregateIndex, firstStep, lastStep, minBar, mapSlots(sink));
+    source.readRevisions(
+        aggregateIndex, firstStep, lastStep, minBar, mapSlots(aggregateIndex, sink));
   }
 
   @Override
   public void readRestatedBars(int aggregateIndex, long firstBar, long step, double[][] rows) {
     source.readRestatedBars(aggregateIndex, firstBar, step, rows);
-    Arrays.stream(rows).forEach(this::moveValues);
+    for (int index = 0; index < rows.length && !globalIndexes.get(aggregateIndex); index++) {
+      System.arraycopy(rows[index], 0, sourceRow, 0, slotsBySourceSlot.size());
+      scatterSourceRow(rows[index]);
+    }
   }
 
-  private RevisionSink mapSlots(RevisionSink sink) {
-    return (bar, slot, value) -> sink.accept(bar, slotsBySourceSlot.getInt(slot), value);
+  private RevisionSink mapSlots(int aggregateIndex, RevisionSink sink) {
+    return hasSourceSlots || globalIndexes.get(aggregateIndex)
+        ? sink
+        : (bar, slot, value) -> sink.accept(bar, slotsBySourceSlot.getInt(slot), value);
   }
 
-  /** Moves the values of {@code row} from the source's slots to these. */
-  private void moveValues(double[] row) {
-    int count = slotsBySourceSlot.size();
-    sourceRow = DoubleArrays.grow(sourceRow, count, 0);
-    System.arraycopy(row, 0, sourceRow, 0, count);
+  /** Writes the values of the source's slots to these slots of {@code row}. */
+  private void scatterSourceRow(double[] row) {
     Arrays.fill(row, 0, keys.size(), Double.NaN);
-    Rows.scatterValues(sourceRow, slotsBySourceSlot.elements(), 0, row, count);
+    Rows.scatterValues(sourceRow, slotsBySourceSlot.elements(), 0, row, slotsBySourceSlot.size());
   }
 }

@@ -69,6 +69,7 @@ class ColumnSharingTest {
   private final Set<Column.Purpose> testedPurposes = EnumSet.noneOf(Column.Purpose.class);
   private int narrowedTaskCount;
   private int hitCount;
+  private int continuationCount;
 
   @Test
   void fragmentsEqualTheWholePlan() {
@@ -89,10 +90,12 @@ class ColumnSharingTest {
         blocks.evictBlocks(_ -> random.nextInt(4) == 0);
       }
       hitCount += blocks.getColumnHitCount();
+      continuationCount += blocks.getContinuationCount();
     }
     assertThat(testedPurposes).containsExactlyInAnyOrder(Column.Purpose.values());
     assertThat(narrowedTaskCount).isPositive();
     assertThat(hitCount).isPositive();
+    assertThat(continuationCount).isPositive();
   }
 
   /** Each variant differs from the first flow in one part of a block's identity. */
@@ -228,6 +231,7 @@ class ColumnSharingTest {
     var expected = new Evaluator(plan, wholeSource);
     for (long start = first, end; start <= last; start = end + 1) {
       end = Math.min(last, start + random.nextInt(25));
+      blocks.setPrefixWindowCount(random.nextInt(1, 25));
       int taskKeyCount =
           blocks.evaluateWindows(
               fragment,

@@ -14,6 +14,9 @@ import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.task.TaskContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,9 @@ public final class BarLoader {
   private static final int REPLAN_FACTOR = 8;
 
   private static final int MAX_REPLAN_COUNT = 4;
+
+  /** How long a task keeps its evaluator's memory from other requests while it waits for blocks. */
+  private static final long IDLE_STATE_TIMEOUT_MILLIS = 1_000;
 
   /** What to evaluate for the windows up to {@code lastWindow}, and the memory to do it in. */
   public record LoadedBars(Plan plan, BarSource source, long lastWindow, Runnable releaser)
@@ -53,16 +59,16 @@ public final class BarLoader {
   }
 
   /**
-   * Loads from the task's next window to one at or before {@code maxLastWindow}. A shared column
-   * covers more windows and keys than the task needs, so its errors are not the run's: the task
-   * then does without it.
+   * Loads from the task's next window to one at or before {@code maxLastWindow}, as the source of
+   * {@code evaluator}. A shared column covers more windows and keys than the task needs, so its
+   * errors are not the run's: the task then does without it.
    */
-  public LoadedBars loadBars(TaskContext task, long maxLastWindow) {
+  public LoadedBars loadBars(TaskContext task, TaskEvaluator evaluator, long maxLastWindow) {
     RunSpec run = task.getRun();
     var sharingKey = new FragmentCache.Key(run.flow(), null);
     if (!run.recompute()) {
       try {
-        return loadWithinMemory(task, sharingKey, maxLastWindow);
+        return loadWithinMemory(task, evaluator, sharingKey, maxLastWindow);
       } catch (FencelineException e) {
         if (!BlockOwners.isDeterministic(e)
             || service.getFragment(sharingKey).columns().isEmpty()) {
@@ -72,7 +78,7 @@ public final class BarLoader {
       }
     }
     return loadWithinMemory(
-        task, new FragmentCache.Key(run.flow(), run.runId().text()), maxLastWindow);
+        task, evaluator, new FragmentCache.Key(run.flow(), run.runId().text()), maxLastWindow);
   }
 
   /** Loads the bars that the task's whole plan reads for one sealed window, on all workers. */
@@ -80,7 +86,8 @@ public final class BarLoader {
     Plan plan = task.getPlan();
     long asOfTime = plan.getSchedule().getAsOfTime(window);
     var key = new FragmentCache.Key(task.getRun().flow(), null);
-    BlockFetcher fetcher = openFetcher(task, key, BlockPriority.URGENT);
+    BlockFetcher fetcher =
+        openFetcher(task, key, BlockPriority.URGENT, future -> awaitBlocks(task, future));
     try {
       BarSource source =
           new FragmentLoader(fetcher, inputs.manifests().getSegments(plan, asOfTime), asOfTime)
@@ -94,15 +101,31 @@ public final class BarLoader {
   }
 
   private BlockFetcher openFetcher(
-      TaskContext task, FragmentCache.Key key, BlockPriority priority) {
+      TaskContext task,
+      FragmentCache.Key key,
+      BlockPriority priority,
+      Consumer<CompletableFuture<?>> waiter) {
     return new BlockFetcher(
-        service,
-        key,
-        priority,
-        MemoryPool.Use.TASK,
-        maxByteCount,
-        future -> task.awaitWork(future, service::getProgressCount),
-        task::addProgress);
+        service, key, priority, MemoryPool.Use.TASK, maxByteCount, waiter, task::addProgress);
+  }
+
+  private void awaitBlocks(TaskContext task, CompletableFuture<?> future) {
+    task.awaitWork(future, service::getProgressCount);
+  }
+
+  /** The blocks may be waiting for the memory of {@code evaluator}, which is then discarded. */
+  private void awaitBlocks(TaskContext task, TaskEvaluator evaluator, CompletableFuture<?> future) {
+    while (evaluator.holdsMemory() && !future.isDone()) {
+      awaitBlocks(
+          task,
+          future
+              .thenApply(_ -> true)
+              .completeOnTimeout(false, IDLE_STATE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+      if (!future.isDone() && service.getMemoryPool().isBlocked()) {
+        evaluator.close();
+      }
+    }
+    awaitBlocks(task, future);
   }
 
   /**
@@ -110,27 +133,24 @@ public final class BarLoader {
    * flow into smaller parts, and fewer windows have fewer keys.
    */
   private LoadedBars loadWithinMemory(
-      TaskContext task, FragmentCache.Key firstKey, long maxLastWindow) {
+      TaskContext task, TaskEvaluator evaluator, FragmentCache.Key firstKey, long maxLastWindow) {
     long firstWindow = task.getOutput().getNextWindow();
     long lastWindow = maxLastWindow;
     FragmentCache.Key key = firstKey;
     for (int replanCount = 0; ; replanCount++) {
       BlockFetcher fetcher =
-          openFetcher(task, key, choosePriority(task, maxLastWindow - firstWindow));
+          openFetcher(
+              task,
+              key,
+              choosePriority(task, maxLastWindow - firstWindow),
+              future -> awaitBlocks(task, evaluator, future));
       long keyCount = REPLAN_FACTOR * key.getChoice().keyCount();
       try {
         FragmentLoader.LoadedSource loaded = loadFragment(task, key, fetcher, lastWindow);
         Plan plan = service.getFragment(key).plan();
         keyCount = Math.max(keyCount, Long.highestOneBit(2L * loaded.source().getKeyCount()));
-        task.reserveState(plan, loaded.source().getKeyCount());
-        return new LoadedBars(
-            plan,
-            loaded.source(),
-            loaded.lastWindow(),
-            () -> {
-              fetcher.close();
-              task.releaseState();
-            });
+        evaluator.setSource(plan, loaded.source());
+        return new LoadedBars(plan, loaded.source(), loaded.lastWindow(), fetcher::close);
       } catch (RuntimeException | Error e) {
         fetcher.close();
         if (replanCount == MAX_REPLAN_COUNT || !isShortage(e)) {

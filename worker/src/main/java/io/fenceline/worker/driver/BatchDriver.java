@@ -1,7 +1,7 @@
 package io.fenceline.worker.driver;
 
-import io.fenceline.engine.Evaluator;
 import io.fenceline.worker.bars.BarLoader;
+import io.fenceline.worker.bars.TaskEvaluator;
 import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskOutput;
 
@@ -15,18 +15,19 @@ public record BatchDriver(BarLoader barLoader) implements Driver {
   void computeWindowsThrough(TaskContext task, long lastWindow) {
     TaskOutput output = task.getOutput();
 
-    while (output.getNextWindow() <= lastWindow) {
-      long firstWindow = output.getNextWindow();
-      long startNanos = System.nanoTime();
-      try (BarLoader.LoadedBars bars = barLoader.loadBars(task, lastWindow);
-          var evaluator = new Evaluator(bars.plan(), bars.source(), task.getStates())) {
-        task.addInputTime(System.nanoTime() - startNanos);
-        for (long window = firstWindow; window <= bars.lastWindow(); window++) {
-          output.appendWindow(evaluator.evaluateWindow(window));
+    try (var evaluator = new TaskEvaluator(task)) {
+      while (output.getNextWindow() <= lastWindow) {
+        long firstWindow = output.getNextWindow();
+        long startNanos = System.nanoTime();
+        try (BarLoader.LoadedBars bars = barLoader.loadBars(task, evaluator, lastWindow)) {
+          task.addInputTime(System.nanoTime() - startNanos);
+          for (long window = firstWindow; window <= bars.lastWindow(); window++) {
+            output.appendWindow(evaluator.evaluateWindow(window));
+          }
         }
-      }
-      if (output.getNextWindow() <= lastWindow) {
-        output.commitWindows();
+        if (output.getNextWindow() <= lastWindow) {
+          output.commitWindows();
+        }
       }
     }
   }

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The heap that a worker's computations reserve before they allocate it. Live work and research
  * each have a part that the other cannot take.
  *
- * <p>Invariant: a request waits only for holders that end without waiting for memory themselves, so
- * there is no deadlock. A request that needs the memory of any other holder fails at once.
- * Thread-safe.
+ * <p>Invariant: a request waits only for holders that end without waiting for memory themselves, or
+ * that release theirs while the pool {@link #isBlocked}. So there is no deadlock. A request that
+ * needs the memory of any other holder fails at once. Thread-safe.
  */
 public final class MemoryPool {
   private static final int EXCLUSIVE_PART_DIVISOR = 6;
@@ -64,6 +64,7 @@ public final class MemoryPool {
   private final Map<Use, Long> byteCountsByUse = new EnumMap<>(Use.class);
   private final List<Request> requests = new ArrayList<>();
 
+  private boolean isBlocked;
   private long waitNanos;
   private long lastUpdateNanos;
 
@@ -84,6 +85,11 @@ public final class MemoryPool {
   public synchronized long getWaitMillis() {
     updateWaitTime();
     return waitNanos / Times.MILLISECOND;
+  }
+
+  /** Returns whether a request waits for memory that tasks may hold. */
+  public synchronized boolean isBlocked() {
+    return isBlocked;
   }
 
   /** Returns an empty reservation. Errors start with {@code name}, such as "Run 12". */
@@ -155,7 +161,7 @@ public final class MemoryPool {
    * tasks pass the block computations that are over their share.
    */
   private void serveRequests() {
-    boolean isBlocked = false;
+    isBlocked = false;
     boolean areBlocksOverShare = false;
     for (Request request : List.copyOf(requests)) {
       Reservation reservation = request.reservation;

@@ -24,6 +24,7 @@ import java.util.Map;
 public final class BlockBarSource implements BarSource {
   private final Schedule schedule;
   private final String[] keys;
+  private final boolean hasAllKeys;
   private final StringDictionary strings = new StringDictionary();
 
   /** For each aggregate and then each column, a series for each bucket. */
@@ -42,6 +43,7 @@ public final class BlockBarSource implements BarSource {
     schedule = plan.getSchedule();
     var sourceKeys = new SourceKeys(plan, blocks, bucket);
     keys = sourceKeys.getKeys();
+    hasAllKeys = sourceKeys.hasAllKeys();
     Map<ContentHash, BlockSeries> aggregateSeries = new HashMap<>();
     for (Node.Aggregate aggregate : plan.getAggregates()) {
       seriesByIndex.add(
@@ -98,6 +100,11 @@ public final class BlockBarSource implements BarSource {
   @Override
   public String getKey(int slot) {
     return keys[slot];
+  }
+
+  @Override
+  public boolean hasAllKeys() {
+    return hasAllKeys;
   }
 
   @Override

@@ -51,6 +51,10 @@ final class SourceKeys implements KeyDemand.Leaves {
     return keys;
   }
 
+  boolean hasAllKeys() {
+    return keys.length == union.keys().size();
+  }
+
   SlotMap getSlotMap(BarBlock block) {
     return slotMaps.computeIfAbsent(
         block.getKeys().hash(),
