@@ -9,6 +9,7 @@ import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.fold.CellFolder;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.engine.bars.live.BarUpdate;
@@ -67,6 +68,9 @@ public final class LiveSessionBenchmark implements Runnable {
 
   @Option(names = "--segment-seconds", description = "The seconds in one compacted segment.")
   private int segmentSeconds = 6;
+
+  @Option(names = "--part-rows", description = "The fewest rows of a part of a large cell.")
+  private int partRowCount = CellFolder.DEFAULT_PART_ROW_COUNT;
 
   private final Map<SegmentRef, byte[]> contents = new ConcurrentHashMap<>();
   private final SegmentLoader loader =
@@ -187,7 +191,8 @@ public final class LiveSessionBenchmark implements Runnable {
         },
         tasks -> (isMeasured ? tasks.stream() : tasks.parallelStream()).forEach(Runnable::run),
         1,
-        retentionSeconds * Times.SECOND);
+        retentionSeconds * Times.SECOND,
+        partRowCount);
   }
 
   private void recordUpdate(Series series, BarUpdate update) {

@@ -2,6 +2,7 @@ package io.fenceline.worker.live;
 
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
+import io.fenceline.engine.bars.fold.CellFolder;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.worker.input.InputServices;
@@ -47,7 +48,8 @@ record HostServices(
         allocator,
         tasks -> runTasks(tasks, pool),
         SHARD_COUNT,
-        REVISION_RETENTION);
+        REVISION_RETENTION,
+        CellFolder.DEFAULT_PART_ROW_COUNT);
   }
 
   /** Runs the first task on the calling thread. Even after a failure it waits for all. */

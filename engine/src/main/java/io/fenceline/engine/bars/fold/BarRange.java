@@ -33,17 +33,17 @@ public final class BarRange {
     lastAsOfTime = addSaturating(schedule.getBarEnd(lastStep), schedule.getDelay());
   }
 
-  private BarRange(Schedule schedule, long eventTime) {
-    this.schedule = schedule;
-    firstBar = schedule.findBar(eventTime);
-    boundaries = new long[] {eventTime - 1, eventTime};
+  private BarRange(BarRange bar, long afterTime, long throughTime) {
+    schedule = bar.schedule;
+    firstBar = bar.firstBar;
+    boundaries = new long[] {afterTime, throughTime};
     stepCount = 0;
     lastAsOfTime = Long.MIN_VALUE;
   }
 
-  /** Returns a range whose only bar covers only {@code eventTime}. */
-  static BarRange ofInstant(Schedule schedule, long eventTime) {
-    return new BarRange(schedule, eventTime);
+  /** Returns a range without steps whose only bar covers (afterTime, throughTime]. */
+  BarRange selectInterval(long afterTime, long throughTime) {
+    return new BarRange(this, afterTime, throughTime);
   }
 
   /** Returns {@code time + duration}, or {@link Long#MAX_VALUE} on overflow. */

@@ -4,10 +4,8 @@ import static io.fenceline.core.result.WindowResult.canonicalizeValue;
 import static io.fenceline.engine.bars.fold.Aggregator.isSameValue;
 
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
-import io.fenceline.flow.kernel.aggregate.FoldSummary;
+import io.fenceline.flow.kernel.aggregate.MergeableFold;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Computes an aggregate over each bar's own records. Not thread-safe. */
 final class CellAggregator implements Aggregator {
@@ -18,6 +16,7 @@ final class CellAggregator implements Aggregator {
   private double[] rowValues = {};
 
   private double[] results = {};
+  private double[] hiddenValues = {};
 
   CellAggregator(RecordValues source, AggregateKernel.Fold kernel, CellSink sink) {
     this.source = source;
@@ -40,34 +39,23 @@ final class CellAggregator implements Aggregator {
     return true;
   }
 
-  /** Summarizes the last folded cell, which has no revisions. */
-  @Nullable FoldSummary summarizeCell() {
-    return kernel.summarize(results[0]);
-  }
-
-  /** Returns the event time of that cell's first or last value; the opposite end if it has none. */
-  long findEdgeTime(boolean isFirst) {
-    int row = isFirst ? 0 : table.rowCount - 1;
-    for (int remaining = table.rowCount - 1; remaining > 0 && !hasValue(row); remaining--) {
-      row += isFirst ? 1 : -1;
+  @Override
+  public void writePartials(CellParts parts, double[] partials) {
+    // Without revisions, an irregular row is never visible.
+    hiddenValues = DoubleArrays.grow(hiddenValues, table.irregularCount, 0);
+    for (int index = 0; index < table.irregularCount; index++) {
+      hiddenValues[index] = rowValues[table.irregularRows[index]];
+      rowValues[table.irregularRows[index]] = Double.NaN;
     }
-    return table.eventTimes[row];
-  }
-
-  /** Adds the loaded rows, which have no revisions, to {@code summary}, or subtracts them. */
-  void updateSummary(FoldSummary summary, boolean isAdded) {
-    rowValues = source.evaluate();
-    for (int row = 0; row < table.rowCount; row++) {
-      if (hasValue(row)) {
-        summary.replace(
-            isAdded ? Double.NaN : rowValues[row], isAdded ? rowValues[row] : Double.NaN);
-      }
+    int fromRow = table.cellStarts[0];
+    for (int part = 0; part < parts.getCount(); part++) {
+      int toRow = table.findFirstRowAfter(fromRow, parts.getEndTime(part));
+      ((MergeableFold) kernel).writePartial(rowValues, fromRow, toRow, partials, part);
+      fromRow = toRow;
     }
-  }
-
-  private boolean hasValue(int row) {
-    return !Double.isNaN(rowValues[row])
-        && Arrays.binarySearch(table.irregularRows, 0, table.irregularCount, row) < 0;
+    for (int index = 0; index < table.irregularCount; index++) {
+      rowValues[table.irregularRows[index]] = hiddenValues[index];
+    }
   }
 
   private void emitFirstReleases(int firstSlot) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
-import io.fenceline.flow.kernel.aggregate.FoldSummary;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
@@ -15,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,6 @@ public final class KeyAggregator {
 
   private final List<Node.Aggregate> aggregates;
   private final List<? extends CellSink> sinks;
-  private final Schedule schedule;
   private final RecordValues.Context context;
   private final BufferBudget budget;
   private final RecordReader[] readers;
@@ -61,7 +60,6 @@ public final class KeyAggregator {
       Function<Input, RecordReader> readerFactory) {
     this.aggregates = aggregates;
     this.sinks = sinks;
-    this.schedule = schedule;
     var usage = new InputUsage(aggregates);
     budget = new BufferBudget(aggregates.size(), usage);
     Map<Input, Long> reachByInput = usage.getReaches();
@@ -97,75 +95,62 @@ public final class KeyAggregator {
 
   /** As {@link #foldKey} for each of {@code slots}, which the aggregates' input must include. */
   public void foldKeys(BitSet slots, BarRange range) {
-    if (!timelines.isEmpty()) {
+    if (hasTimelines()) {
       slots.stream().forEach(slot -> foldKey(slot, range));
-      return;
+    } else {
+      foldBatches(slots, range, (_, _) -> {});
     }
-    // Without timelines a cell depends only on its own rows, so one table can hold many keys.
+  }
+
+  /** Without timelines a cell depends only on its own rows, so one table can hold many keys. */
+  boolean hasTimelines() {
+    return !timelines.isEmpty();
+  }
+
+  /** Folds without timelines, and passes each table and its first slot to {@code observer}. */
+  void foldBatches(BitSet slots, BarRange range, ObjIntConsumer<RecordTable> observer) {
     currentRange = range;
     for (int slot = slots.nextSetBit(0); slot >= 0; ) {
       int lastSlot = readers[0].loadBatch(slot, range);
       checkTableSize();
       for (int index = 0; index < aggregators.length; index++) {
-        tryFoldAggregate(index, slot, range);
+        tryFoldAggregate(index, slot, range, null);
       }
+      observer.accept(readers[0].getTable(), slot);
       slot = slots.nextSetBit(lastSlot + 1);
     }
   }
 
   /** Emits the key's cells in {@code range}, and their revisions, to the sinks. */
   public void foldKey(int slot, BarRange range) {
+    foldKey(slot, range, _ -> null);
+  }
+
+  /**
+   * Also writes the partial states of the parts into which {@code splitter} divides the table with
+   * the most rows, and returns those parts. Returns null if the aggregates' input has no row.
+   */
+  @Nullable CellParts foldKey(
+      int slot, BarRange range, Function<RecordTable, @Nullable CellParts> splitter) {
     currentRange = range;
     hasStaleTimelines = false;
     int earlierRowCount = INITIAL_EARLIER_ROW_COUNT;
     if (!loadKey(slot, range, earlierRowCount)) {
-      return;
+      return null;
     }
+    CellParts parts = splitter.apply(findLargestTable());
     for (int index = 0; index < aggregators.length; index++) {
-      while (!tryFoldAggregate(index, slot, range)) {
+      while (!tryFoldAggregate(index, slot, range, parts)) {
         hasStaleTimelines |= index > 0;
         earlierRowCount = Math.multiplyExact(earlierRowCount, EARLIER_ROW_GROWTH_FACTOR);
         loadKey(slot, range, earlierRowCount);
       }
     }
-  }
-
-  /**
-   * After a fold of one bar without revisions, summarizes it. Returns null if it has fewer than
-   * {@code minRowCount} rows, or if an aggregate cannot be summarized.
-   */
-  public @Nullable CellSummary summarizeCell(int minRowCount) {
-    if (isOversized || !timelines.isEmpty() || readers[0].getTable().rowCount < minRowCount) {
-      return null;
-    }
-    List<FoldSummary> summaries = new ArrayList<>();
-    long firstTime = Long.MIN_VALUE;
-    long lastTime = Long.MAX_VALUE;
-    for (Aggregator each : aggregators) {
-      var aggregator = (CellAggregator) each;
-      FoldSummary summary = aggregator.summarizeCell();
-      if (summary == null) {
-        return null;
-      }
-      summaries.add(summary);
-      firstTime = Math.max(firstTime, aggregator.findEdgeTime(true));
-      lastTime = Math.min(lastTime, aggregator.findEdgeTime(false));
-    }
-    return new CellSummary(firstTime, lastTime, List.copyOf(summaries));
-  }
-
-  /** Adds the key's records at {@code eventTime} to {@code summary}, or subtracts them. */
-  public void updateSummary(CellSummary summary, int slot, long eventTime, boolean isAdded) {
-    if (loadKey(slot, BarRange.ofInstant(schedule, eventTime), 0)) {
-      for (int index = 0; index < aggregators.length; index++) {
-        ((CellAggregator) aggregators[index])
-            .updateSummary(summary.aggregates().get(index), isAdded);
-      }
-    }
+    return parts;
   }
 
   /** Returns how long before a bar's start any input is read, in nanoseconds. */
-  public long getMaxReach() {
+  long getMaxReach() {
     return maxReach;
   }
 
@@ -173,7 +158,7 @@ public final class KeyAggregator {
    * After a fold of rows without revisions, returns a time such that the key's later bars depend on
    * no record at or before it.
    */
-  public long findDependencyBound() {
+  long findDependencyBound() {
     long endTime = requireNonNull(currentRange).getEndTime();
     boolean isResolved = !isOversized && readers[0].getTable().rowCount > 0;
     long timelineBound = endTime;
@@ -208,33 +193,46 @@ public final class KeyAggregator {
   }
 
   private void checkTableSize() {
-    isOversized = !budget.allowsReuse(readers[0].getTable(), findMaxRowCount());
+    isOversized = !budget.allowsReuse(readers[0].getTable(), findLargestTable().rowCount);
   }
 
-  private int findMaxRowCount() {
-    int maxRowCount = 0;
+  private RecordTable findLargestTable() {
+    RecordTable largest = readers[0].getTable();
     for (RecordReader reader : readers) {
-      maxRowCount = Math.max(maxRowCount, reader.getTable().rowCount);
+      largest = reader.getTable().rowCount > largest.rowCount ? reader.getTable() : largest;
     }
-    return maxRowCount;
+    return largest;
   }
 
-  private boolean tryFoldAggregate(int index, int slot, BarRange range) {
+  private boolean tryFoldAggregate(int index, int slot, BarRange range, @Nullable CellParts parts) {
     if (!isOversized) {
-      return aggregators[index].tryFoldKey(slot, range);
+      return tryFold(aggregators[index], index, slot, range, parts);
     }
     Node.Aggregate aggregate = aggregates.get(index);
     return BufferBudget.callWithinBudget(
         aggregate,
-        findMaxRowCount(),
+        findLargestTable().rowCount,
         () -> {
           boolean isFolded =
-              createAggregator(context.withOwnTimelines(), aggregate, sinks.get(index))
-                  .tryFoldKey(slot, range);
+              tryFold(
+                  createAggregator(context.withOwnTimelines(), aggregate, sinks.get(index)),
+                  index,
+                  slot,
+                  range,
+                  parts);
           for (RecordReader reader : readers) {
             reader.trimColumns(BufferBudget.MAX_REUSED_BYTE_COUNT / readers.length);
           }
           return isFolded;
         });
+  }
+
+  private static boolean tryFold(
+      Aggregator aggregator, int index, int slot, BarRange range, @Nullable CellParts parts) {
+    boolean isFolded = aggregator.tryFoldKey(slot, range);
+    if (isFolded && parts != null) {
+      aggregator.writePartials(parts, parts.getPartials(index));
+    }
+    return isFolded;
   }
 }

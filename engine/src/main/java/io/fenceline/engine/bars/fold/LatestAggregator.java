@@ -35,6 +35,13 @@ final class LatestAggregator implements Aggregator {
     return true;
   }
 
+  /** Only a cell's last part is ever read. */
+  @Override
+  public void writePartials(CellParts parts, double[] partials) {
+    int lastPart = parts.getCount() - 1;
+    partials[lastPart] = computeValue(0, parts.getEndTime(lastPart));
+  }
+
   /** Emits {@code bar} and the following bars that must equal it, and returns the next bar. */
   private int emitBars(int slot, int bar, BarRange range) {
     long barEnd = range.getBarEnd(bar);

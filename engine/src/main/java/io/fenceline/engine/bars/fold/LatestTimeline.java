@@ -51,6 +51,48 @@ final class LatestTimeline {
     }
   }
 
+  /**
+   * Sweeps and looks up for the regular rows [fromRow, toRow) of a join's input, for as long as all
+   * steps see the same loaded row. Returns the first row that it has not looked up.
+   *
+   * @param isPrevious whether {@code times} are this table's own, and each row sees those before it
+   */
+  int lookUpRows(
+      long[] times, int fromRow, int toRow, boolean isPrevious, double[] results, int offset) {
+    int found = intervalRows[0];
+    if (intervalCount > 1 || found == NO_ROW || (isPrevious && source.hasJoins())) {
+      return fromRow;
+    }
+    long[] eventTimes = table.eventTimes;
+    double[] rowValues = values;
+    int rowCount = table.rowCount;
+    int irregularRow =
+        nextIrregularIndex < table.irregularCount
+            ? table.irregularRows[nextIrregularIndex]
+            : rowCount;
+    int next = nextRow;
+    int row = fromRow;
+    for (; row < toRow; row++) {
+      long time = times[row];
+      // These rows follow a candidate, and so are after the table's completeAfterTime too.
+      for (; next < irregularRow && (isPrevious ? next < row : eventTimes[next] <= time); next++) {
+        found = Double.isNaN(rowValues[next]) ? found : next;
+      }
+      if (next == irregularRow
+          && next < rowCount
+          && (isPrevious ? next < row : eventTimes[next] <= time)) {
+        break;
+      }
+      results[offset + row - fromRow] =
+          eventTimes[found] > Schedule.subtractSaturating(time, maxAge)
+              ? rowValues[found]
+              : Double.NaN;
+    }
+    nextRow = next;
+    intervalRows[0] = found;
+    return row;
+  }
+
   /** Drops the intervals that end at or before {@code step}. */
   void discardBefore(int step) {
     int count = 0;

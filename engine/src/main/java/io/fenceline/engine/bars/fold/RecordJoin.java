@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.fold;
 
 import static io.fenceline.engine.bars.fold.BarRange.NEVER;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,10 @@ final class RecordJoin {
   private final LatestTimeline timeline;
   private final boolean isPrevious;
   private long[] eventTimes = {};
-  private int[] fromSteps = {};
-  private int[] untilSteps = {};
+
+  /** The row, first step and end step of each output row that some step does not see. */
+  private final IntArrayList irregularRows = new IntArrayList();
+
   private int rowCount;
   private long completeAfterTime;
 
@@ -58,25 +61,50 @@ final class RecordJoin {
   void evaluate(BarRange range) {
     timeline.restart();
     rowCount = 0;
+    irregularRows.clear();
     completeAfterTime = input.completeAfterTime;
-    int row = 0;
     int index = 0;
-    for (int cell = -1; cell < input.cellCount; cell++) {
-      int bar = input.getBarOfCell(cell);
-      for (; row < input.cellStarts[cell + 1]; row++) {
-        if (input.isIrregularRow(index, row)) {
-          joinRow(row, bar, input.fromSteps[index], input.untilSteps[index]);
-          index++;
-        } else {
-          joinRow(row, bar, 0, NEVER);
-        }
+    int cell = -1;
+    for (int row = 0; row < input.rowCount; row++) {
+      row =
+          joinRegularRows(
+              row, index < input.irregularCount ? input.irregularRows[index] : input.rowCount);
+      if (row == input.rowCount) {
+        break;
+      }
+      while (input.cellStarts[cell + 1] <= row) {
+        cell++;
+      }
+      if (input.isIrregularRow(index, row)) {
+        joinRow(row, input.getBarOfCell(cell), input.fromSteps[index], input.untilSteps[index]);
+        index++;
+      } else {
+        joinRow(row, input.getBarOfCell(cell), 0, NEVER);
       }
     }
     output.reset(range, eventTimes, rowCount);
     output.completeAfterTime = completeAfterTime;
-    for (int outputRow = 0; outputRow < rowCount; outputRow++) {
-      output.setVisibility(outputRow, fromSteps[outputRow], untilSteps[outputRow]);
+    for (index = 0; index < irregularRows.size(); index += 3) {
+      output.setVisibility(
+          irregularRows.getInt(index),
+          irregularRows.getInt(index + 1),
+          irregularRows.getInt(index + 2));
     }
+  }
+
+  /** Joins those of the regular rows that need no intervals, and returns the first that does. */
+  private int joinRegularRows(int fromRow, int toRow) {
+    if (fromRow == toRow || (isPrevious && inputJoin != null)) {
+      return fromRow;
+    }
+    reserveRows(toRow - fromRow);
+    int endRow =
+        timeline.lookUpRows(input.eventTimes, fromRow, toRow, isPrevious, values, rowCount);
+    for (int row = fromRow; row < endRow; row++) {
+      inputRows[rowCount] = row;
+      eventTimes[rowCount++] = input.eventTimes[row];
+    }
+    return endRow;
   }
 
   private void joinRow(int row, int bar, int fromStep, int untilStep) {
@@ -101,17 +129,22 @@ final class RecordJoin {
   }
 
   private void addRow(int inputRow, int fromStep, int untilStep, double value) {
-    if (rowCount == inputRows.length) {
-      inputRows = IntArrays.grow(inputRows, RecordTable.checkRowCount(rowCount + 1L));
-      eventTimes = Arrays.copyOf(eventTimes, inputRows.length);
-      fromSteps = Arrays.copyOf(fromSteps, inputRows.length);
-      untilSteps = Arrays.copyOf(untilSteps, inputRows.length);
-      values = Arrays.copyOf(values, inputRows.length);
+    reserveRows(1);
+    if (fromStep != 0 || untilStep != NEVER) {
+      irregularRows.add(rowCount);
+      irregularRows.add(fromStep);
+      irregularRows.add(untilStep);
     }
     inputRows[rowCount] = inputRow;
     eventTimes[rowCount] = input.eventTimes[inputRow];
-    fromSteps[rowCount] = fromStep;
-    untilSteps[rowCount] = untilStep;
     values[rowCount++] = value;
+  }
+
+  private void reserveRows(int count) {
+    if (count > inputRows.length - rowCount) {
+      inputRows = IntArrays.grow(inputRows, RecordTable.checkRowCount((long) rowCount + count));
+      eventTimes = Arrays.copyOf(eventTimes, inputRows.length);
+      values = Arrays.copyOf(values, inputRows.length);
+    }
   }
 }

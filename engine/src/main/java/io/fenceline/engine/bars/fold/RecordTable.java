@@ -127,7 +127,7 @@ public final class RecordTable {
     lastBar = bar;
   }
 
-  private int findFirstRowAfter(int fromRow, long time) {
+  int findFirstRowAfter(int fromRow, long time) {
     int row = fromRow;
     while (row + SEARCH_STRIDE <= rowCount && eventTimes[row + SEARCH_STRIDE - 1] <= time) {
       row += SEARCH_STRIDE;

@@ -190,9 +190,16 @@ final class RecordValues {
             System.arraycopy(values, fromRow, result, 0, count);
             return;
           }
+          int[] inputRows = joins.getLast().inputRows;
+          if (joins.size() == firstJoin + 1) {
+            for (int row = 0; row < count; row++) {
+              result[row] = values[inputRows[fromRow + row]];
+            }
+            return;
+          }
           for (int row = 0; row < count; row++) {
-            int sourceRow = fromRow + row;
-            for (int index = joins.size() - 1; index >= firstJoin; index--) {
+            int sourceRow = inputRows[fromRow + row];
+            for (int index = joins.size() - 2; index >= firstJoin; index--) {
               sourceRow = joins.get(index).inputRows[sourceRow];
             }
             result[row] = values[sourceRow];

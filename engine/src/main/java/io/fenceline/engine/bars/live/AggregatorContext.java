@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.engine.bars.fold.CellFolder;
 import java.lang.foreign.SegmentAllocator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
  * @param shardCount the tasks among which a scan of all keys divides them
  * @param revisionRetention how long records stay in memory after their bar's as-of time, in
  *     nanoseconds. A later revision is folded from segments
+ * @param partRowCount the fewest rows of a part of a large cell
  */
 public record AggregatorContext(
     AggregatorKeys keys,
@@ -22,7 +24,8 @@ public record AggregatorContext(
     SegmentAllocator allocator,
     Consumer<List<Runnable>> taskRunner,
     int shardCount,
-    long revisionRetention) {
+    long revisionRetention,
+    int partRowCount) {
   /** Chosen by measurement: journal/live-partitions.md. */
   public static final long DEFAULT_REVISION_RETENTION = 10 * Times.SECOND;
 
@@ -35,6 +38,7 @@ public record AggregatorContext(
         allocator,
         tasks -> tasks.forEach(Runnable::run),
         1,
-        DEFAULT_REVISION_RETENTION);
+        DEFAULT_REVISION_RETENTION,
+        CellFolder.DEFAULT_PART_ROW_COUNT);
   }
 }

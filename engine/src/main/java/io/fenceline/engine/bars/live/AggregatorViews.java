@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.live;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.engine.bars.fold.CellFolder;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.KeyAggregator;
 import io.fenceline.flow.plan.Input;
@@ -46,22 +47,32 @@ record AggregatorViews(
     datasets.values().forEach(dataset -> dataset.getView().getArchive().endReads());
   }
 
-  /** Compiles series of one scan. {@link ViewReader} describes the last two parameters. */
+  /** Compiles series of one scan, to fold past steps for the keys in {@code batchSlots}. */
   KeyAggregator createAggregator(
-      List<Series> group,
-      List<? extends CellSink> sinks,
-      BitSet batchSlots,
-      boolean readsPastSteps) {
+      List<Series> group, List<? extends CellSink> sinks, BitSet batchSlots) {
     return new KeyAggregator(
         group.stream().map(Series::aggregate).toList(),
         sinks,
         group.getFirst().schedule(),
         strings::internString,
-        input ->
-            new ViewReader(
-                getDataset(input).getView(),
-                context.keys().selectKeys(input.keys()),
-                batchSlots,
-                readsPastSteps));
+        input -> createReader(input, batchSlots, true));
+  }
+
+  /** Compiles series of one scan, to fold the newest versions. */
+  CellFolder createFolder(List<Series> group, BitSet batchSlots) {
+    return new CellFolder(
+        group.stream().map(Series::aggregate).toList(),
+        group.getFirst().schedule(),
+        strings::internString,
+        input -> createReader(input, batchSlots, false),
+        context.partRowCount());
+  }
+
+  private ViewReader createReader(Input input, BitSet batchSlots, boolean readsPastSteps) {
+    return new ViewReader(
+        getDataset(input).getView(),
+        context.keys().selectKeys(input.keys()),
+        batchSlots,
+        readsPastSteps);
   }
 }

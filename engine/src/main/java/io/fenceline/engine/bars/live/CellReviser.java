@@ -2,8 +2,8 @@ package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
-import io.fenceline.engine.bars.fold.CellSummary;
-import io.fenceline.engine.bars.fold.KeyAggregator;
+import io.fenceline.engine.bars.fold.CellFolder;
+import io.fenceline.engine.bars.fold.CellParts;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -21,11 +21,10 @@ final class CellReviser {
   private record Cell(int slot, long bar) {}
 
   private final Schedule schedule;
-  private final List<CellRow> cells;
-  private final KeyAggregator aggregator;
-  private final SummaryCache summaries;
+  private final int aggregateCount;
+  private final CellFolder folder;
+  private final PartCache partCache = new PartCache();
 
-  /** The last changed time of a bar reaches every cell that its earlier ones do. */
   private final Int2ObjectOpenHashMap<LongArrayList> changedTimesBySlot =
       new Int2ObjectOpenHashMap<>();
 
@@ -47,9 +46,8 @@ final class CellReviser {
 
   CellReviser(List<Series> group, AggregatorViews views) {
     schedule = group.getFirst().schedule();
-    cells = group.stream().map(_ -> new CellRow()).toList();
-    aggregator = views.createAggregator(group, cells, new BitSet(), false);
-    summaries = new SummaryCache(aggregator);
+    aggregateCount = group.size();
+    folder = views.createFolder(group, new BitSet());
   }
 
   /** Sets the bars to revise: [firstBar, endBar). */
@@ -57,7 +55,12 @@ final class CellReviser {
     firstBar = newFirstBar;
     endBar = newEndBar;
     lookbackStart = schedule.getBarStart(Math.min(firstBar, schedule.getLastBar()));
-    summaries.discardBefore(firstBar);
+    partCache.discardBefore(firstBar);
+  }
+
+  /** Keeps the parts of a cell that is being released. */
+  void addParts(int slot, long bar, CellParts parts) {
+    partCache.addParts(slot, bar, parts);
   }
 
   /** Tells whether a change can affect the first bar or a later one. */
@@ -75,12 +78,9 @@ final class CellReviser {
         && eventTime <= boundEndTimes[slot]) {
       boundEndTimes[slot] = Long.MAX_VALUE;
     }
-    long bar = schedule.findBar(eventTime);
-    summaries.markChanged(slot, bar, eventTime);
+
     LongArrayList times = changedTimesBySlot.computeIfAbsent(slot, _ -> new LongArrayList(2));
-    if (!times.isEmpty() && schedule.findBar(times.topLong()) == bar) {
-      times.push(Math.max(times.popLong(), eventTime));
-    } else if (changeCount < MAX_CHANGE_COUNT) {
+    if (changeCount < MAX_CHANGE_COUNT) {
       times.push(eventTime);
       changeCount++;
     }
@@ -95,7 +95,7 @@ final class CellReviser {
   }
 
   /** Adds the revisions since the last call to the update of each aggregate. */
-  void moveRevisionsTo(List<BarUpdate> updates) {
+  void moveRevisionsTo(List<BarUpdateBuilder> updates) {
     revisions.forEach((cell, values) -> {
       for (int index = 0; index < values.length; index++) {
         updates.get(index).addRevision(cell.bar, cell.slot, values[index]);
@@ -105,7 +105,7 @@ final class CellReviser {
   }
 
   private long getExpiryTime() {
-    return Schedule.subtractSaturating(lookbackStart, aggregator.getMaxReach());
+    return Schedule.subtractSaturating(lookbackStart, folder.getMaxReach());
   }
 
   private void reviseKey(int slot, long[] changedTimes) {
@@ -113,14 +113,16 @@ final class CellReviser {
 
     long bar = firstBar;
     while (changeCount == MAX_CHANGE_COUNT && bar < endBar) {
-      reviseCell(slot, bar++);
+      partCache.removeParts(slot, bar);
+      reviseCell(slot, bar++, changedTimes, changedTimes.length);
     }
     // The bars from `bar` on depend on no record at or before this time.
     long dependencyBound = getExpiryTime();
-    for (long time : changedTimes) {
+    for (int index = 0; index < changedTimes.length; index++) {
+      long time = changedTimes[index];
       while (time > dependencyBound && bar < endBar) {
         bar = Math.max(bar, schedule.findBar(time));
-        dependencyBound = reviseCell(slot, bar++);
+        dependencyBound = reviseCell(slot, bar++, changedTimes, index);
         if (time <= lookbackStart) {
           setBound(slot, dependencyBound, schedule.getBarEnd(bar - 1));
         }
@@ -137,18 +139,25 @@ final class CellReviser {
     boundEndTimes[slot] = endTime;
   }
 
-  /** Records a cell's new values. Later bars depend on no record up to the returned time. */
-  private long reviseCell(int slot, long bar) {
-    CellSummary summary = summaries.updateSummary(slot, bar);
-    if (summary == null) {
-      aggregator.foldKey(slot, new BarRange(schedule, bar, 1, 0));
-      summaries.recordFold(slot, bar);
+  /**
+   * Records a cell's new values, which no change before {@code firstIndex} reaches. Later bars
+   * depend on no record up to the returned time.
+   */
+  private long reviseCell(int slot, long bar, long[] changedTimes, int firstIndex) {
+    var range = new BarRange(schedule, bar, 1, 0);
+    CellParts parts = partCache.removeParts(slot, bar);
+    for (int index = firstIndex;
+        parts != null && index < changedTimes.length && changedTimes[index] <= range.getEndTime();
+        index++) {
+      parts.markChanged(changedTimes[index]);
     }
-    double[] values = new double[cells.size()];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = summary == null ? cells.get(index).takeValue(slot) : summary.getValue(index);
+    parts = folder.foldCell(slot, range, parts);
+    if (parts != null) {
+      partCache.addParts(slot, bar, parts);
     }
+    double[] values = new double[aggregateCount];
+    Arrays.setAll(values, index -> folder.takeValue(index, slot));
     revisions.put(new Cell(slot, bar), values);
-    return summary == null ? aggregator.findDependencyBound() : schedule.getBarEnd(bar);
+    return folder.findDependencyBound();
   }
 }

@@ -155,7 +155,7 @@ public final class LiveAggregator {
   }
 
   private void runDueScans() {
-    Map<LiveScan, List<BarUpdate>> updates = new ConcurrentHashMap<>();
+    Map<LiveScan, List<BarUpdateBuilder>> updates = new ConcurrentHashMap<>();
     Map<LiveScan, FencelineException> failures = new ConcurrentHashMap<>();
     List<Runnable> tasks = new ArrayList<>();
     for (LiveScan scan : scans) {
@@ -174,20 +174,19 @@ public final class LiveAggregator {
       views.endReads();
     }
     failures.forEach((scan, cause) -> stopScans(scan.getGroup(), cause));
-    Map<Series, BarUpdate> merged = new LinkedHashMap<>();
+    Map<Series, BarUpdateBuilder> merged = new LinkedHashMap<>();
     for (LiveScan scan : scans) {
-      List<BarUpdate> shardUpdates = updates.getOrDefault(scan, List.of());
+      List<BarUpdateBuilder> shardUpdates = updates.getOrDefault(scan, List.of());
       for (int index = 0; index < shardUpdates.size(); index++) {
-        BarUpdate first = merged.putIfAbsent(scan.getGroup().get(index), shardUpdates.get(index));
+        BarUpdateBuilder first =
+            merged.putIfAbsent(scan.getGroup().get(index), shardUpdates.get(index));
         if (first != null) {
           first.addCells(shardUpdates.get(index));
         }
       }
     }
-    merged.forEach((series, update) -> {
-      update.finish(series, views.strings());
-      listener.addUpdate(series, update);
-    });
+    merged.forEach((series, update) ->
+        listener.addUpdate(series, update.buildUpdate(series, views.strings())));
   }
 
   private static void runScan(

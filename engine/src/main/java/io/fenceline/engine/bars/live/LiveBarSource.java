@@ -5,7 +5,6 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,39 +16,51 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One stream's bars, from the updates of its series. It keeps only the cells of the stream's keys,
- * in slots of its own for those that have had a value. Not thread-safe.
+ * One stream's bars, from the updates of its series. It reads the cells of the stream's keys in
+ * place, and has slots of its own for those that have had a value. Not thread-safe.
  */
 public final class LiveBarSource implements BarSource {
-  private static final int EXCLUDED = -1;
 
   /** Maps the slots of the updates to this source's, for the keys of one input. */
   private final class SlotMap {
     private final @Nullable Set<String> includedKeys;
 
-    /** A slot plus 1, {@link #EXCLUDED}, or 0 before the key's first cell. */
-    private int[] entries = {};
+    /** Bitmaps of the updates' slots that have been seen, and of the included ones among them. */
+    private long[] seenWords = {};
+
+    private long[] includedWords = {};
+    private int[] slots = {};
 
     SlotMap(Input input) {
       includedKeys = input.keys() == null ? null : Set.copyOf(input.keys());
     }
 
-    /** Returns a negative number for an excluded key. */
-    int findSlot(int updateSlot, String[] updateKeys) {
-      int entry = entries[updateSlot];
-      if (entry == 0) {
-        String key = updateKeys[updateSlot];
-        entry =
-            includedKeys == null || includedKeys.contains(key) ? keys.intern(key) + 1 : EXCLUDED;
-        entries[updateSlot] = entry;
+    void addKeys(long[] usedWords, String[] updateKeys) {
+      if (seenWords.length < usedWords.length) {
+        seenWords = Arrays.copyOf(seenWords, usedWords.length);
+        includedWords = Arrays.copyOf(includedWords, usedWords.length);
+        slots = Arrays.copyOf(slots, usedWords.length * Long.SIZE);
       }
-      return entry - 1;
+      for (int word = 0; word < usedWords.length; word++) {
+        for (long bits = usedWords[word] & ~seenWords[word]; bits != 0; bits &= bits - 1) {
+          int updateSlot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+          if (includedKeys == null || includedKeys.contains(updateKeys[updateSlot])) {
+            includedWords[word] |= Long.lowestOneBit(bits);
+            slots[updateSlot] = keys.intern(updateKeys[updateSlot]);
+          }
+        }
+        seenWords[word] |= usedWords[word];
+      }
+    }
+
+    boolean includesSlot(int updateSlot) {
+      return (includedWords[updateSlot / Long.SIZE] & (1L << updateSlot)) != 0;
     }
   }
 
   private final long firstBar;
   private final List<SlotMap> slotMaps = new ArrayList<>();
-  private final List<NavigableMap<Long, BarUpdate>> updatesByAggregate = new ArrayList<>();
+  private final List<NavigableMap<Long, List<BarUpdate>>> updatesByAggregate = new ArrayList<>();
   private final StringDictionary keys = new StringDictionary();
   private final StringDictionary strings;
   private @Nullable BarSource history;
@@ -81,29 +92,11 @@ public final class LiveBarSource implements BarSource {
    * @param updateKeys the key of each slot of {@code update}. A slot must mean one key in all calls
    */
   public void addUpdate(int aggregateIndex, BarUpdate update, String[] updateKeys) {
-    BarUpdate target =
-        updatesByAggregate
-            .get(aggregateIndex)
-            .computeIfAbsent(update.step, step -> new BarUpdate(step, Long.MIN_VALUE));
-    SlotMap slotMap = slotMaps.get(aggregateIndex);
-    slotMap.entries = IntArrays.grow(slotMap.entries, updateKeys.length);
-    int[] slots = update.slots.elements();
-    for (int index = 0, count = update.slots.size(); index < count; index++) {
-      int slot = slotMap.findSlot(slots[index], updateKeys);
-      if (slot >= 0) {
-        target.addCell(slot, update.translateValue(update.values.getDouble(index), strings));
-      }
-    }
-    slots = update.revisedSlots.elements();
-    for (int index = 0, count = update.revisedSlots.size(); index < count; index++) {
-      int slot = slotMap.findSlot(slots[index], updateKeys);
-      if (slot >= 0) {
-        target.addRevision(
-            update.step - update.revisionAges.getInt(index),
-            slot,
-            update.translateValue(update.revisedValues.getDouble(index), strings));
-      }
-    }
+    updatesByAggregate
+        .get(aggregateIndex)
+        .computeIfAbsent(update.getStep(), _ -> new ArrayList<>(2))
+        .add(update);
+    slotMaps.get(aggregateIndex).addKeys(update.usedWords, updateKeys);
   }
 
   /** Frees the steps up to and including {@code step}. */
@@ -136,9 +129,15 @@ public final class LiveBarSource implements BarSource {
       history.readBar(aggregateIndex, bar, row);
       return;
     }
-    BarUpdate update = getUpdate(aggregateIndex, bar);
-    for (int index = 0; index < update.slots.size(); index++) {
-      row[update.slots.getInt(index)] = update.values.getDouble(index);
+    SlotMap slotMap = slotMaps.get(aggregateIndex);
+    for (BarUpdate update : getUpdates(aggregateIndex, bar)) {
+      SlotValues cells = update.cells;
+      if (update.strings.length > 0) {
+        double[] codes = new double[cells.values().length];
+        Arrays.setAll(codes, index -> translateValue(update, update.cells.values()[index]));
+        cells = new SlotValues(cells.words(), codes);
+      }
+      cells.scatterValues(slotMap.includedWords, slotMap.slots, row);
     }
   }
 
@@ -148,11 +147,17 @@ public final class LiveBarSource implements BarSource {
       history.readRevisions(aggregateIndex, step, minBar, sink);
       return;
     }
-    BarUpdate update = getUpdate(aggregateIndex, step);
-    for (int index = 0; index < update.revisedSlots.size(); index++) {
-      long bar = step - update.revisionAges.getInt(index);
-      if (bar >= minBar) {
-        sink.accept(bar, update.revisedSlots.getInt(index), update.revisedValues.getDouble(index));
+    SlotMap slotMap = slotMaps.get(aggregateIndex);
+    for (BarUpdate update : getUpdates(aggregateIndex, step)) {
+      BarUpdate.Revisions revisions = update.revisions;
+      int[] slots = revisions.slots();
+      for (int index = 0; index < slots.length; index++) {
+        if (slotMap.includesSlot(slots[index]) && step - revisions.ages()[index] >= minBar) {
+          sink.accept(
+              step - revisions.ages()[index],
+              slotMap.slots[slots[index]],
+              translateValue(update, revisions.values()[index]));
+        }
       }
     }
   }
@@ -172,17 +177,24 @@ public final class LiveBarSource implements BarSource {
     }
   }
 
+  /** Returns {@code value}, or for a string its code in this source. */
+  private double translateValue(BarUpdate update, double value) {
+    return update.strings.length == 0 || Double.isNaN(value)
+        ? value
+        : strings.intern(update.strings[(int) value]);
+  }
+
   /** Fails for a step that is not held, because treating it as empty would be a wrong answer. */
-  private BarUpdate getUpdate(int aggregateIndex, long step) {
+  private List<BarUpdate> getUpdates(int aggregateIndex, long step) {
     if (step < firstBar) {
-      return new BarUpdate(step, step);
+      return List.of();
     }
-    BarUpdate update = updatesByAggregate.get(aggregateIndex).get(step);
-    if (update == null) {
+    List<BarUpdate> updates = updatesByAggregate.get(aggregateIndex).get(step);
+    if (updates == null) {
       throw new IllegalStateException(
           "step=%d of aggregateIndex=%d is released or not yet added"
               .formatted(step, aggregateIndex));
     }
-    return update;
+    return updates;
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
-import io.fenceline.engine.bars.fold.KeyAggregator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,6 +22,9 @@ final class LiveScan {
 
   private static final int MIN_BARS_PER_LEAD = 12;
 
+  /** With this much time left, all keys are folded, so that a long bar is never folded at once. */
+  private static final long MIN_EARLY_FOLD_LEAD = 2 * Times.SECOND;
+
   private final List<Series> group;
   private final Series first;
   private final int[] horizons;
@@ -31,17 +33,11 @@ final class LiveScan {
   private final KeySelection selection;
   private final int shardIndex;
   private final int shardCount;
-  private final List<CellRow> newCells;
-  private final KeyAggregator aggregator;
+  private final OpenBar openBar;
   private final CellReviser reviser;
 
-  /** The slots that {@link #newCells} covers, and those of them that must be folded again. */
-  private final BitSet foldedSlots = new BitSet();
-
-  private final BitSet staleSlots = new BitSet();
-
   /** The slots that changed just before the last as-of time, which are not worth folding ahead. */
-  private final BitSet busySlots = new BitSet();
+  private BitSet busySlots = new BitSet();
 
   private boolean isFoldedAhead;
   private long nextStep;
@@ -70,8 +66,7 @@ final class LiveScan {
         group.stream().mapToInt(each -> requireNonNull(demands.get(each)).horizon()).toArray();
     maxHorizon = Arrays.stream(horizons).max().orElseThrow();
     selection = views.context().keys().selectKeys(requireNonNull(demands.get(first)).keys());
-    newCells = group.stream().map(_ -> new CellRow()).toList();
-    aggregator = views.createAggregator(group, newCells, staleSlots, false);
+    openBar = new OpenBar(group, views);
     reviser = new CellReviser(group, views);
     moveToStep(first.findNextStep(time));
   }
@@ -106,7 +101,9 @@ final class LiveScan {
 
   /** Returns the greatest event time at which a changed record can affect a folded cell. */
   long getFoldedTime() {
-    return isFoldedAhead ? first.schedule().getBarEnd(nextStep) : releasedTime;
+    return isFoldedAhead || openBar.hasFoldedCells()
+        ? first.schedule().getBarEnd(nextStep)
+        : releasedTime;
   }
 
   /** Notes a change before the view applies it. */
@@ -114,7 +111,7 @@ final class LiveScan {
     if (slot % shardCount == shardIndex
         && selection.contains(slot)
         && reviser.canReachLookback(slot, eventTime)) {
-      staleSlots.set(slot);
+      openBar.markChanged(slot, eventTime);
       if (eventTime <= releasedTime && maxHorizon > 0) {
         reviser.markChanged(slot, eventTime);
       }
@@ -131,34 +128,31 @@ final class LiveScan {
   void prepareStep(long time) {
     remainingNanos = getNextAsOfTime() - time;
     reviser.reviseChangedCells();
+    BitSet slots = listSlots();
     if (isNewBarDue(time)) {
-      staleSlots.clear();
-      foldNewBar(busySlots);
+      slots.andNot(busySlots);
       isFoldedAhead = true;
+    } else if (isFoldedAhead) {
+      // A fold now would hide which keys change at the last moment.
+      return;
+    } else if (remainingNanos < MIN_EARLY_FOLD_LEAD) {
+      slots.and(openBar.getLargeSlots());
     }
+    foldNewBar(slots);
   }
 
-  /**
-   * Computes the next step, at whose as-of time the views must be. One unfinished update a series.
-   */
-  List<BarUpdate> computeStep() {
-    busySlots.clear();
-    if (isFoldedAhead) {
-      busySlots.or(staleSlots);
-    }
-    foldNewBar(new BitSet());
+  /** Computes the next step, at whose as-of time the views must be. One update a series. */
+  List<BarUpdateBuilder> computeStep() {
+    busySlots = isFoldedAhead ? openBar.listChangedSmallSlots() : new BitSet();
+    foldNewBar(listSlots());
     isFoldedAhead = false;
     reviser.reviseChangedCells();
-    List<BarUpdate> updates = new ArrayList<>();
+    List<BarUpdateBuilder> updates = new ArrayList<>();
     for (int index = 0; index < horizons.length; index++) {
-      var update = new BarUpdate(nextStep, nextStep - horizons[index]);
-      CellRow cells = newCells.get(index);
-      foldedSlots.stream().forEach(slot -> update.addCell(slot, cells.takeValue(slot)));
-      updates.add(update);
+      updates.add(new BarUpdateBuilder(nextStep, nextStep - horizons[index]));
     }
+    openBar.releaseCells(updates, reviser);
     reviser.moveRevisionsTo(updates);
-
-    foldedSlots.clear();
     moveToStep(nextStep + 1);
     return updates;
   }
@@ -172,23 +166,18 @@ final class LiveScan {
     return !isFoldedAhead && getNextAsOfTime() - time <= lead;
   }
 
-  private void foldNewBar(BitSet skippedSlots) {
-    BitSet unfoldedSlots = selection.listSlots(views.context().keys());
-    for (int slot = unfoldedSlots.nextSetBit(0);
-        slot >= 0;
-        slot = unfoldedSlots.nextSetBit(slot + 1)) {
-      unfoldedSlots.set(slot, slot % shardCount == shardIndex);
+  private BitSet listSlots() {
+    BitSet slots = selection.listSlots(views.context().keys());
+    for (int slot = slots.nextSetBit(0);
+        shardCount > 1 && slot >= 0;
+        slot = slots.nextSetBit(slot + 1)) {
+      slots.set(slot, slot % shardCount == shardIndex);
     }
-    unfoldedSlots.andNot(foldedSlots);
-    unfoldedSlots.andNot(skippedSlots);
-    staleSlots.and(foldedSlots);
-    for (CellRow cells : newCells) {
-      staleSlots.stream().forEach(cells::takeValue);
-    }
-    staleSlots.or(unfoldedSlots);
-    aggregator.foldKeys(staleSlots, new BarRange(first.schedule(), nextStep, 1, 0));
-    foldedSlots.or(staleSlots);
-    staleSlots.clear();
+    return slots;
+  }
+
+  private void foldNewBar(BitSet slots) {
+    openBar.foldCells(slots, new BarRange(first.schedule(), nextStep, 1, 0));
   }
 
   private void moveToStep(long step) {

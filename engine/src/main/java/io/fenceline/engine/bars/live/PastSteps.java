@@ -67,9 +67,8 @@ public final class PastSteps {
       foldSteps(group, sinks, endStep);
       for (UpdateSink sink : sinks) {
         for (long step = sink.firstStep; step < endStep; step++) {
-          BarUpdate update = sink.getUpdate(step);
-          update.finish(sink.series, views.strings());
-          listener.addUpdate(sink.series, update);
+          listener.addUpdate(
+              sink.series, sink.takeUpdate(step).buildUpdate(sink.series, views.strings()));
         }
       }
     }
@@ -148,7 +147,7 @@ public final class PastSteps {
           targets.stream()
               .map(each -> new UpdateSink(each.series, each.minBar, each.endStep))
               .toList();
-      aggregator = views.createAggregator(group, sinks, slots, true);
+      aggregator = views.createAggregator(group, sinks, slots);
     }
 
     void foldKeys(IntStream keySlots, BarRange range) {
@@ -165,7 +164,7 @@ public final class PastSteps {
     private final long minBar;
     private final long firstStep;
     private final long endStep;
-    private final @Nullable BarUpdate[] updates;
+    private final @Nullable BarUpdateBuilder[] updates;
     private long rangeStart;
 
     UpdateSink(Series series, long minBar, long endStep) {
@@ -173,7 +172,7 @@ public final class PastSteps {
       this.minBar = minBar;
       this.endStep = endStep;
       firstStep = Math.clamp(minBar, Math.min(endStep, series.schedule().getFirstBar()), endStep);
-      updates = new BarUpdate[Math.toIntExact(endStep - firstStep)];
+      updates = new BarUpdateBuilder[Math.toIntExact(endStep - firstStep)];
     }
 
     @Override
@@ -193,7 +192,7 @@ public final class PastSteps {
     /** Moves the cells of {@code other} here. */
     void addUpdates(UpdateSink other) {
       for (int index = 0; index < updates.length; index++) {
-        BarUpdate update = other.updates[index];
+        BarUpdateBuilder update = other.updates[index];
         if (update != null) {
           getUpdate(update.step).addCells(update);
           other.updates[index] = null;
@@ -201,11 +200,17 @@ public final class PastSteps {
       }
     }
 
-    BarUpdate getUpdate(long step) {
+    BarUpdateBuilder takeUpdate(long step) {
+      BarUpdateBuilder update = getUpdate(step);
+      updates[(int) (step - firstStep)] = null;
+      return update;
+    }
+
+    BarUpdateBuilder getUpdate(long step) {
       int index = (int) (step - firstStep);
-      BarUpdate update = updates[index];
+      BarUpdateBuilder update = updates[index];
       if (update == null) {
-        update = new BarUpdate(step, minBar);
+        update = new BarUpdateBuilder(step, minBar);
         updates[index] = update;
       }
       return update;

@@ -4,6 +4,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
+import io.fenceline.engine.bars.fold.CellFolder;
 import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
@@ -30,6 +31,7 @@ public record Series(Node.Aggregate aggregate, Schedule schedule, @Nullable Cont
   private record ScanKey(
       Steps steps,
       List<Map.Entry<Input, Long>> reaches,
+      boolean isMergeable,
       @Nullable Set<String> keys,
       @Nullable ContentHash owner) {}
 
@@ -46,7 +48,13 @@ public record Series(Node.Aggregate aggregate, Schedule schedule, @Nullable Cont
     Map<ScanKey, List<Series>> groups = new LinkedHashMap<>();
     demands.forEach((series, demand) -> {
       var reaches = List.copyOf(series.findReaches().entrySet());
-      var key = new ScanKey(series.getSteps(), reaches, demand.keys(), series.owner);
+      var key =
+          new ScanKey(
+              series.getSteps(),
+              reaches,
+              CellFolder.isMergeable(series.aggregate),
+              demand.keys(),
+              series.owner);
       groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(series);
     });
     return List.copyOf(groups.values());

@@ -1,7 +1,6 @@
 package io.fenceline.flow.kernel.aggregate;
 
 import io.fenceline.flow.operator.Kernel;
-import org.jspecify.annotations.Nullable;
 
 /** Computes an aggregate. NaN is null, and the engine turns any non-finite result into null. */
 public sealed interface AggregateKernel extends Kernel {
@@ -42,14 +41,6 @@ public sealed interface AggregateKernel extends Kernel {
     /** Returns what {@link #fold} would now return for the last folded range. */
     default double refold(double[] values, int from, int to) {
       return fold(values, from, to);
-    }
-
-    /**
-     * Copies the state of the last fold, which gave {@code result} for its only cell. Null if there
-     * is none.
-     */
-    default @Nullable FoldSummary summarize(double result) {
-      return null;
     }
   }
 

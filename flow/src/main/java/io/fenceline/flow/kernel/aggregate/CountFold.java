@@ -1,6 +1,7 @@
 package io.fenceline.flow.kernel.aggregate;
 
 import io.fenceline.flow.kernel.Nulls;
+import java.util.OptionalDouble;
 
 /** Counts the records. */
 public final class CountFold extends IncrementalFold {
@@ -22,14 +23,16 @@ public final class CountFold extends IncrementalFold {
   }
 
   @Override
-  public FoldSummary summarize(double result) {
-    var copy = new CountFold();
-    copy.count = count;
-    return copy;
+  public OptionalDouble mergePartials(double[] partials, int partCount) {
+    double sum = 0;
+    for (int part = 0; part < partCount; part++) {
+      sum += Nulls.replaceIfNull(partials[part], 0);
+    }
+    return OptionalDouble.of(sum == 0 ? Double.NaN : sum);
   }
 
   @Override
-  public double getResult() {
+  double getResult() {
     return count == 0 ? Double.NaN : count;
   }
 }

@@ -1,7 +1,7 @@
 package io.fenceline.flow.kernel.aggregate;
 
 /** Selects the first or the last record. */
-public enum EdgeFold implements AggregateKernel.Fold {
+public enum EdgeFold implements MergeableFold {
   FIRST,
   LAST;
 
@@ -29,10 +29,5 @@ public enum EdgeFold implements AggregateKernel.Fold {
       results[cells.changeResults[change]] = fold(values, starts[cell], starts[cell + 1]);
     }
     cells.restoreValues(values);
-  }
-
-  @Override
-  public FoldSummary summarize(double result) {
-    return () -> result;
   }
 }

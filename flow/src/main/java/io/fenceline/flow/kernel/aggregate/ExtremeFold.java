@@ -71,19 +71,12 @@ public final class ExtremeFold extends IncrementalFold {
   }
 
   @Override
-  public boolean isValid() {
+  boolean isValid() {
     return !isExtremeRemoved;
   }
 
   @Override
-  public double getResult() {
+  double getResult() {
     return sign * signedMaximum;
-  }
-
-  @Override
-  public FoldSummary summarize(double result) {
-    var copy = new ExtremeFold(sign);
-    copy.signedMaximum = signedMaximum;
-    return copy;
   }
 }

@@ -1,7 +1,14 @@
 package io.fenceline.flow.kernel.aggregate;
 
-/** A fold that is its own summary, and rescans a bar only when that summary is invalid. */
-abstract class IncrementalFold implements AggregateKernel.Fold, FoldSummary {
+/** A fold that follows revisions, and rescans a bar only when its state is invalid. */
+abstract class IncrementalFold implements MergeableFold {
+  /** Returns what a new fold of the bar would, provided that {@link #isValid} holds. */
+  abstract double getResult();
+
+  boolean isValid() {
+    return true;
+  }
+
   @Override
   public abstract void replace(double oldValue, double newValue);
 

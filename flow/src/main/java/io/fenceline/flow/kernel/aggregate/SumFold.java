@@ -1,6 +1,7 @@
 package io.fenceline.flow.kernel.aggregate;
 
 import java.math.BigDecimal;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SumFold extends IncrementalFold {
   private static final int STRIP_LENGTH = 256;
+
+  /** A partial state is high, low, errorBound and count. */
+  private static final int PARTIAL_WIDTH = 4;
 
   /** Fewer rows do not repay the fixed cost of {@link PrefixSums}. */
   private static final int MIN_PREFIX_ROW_COUNT = 256;
@@ -42,21 +46,7 @@ public final class SumFold extends IncrementalFold {
 
   @Override
   public double fold(double[] values, int from, int to) {
-    high = 0;
-    low = 0;
-    errorBound = 0;
-    count = 0;
-    if (to - from == 1 && !Double.isNaN(values[from])) {
-      count = 1;
-      high = values[from];
-      return high;
-    }
-    for (int start = from; start < to; start += STRIP_LENGTH) {
-      int end = Math.min(to, start + STRIP_LENGTH);
-      if (!tryAddStrip(values, start, end)) {
-        addStripWithNewLimit(values, start, end);
-      }
-    }
+    sumValues(values, from, to);
     return computeResult(
         isValid() ? high + low : sumInArbitraryPrecision(values, from, to), count, isMean);
   }
@@ -82,18 +72,51 @@ public final class SumFold extends IncrementalFold {
   }
 
   @Override
-  public double getResult() {
+  double getResult() {
     return computeResult(high + low, count, isMean);
   }
 
   @Override
-  public FoldSummary summarize(double result) {
-    var copy = new SumFold(isMean);
-    copy.high = high;
-    copy.low = low;
-    copy.errorBound = errorBound;
-    copy.count = count;
-    return copy;
+  public int getPartialWidth() {
+    return PARTIAL_WIDTH;
+  }
+
+  @Override
+  public void writePartial(double[] values, int from, int to, double[] partials, int part) {
+    sumValues(values, from, to);
+    partials[PARTIAL_WIDTH * part] = high;
+    partials[PARTIAL_WIDTH * part + 1] = low;
+    partials[PARTIAL_WIDTH * part + 2] = errorBound;
+    partials[PARTIAL_WIDTH * part + 3] = count;
+  }
+
+  @Override
+  public OptionalDouble mergePartials(double[] partials, int partCount) {
+    sumValues(partials, 0, 0);
+    for (int offset = 0; offset < PARTIAL_WIDTH * partCount; offset += PARTIAL_WIDTH) {
+      add(partials[offset], (int) partials[offset + 3]);
+      add(partials[offset + 1], 0);
+      errorBound += partials[offset + 2];
+    }
+    return isValid() ? OptionalDouble.of(getResult()) : OptionalDouble.empty();
+  }
+
+  private void sumValues(double[] values, int from, int to) {
+    high = 0;
+    low = 0;
+    errorBound = 0;
+    count = 0;
+    if (to - from == 1 && !Double.isNaN(values[from])) {
+      count = 1;
+      high = values[from];
+      return;
+    }
+    for (int start = from; start < to; start += STRIP_LENGTH) {
+      int end = Math.min(to, start + STRIP_LENGTH);
+      if (!tryAddStrip(values, start, end)) {
+        addStripWithNewLimit(values, start, end);
+      }
+    }
   }
 
   /**
@@ -172,7 +195,7 @@ public final class SumFold extends IncrementalFold {
 
   /** Tells whether the rounding is certain. */
   @Override
-  public boolean isValid() {
+  boolean isValid() {
     return errorBound == 0
         || high + Math.nextDown(low - 2 * errorBound) == high + Math.nextUp(low + 2 * errorBound);
   }

@@ -1,6 +1,5 @@
-package io.fenceline.engine.bars.live;
+package io.fenceline.engine.bars.fold;
 
-import io.fenceline.engine.bars.fold.CellSink;
 import java.util.Arrays;
 
 /** Holds, by slot, one aggregate's cells from folds over one bar. Not thread-safe. */

@@ -1,0 +1,68 @@
+package io.fenceline.engine.bars.live;
+
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.flow.operator.ValueType;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.DoubleUnaryOperator;
+
+/** Collects the cells of a {@link BarUpdate}, in any order of their slots. Not thread-safe. */
+final class BarUpdateBuilder {
+  final long step;
+  private final long minBar;
+  private final IntArrayList slots = new IntArrayList();
+  private final DoubleArrayList values = new DoubleArrayList();
+  private final IntArrayList revisedSlots = new IntArrayList();
+  private final DoubleArrayList revisedValues = new DoubleArrayList();
+  private final IntArrayList revisionAges = new IntArrayList();
+
+  BarUpdateBuilder(long step, long minBar) {
+    this.step = step;
+    this.minBar = minBar;
+  }
+
+  /** Adds a key's only cell of the new bar, unless it is null. */
+  void addCell(int slot, double value) {
+    if (!Double.isNaN(value)) {
+      slots.add(slot);
+      values.add(value);
+    }
+  }
+
+  /** Adds a revision, unless its bar is too old. */
+  void addRevision(long bar, int slot, double value) {
+    if (bar >= minBar) {
+      revisedSlots.add(slot);
+      revisedValues.add(value);
+      revisionAges.add((int) (step - bar));
+    }
+  }
+
+  /** Adds the cells of an update of other keys. */
+  void addCells(BarUpdateBuilder other) {
+    slots.addAll(other.slots);
+    values.addAll(other.values);
+    revisedSlots.addAll(other.revisedSlots);
+    revisedValues.addAll(other.revisedValues);
+    revisionAges.addAll(other.revisionAges);
+  }
+
+  /** Returns an update that does not depend on {@code dictionary}. Call it once. */
+  BarUpdate buildUpdate(Series series, AggregatorStrings dictionary) {
+    var usedStrings = new StringDictionary();
+    if (series.aggregate().getResultType() == ValueType.STRING) {
+      String[] strings = dictionary.listStrings();
+      DoubleUnaryOperator translator =
+          code -> Double.isNaN(code) ? code : usedStrings.intern(strings[(int) code]);
+      values.replaceAll(translator);
+      revisedValues.replaceAll(translator);
+    }
+    return new BarUpdate(
+        step,
+        minBar,
+        SlotValues.of(slots.elements(), values.elements(), slots.size()),
+        new BarUpdate.Revisions(
+            revisedSlots.toIntArray(), revisionAges.toIntArray(), revisedValues.toDoubleArray()),
+        usedStrings.toArray());
+  }
+}
