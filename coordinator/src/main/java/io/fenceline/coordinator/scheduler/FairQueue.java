@@ -89,7 +89,7 @@ final class FairQueue {
   }
 
   /** Returns whether owners have recently competed for slots. */
-  boolean isContended(long nowNanos) {
+  private boolean isContended(long nowNanos) {
     return competingOwners.size() > 1 || nowNanos < contendedUntilNanos;
   }
 

@@ -218,10 +218,7 @@ public final class Scheduler {
     }
     WindowRange windows =
         TaskSizer.chooseWindows(
-            run,
-            queue.computeRunShare(run, slotCount, nowNanos),
-            queue.isContended(nowNanos),
-            getShard(run).getGrantNanos());
+            run, queue.computeRunShare(run, slotCount, nowNanos), getShard(run).getGrantNanos());
     return placeTask(run, run.createTask(windows), usesReservedSlot, nowNanos);
   }
 

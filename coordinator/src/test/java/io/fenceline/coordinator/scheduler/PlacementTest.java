@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementTest {
   private static final CostEstimate MILLISECOND_WINDOWS = new CostEstimate(0, Times.MILLISECOND, 0);
@@ -74,44 +76,20 @@ class PlacementTest {
         .allMatch(task -> task.windows().getWindowCount() == 100);
   }
 
-  @Test
-  void longSetupMakesTasksFewerAndLonger() {
-    cluster.addWorkers(4, 3);
-
-    cluster.submitRun(
-        "alice",
-        RunMode.BATCH,
-        new WindowRange(0, 1_200),
-        "input",
-        new CostEstimate(800 * Times.MILLISECOND, Times.MILLISECOND, 0));
-
-    assertThat(cluster.listAssignments()).hasSize(3);
-  }
-
-  @Test
-  void longRunSpendsAFifthOfItsTimeOnSetupsOnAnIdleCluster() {
+  @ParameterizedTest
+  @CsvSource({"1600, 0, 32", "1600, 90, 8", "400, 90, 4", "1200, 800, 2", "24000, 1000, 6"})
+  void taskCountWeighsLatencyAgainstRepeatedSetups(
+      int workMillis, int setupMillis, int expectedCount) {
     cluster.addWorkers(4, 8);
 
     cluster.submitRun(
         "alice",
         RunMode.BATCH,
-        new WindowRange(0, 24_000),
+        new WindowRange(0, workMillis),
         "input",
-        new CostEstimate(Times.SECOND, Times.MILLISECOND, 0));
+        new CostEstimate(setupMillis * Times.MILLISECOND, Times.MILLISECOND, 0));
 
-    assertThat(cluster.listAssignments()).hasSize(6);
-  }
-
-  @Test
-  void contentionMakesTasksFewerAndLonger() {
-    cluster.addWorkers(4, 3);
-    cluster.submitBatch("alice", 1);
-    cluster.submitBatch("bob", 1);
-    cluster.listAssignments().forEach(cluster::finishTask);
-
-    cluster.submitBatch("alice", 240);
-
-    assertThat(cluster.listAssignments()).hasSize(4);
+    assertThat(cluster.listAssignments()).hasSize(expectedCount);
   }
 
   @Test
@@ -144,7 +122,7 @@ class PlacementTest {
 
     cluster.submitBatch("alice", 10);
 
-    assertThat(cluster.listAssignments()).hasSizeBetween(8, 10);
+    assertThat(cluster.listAssignments()).hasSize(5);
   }
 
   @Test
