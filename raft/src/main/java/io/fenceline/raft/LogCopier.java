@@ -1,21 +1,17 @@
 package io.fenceline.raft;
 
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.Message;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
-import io.fenceline.core.GroupId;
 import io.fenceline.raft.storage.LogPosition;
+import io.fenceline.transport.Ack;
 import io.fenceline.transport.Address;
-import io.fenceline.transport.Transport;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,45 +27,59 @@ import org.slf4j.LoggerFactory;
  */
 final class LogCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCopier.class);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-  private final RaftMember member;
-  private final Transport transport;
-  private final AtomicBoolean isRunning = new AtomicBoolean();
+  private final LocalReplica replica;
+  private final BiFunction<Address, LogSource.FetchLog, CompletableFuture<LogSource.LogPage>>
+      fetcher;
+  private final Executor executor;
+  private volatile boolean isRunning;
   private boolean isInterrupted;
   private long committedIndex;
 
-  LogCopier(RaftMember member, Transport transport) {
-    this.member = member;
-    this.transport = transport;
+  /** {@code executor} runs the steps that can wait for the disk. */
+  LogCopier(
+      LocalReplica replica,
+      BiFunction<Address, LogSource.FetchLog, CompletableFuture<LogSource.LogPage>> fetcher,
+      Executor executor) {
+    this.replica = replica;
+    this.fetcher = fetcher;
+    this.executor = executor;
   }
 
-  /** Starts to copy the log of {@code source}, unless a copy is running. */
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  /** Starts to copy the log of {@code source}. No copy may be running. */
   void startCopy(ReplicaState source) {
-    if (isRunning.compareAndSet(false, true)) {
-      Thread.ofPlatform().daemon().name("raft-log-copy").start(() -> runCopy(source));
+    isRunning = true;
+    CompletableFuture.supplyAsync(() -> startTerm(source.term()), executor)
+        .thenCompose(self -> copyPages(source.address(), self, self.lastPosition().index(), 1))
+        .whenComplete((_, failure) -> {
+          LOGGER.info(
+              "The copy of the log of {} from {} ended: {}",
+              replica.getGroupId(),
+              source.address(),
+              failure == null ? "complete" : failure.getMessage());
+          isRunning = false;
+        });
+  }
+
+  /**
+   * Runs the node's handler of {@code request}, and ends the running copy if a leader sent it.
+   *
+   * @param handler returns the response, or null if it follows once the entries are durable
+   */
+  synchronized @Nullable Message observeAppend(
+      AppendEntriesRequest request, Supplier<@Nullable Message> handler) {
+    Message response = handler.get();
+    if (!request.getServerId().equals(LogSource.SERVER_ID)) {
+      recordLeaderMessage(request, response == null || isSuccess(response));
     }
+    return response;
   }
 
-  /** Returns a node that ends the running copy at each message from a leader. */
-  NodeImpl createNode(GroupId groupId, PeerId self) {
-
-    return new NodeImpl(groupId.toString(), self) {
-      @Override
-      public @Nullable Message handleAppendEntriesRequest(
-          AppendEntriesRequest request, RpcRequestClosure done) {
-        synchronized (LogCopier.this) {
-          Message response = super.handleAppendEntriesRequest(request, done);
-          if (!request.getServerId().equals(LogSource.SERVER_ID)) {
-            recordLeaderMessage(request, response == null || isSuccess(response));
-          }
-          return response;
-        }
-      }
-    };
-  }
-
-  private synchronized void recordLeaderMessage(AppendEntriesRequest request, boolean isAccepted) {
+  private void recordLeaderMessage(AppendEntriesRequest request, boolean isAccepted) {
     isInterrupted = true;
     if (isAccepted) {
       long matchIndex = request.getPrevLogIndex() + request.getEntriesCount();
@@ -79,69 +89,63 @@ final class LogCopier {
 
   /** JRaft reports a committed index only once it starts to apply it. */
   private synchronized long getCommittedIndex() {
-    return Math.max(committedIndex, member.getNode().getLastCommittedIndex());
+    return Math.max(committedIndex, replica.getCommittedIndex());
   }
 
   private static boolean isSuccess(Message response) {
     return response instanceof AppendEntriesResponse append && append.getSuccess();
   }
 
-  private void runCopy(ReplicaState source) {
-    try {
-      copyLog(source.address(), startTerm(source.term()));
-      LOGGER.info("Copied the log of {} from {}", member.getGroupId(), source.address());
-    } catch (RuntimeException e) {
-      LOGGER.info(
-          "Stopped copying the log of {} from {}: {}",
-          member.getGroupId(),
-          source.address(),
-          e.toString());
-    } finally {
-      Futures.sleep(RETRY_DELAY);
-      isRunning.set(false);
-    }
-  }
-
   /** The new term voids the acknowledgements of entries that are not durable yet. */
   private synchronized ReplicaState startTerm(long sourceTerm) {
     isInterrupted = false;
-    member.adoptTerm(Math.max(sourceTerm, member.getState().term()) + 1);
-    return member.getState();
+    replica.adoptTerm(Math.max(sourceTerm, replica.getTerm()) + 1);
+    return replica.getState();
   }
 
   /** Searches backward for an entry that both logs have, and appends those that follow it. */
-  private void copyLog(Address source, ReplicaState self) {
-    long previousIndex = self.lastPosition().index();
-    long backoffEntryCount = 1;
-    while (true) {
-      LogSource.LogPage page =
-          transport.call(
-              source,
-              new LogSource.FetchLog(
-                  member.getGroupId(), self.address(), self.term(), previousIndex));
-      var entries = (AppendEntriesRequest) page.entries().decode();
-      Message response = Futures.await(appendEntries(self, page.lastPosition(), entries));
-      if (isSuccess(response)) {
-        previousIndex = entries.getPrevLogIndex() + entries.getEntriesCount();
-        if (previousIndex >= page.lastPosition().index() || entries.getEntriesCount() == 0) {
-          return;
-        }
-      } else if (previousIndex > getCommittedIndex()) {
-        previousIndex = Math.max(getCommittedIndex(), previousIndex - backoffEntryCount);
-        backoffEntryCount *= 2;
-      } else {
-        throw new FencelineException(
-            ErrorCode.UNAVAILABLE,
-            "The replica refused the entries after previousIndex=" + entries.getPrevLogIndex());
-      }
+  private CompletableFuture<Ack> copyPages(
+      Address source, ReplicaState self, long previousIndex, long backoffEntryCount) {
+    var request =
+        new LogSource.FetchLog(replica.getGroupId(), self.address(), self.term(), previousIndex);
+    return fetcher
+        .apply(source, request)
+        .thenComposeAsync(
+            page -> {
+              var entries = (AppendEntriesRequest) page.entries().decode();
+              long lastIndex = entries.getPrevLogIndex() + entries.getEntriesCount();
+              return appendEntries(self, page.lastPosition(), entries)
+                  .thenComposeAsync(
+                      response -> {
+                        if (!isSuccess(response)) {
+                          return copyPages(
+                              source,
+                              self,
+                              findEarlierIndex(previousIndex, backoffEntryCount),
+                              2 * backoffEntryCount);
+                        }
+                        return lastIndex >= page.lastPosition().index()
+                                || entries.getEntriesCount() == 0
+                            ? CompletableFuture.completedFuture(Ack.INSTANCE)
+                            : copyPages(source, self, lastIndex, backoffEntryCount);
+                      },
+                      executor);
+            },
+            executor);
+  }
+
+  private long findEarlierIndex(long previousIndex, long backoffEntryCount) {
+    if (previousIndex <= getCommittedIndex()) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE,
+          "The replica refused the entries after previousIndex=" + previousIndex);
     }
+    return Math.max(getCommittedIndex(), previousIndex - backoffEntryCount);
   }
 
   private synchronized CompletableFuture<Message> appendEntries(
       ReplicaState self, LogPosition sourcePosition, AppendEntriesRequest entries) {
-    if (isInterrupted
-        || member.getState().term() != self.term()
-        || sourcePosition.term() >= self.term()) {
+    if (isInterrupted || replica.getTerm() != self.term() || sourcePosition.term() >= self.term()) {
       throw new FencelineException(ErrorCode.UNAVAILABLE, "The group has had an election");
     }
     if (!sourcePosition.isAtLeast(self.lastPosition())
@@ -150,6 +154,6 @@ final class LogCopier {
           ErrorCode.UNAVAILABLE,
           "The source's log at %s does not extend the committed log".formatted(sourcePosition));
     }
-    return member.getEndpoint().dispatchRequest(entries);
+    return replica.dispatchRequest(entries);
   }
 }

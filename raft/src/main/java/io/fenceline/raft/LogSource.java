@@ -5,33 +5,42 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.util.Utils;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
-import io.fenceline.raft.storage.GroupLogStorage;
+import io.fenceline.raft.storage.DurableLog;
 import io.fenceline.raft.storage.LogPosition;
 import io.fenceline.raft.storage.RaftSnapshots;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Request;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one replica's durable log and snapshot to a peer's {@link LogCopier}. Thread-safe. */
-record LogSource(GroupLogStorage log, SnapshotStorage snapshots, RaftEndpoint endpoint) {
+record LogSource(
+    DurableLog log,
+    Supplier<@Nullable SnapshotReader> snapshots,
+    Sender sender,
+    int maxEntryCount) {
   /** The sender of its messages, which JRaft takes for the leader of their term. */
   static final String SERVER_ID = "log-copy:0";
 
-  private static final int MAX_ENTRY_COUNT = 1_024;
+  static final int MAX_ENTRY_COUNT = 1_024;
   private static final int MAX_BYTE_COUNT = 1 << 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  /** Sends a Raft request to a peer. */
+  interface Sender {
+    CompletableFuture<Message> sendRequest(Address address, Message request, long timeoutMillis);
+  }
 
   /**
    * Asks for the entries after {@code previousIndex}, as messages to {@code receiver} in its {@code
@@ -60,33 +69,36 @@ record LogSource(GroupLogStorage log, SnapshotStorage snapshots, RaftEndpoint en
    * If the snapshot has replaced the requested entries, installs it on the receiver and returns
    * those after it.
    */
-  LogPage fetchPage(FetchLog request) {
-    try (SnapshotReader snapshot = snapshots.open()) {
-      LogPosition snapshotPosition =
-          snapshot == null ? LogPosition.EMPTY : RaftSnapshots.readPosition(snapshot);
-      LogPosition logPosition = log.getLastPosition();
-      LogPosition lastPosition = Collections.max(List.of(logPosition, snapshotPosition));
-      boolean isConsistent = continuesSnapshot(logPosition, snapshotPosition);
-      long previousIndex = Math.min(request.previousIndex(), lastPosition.index());
-      LogEntry entry = log.getEntry(previousIndex);
-      if (snapshot != null && entry == null && previousIndex < snapshotPosition.index()) {
-        sendSnapshot(request, snapshot);
-      }
-      AppendEntriesRequest entries =
-          readEntries(
-              request,
-              entry == null
-                  ? snapshotPosition
-                  : new LogPosition(entry.getId().getTerm(), previousIndex));
-      if (!isConsistent || !log.getLastPosition().equals(logPosition)) {
-        throw new FencelineException(
-            ErrorCode.UNAVAILABLE,
-            "The log of %s changed while it was read".formatted(request.groupId()));
-      }
-      return new LogPage(RaftMessage.encode(entries, 0), lastPosition);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  CompletableFuture<LogPage> fetchPage(FetchLog request) {
+    SnapshotReader snapshot = snapshots.get();
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(_ -> readPage(request, snapshot))
+        .whenComplete((_, _) -> Utils.closeQuietly(snapshot));
+  }
+
+  private CompletableFuture<LogPage> readPage(FetchLog request, @Nullable SnapshotReader snapshot) {
+    LogPosition snapshotPosition =
+        snapshot == null ? LogPosition.EMPTY : RaftSnapshots.readPosition(snapshot);
+    LogPosition logPosition = log.getLastPosition();
+    LogPosition lastPosition = Collections.max(List.of(logPosition, snapshotPosition));
+    boolean isConsistent = continuesSnapshot(logPosition, snapshotPosition);
+    long previousIndex = Math.min(request.previousIndex(), lastPosition.index());
+    LogEntry entry = log.getEntry(previousIndex);
+    AppendEntriesRequest entries =
+        readEntries(
+            request,
+            entry == null
+                ? snapshotPosition
+                : new LogPosition(entry.getId().getTerm(), previousIndex));
+    if (!isConsistent || !log.getLastPosition().equals(logPosition)) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE,
+          "The log of %s changed while it was read".formatted(request.groupId()));
     }
+    var page = new LogPage(RaftMessage.encode(entries, 0), lastPosition);
+    return snapshot != null && entry == null && previousIndex < snapshotPosition.index()
+        ? sendSnapshot(request, snapshot).thenApply(_ -> page)
+        : CompletableFuture.completedFuture(page);
   }
 
   /**
@@ -99,7 +111,7 @@ record LogSource(GroupLogStorage log, SnapshotStorage snapshots, RaftEndpoint en
         : entry.getId().getTerm() == snapshotPosition.term();
   }
 
-  private void sendSnapshot(FetchLog request, SnapshotReader snapshot) {
+  private CompletableFuture<Message> sendSnapshot(FetchLog request, SnapshotReader snapshot) {
     InstallSnapshotRequest message =
         InstallSnapshotRequest.newBuilder()
             .setGroupId(request.groupId().toString())
@@ -109,7 +121,7 @@ record LogSource(GroupLogStorage log, SnapshotStorage snapshots, RaftEndpoint en
             .setMeta(snapshot.load())
             .setUri(snapshot.generateURIForCopy())
             .build();
-    Futures.await(endpoint.sendRequest(request.receiver(), message, TIMEOUT.toMillis()));
+    return sender.sendRequest(request.receiver(), message, TIMEOUT.toMillis());
   }
 
   private AppendEntriesRequest readEntries(FetchLog request, LogPosition previous) {
@@ -123,7 +135,7 @@ record LogSource(GroupLogStorage log, SnapshotStorage snapshots, RaftEndpoint en
             .setPrevLogIndex(previous.index())
             .setCommittedIndex(0);
     ByteString data = ByteString.EMPTY;
-    while (message.getEntriesCount() < MAX_ENTRY_COUNT && data.size() < MAX_BYTE_COUNT) {
+    while (message.getEntriesCount() < maxEntryCount && data.size() < MAX_BYTE_COUNT) {
       LogEntry entry = log.getEntry(previous.index() + message.getEntriesCount() + 1);
       if (entry == null) {
         break;

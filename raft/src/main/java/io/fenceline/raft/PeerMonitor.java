@@ -8,7 +8,6 @@ import io.fenceline.transport.Address;
 import io.fenceline.transport.Request;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,12 +27,10 @@ final class PeerMonitor {
   /** One heartbeat for all the groups that the sender leads. */
   record AnnounceLeadership(List<GroupId> groupIds) implements Request<Ack> {}
 
-  private record Report(HostState state, long probeNanos) {}
-
   private final HostResources host;
   private final ClusterClock clock;
   private final Supplier<List<Address>> memberSupplier;
-  private final Map<Address, Report> reports = new ConcurrentHashMap<>();
+  private final PeerReports reports = new PeerReports(System::nanoTime);
   private final Set<Address> probedPeers = ConcurrentHashMap.newKeySet();
 
   PeerMonitor(HostResources host, ClusterClock clock, Supplier<List<Address>> memberSupplier) {
@@ -62,29 +59,15 @@ final class PeerMonitor {
     listPeers().stream().map(this::probePeer).toList().forEach(Futures::await);
   }
 
-  /**
-   * Returns the peers' last reported states of one group, if not older than {@code maxAgeNanos}.
-   */
-  List<ReplicaState> listReplicas(GroupId groupId, long maxAgeNanos) {
-    return reports.values().stream()
-        .filter(report -> System.nanoTime() - report.probeNanos() <= maxAgeNanos)
-        .map(report -> report.state().replicas().get(groupId.index()))
-        .toList();
-  }
-
-  /** Returns the peer's uptime at its last report, or 0. */
-  long getUptimeNanos(Address peer) {
-    Report report = reports.get(peer);
-    return report == null ? 0 : report.state().uptimeNanos();
+  PeerReports getReports() {
+    return reports;
   }
 
   /** Returns the founders and every member that any replica knows. */
   private Set<Address> listPeers() {
     Set<Address> peers = new HashSet<>(host.founders());
     peers.addAll(memberSupplier.get());
-    for (Report report : reports.values()) {
-      report.state().replicas().forEach(replica -> peers.addAll(replica.members()));
-    }
+    peers.addAll(reports.listMembers());
     peers.remove(host.address());
     return peers;
   }
@@ -94,13 +77,14 @@ final class PeerMonitor {
     long probeNanos = System.nanoTime();
     return host.transport()
         .send(peer, new ProbeHost())
-        .thenApply(state -> {
-          if (System.nanoTime() - probeNanos < MAX_CLOCK_SAMPLE_AGE_NANOS
-              || !clock.hasSample(peer)) {
+        .handle((state, _) -> {
+          if (state != null
+              && (System.nanoTime() - probeNanos < MAX_CLOCK_SAMPLE_AGE_NANOS
+                  || !clock.hasSample(peer))) {
             clock.recordSample(peer, state.wallNanos(), members);
           }
-          return reports.put(peer, new Report(state, probeNanos));
-        })
-        .exceptionally(_ -> reports.remove(peer));
+          reports.recordAnswer(peer, probeNanos, state);
+          return peer;
+        });
   }
 }

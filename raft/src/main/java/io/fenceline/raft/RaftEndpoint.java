@@ -14,7 +14,6 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.raft.state.Replica;
-import io.fenceline.raft.storage.LogPosition;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Caller;
 import io.fenceline.transport.Transport;
@@ -50,7 +49,7 @@ final class RaftEndpoint {
   }
 
   CompletableFuture<Message> sendRequest(Address address, Message request, long timeoutMillis) {
-    if (request instanceof RequestVoteRequest vote && !maySend(vote)) {
+    if (!gate.allowsSending(request)) {
       return refuseMessage();
     }
     return transport
@@ -61,7 +60,7 @@ final class RaftEndpoint {
   /** Handles appends on the calling thread, which keeps their order. Other requests can block. */
   CompletableFuture<RaftMessage> receiveRequest(RaftMessage message, Caller caller) {
     Message request = message.decode();
-    if (!node.getNodeState().isActive() || !isAllowed(request)) {
+    if (!node.getNodeState().isActive() || !gate.allowsReceiving(request)) {
       return refuseMessage();
     }
     if (request instanceof AppendEntriesRequest
@@ -108,23 +107,6 @@ final class RaftEndpoint {
             .setPeerId(peerId)
             .setTerm(term)
             .build());
-  }
-
-  private boolean maySend(RequestVoteRequest vote) {
-    return isAllowed(vote)
-        && (vote.getPreVote() || gate.allowsCandidacy(vote.getTerm(), vote.getLastLogTerm()));
-  }
-
-  private boolean isAllowed(Message request) {
-    return switch (request) {
-      case RequestVoteRequest vote ->
-          gate.allowsVote(
-              vote.getTerm(),
-              new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex()),
-              vote.getPreVote());
-      case TimeoutNowRequest _ -> gate.getPhase() == VoteGate.Phase.OPEN;
-      default -> gate.getPhase() != VoteGate.Phase.CLOSED;
-    };
   }
 
   CompletableFuture<Message> dispatchRequest(Message request) {

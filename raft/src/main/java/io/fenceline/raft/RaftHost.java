@@ -5,6 +5,7 @@ import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.cluster.ClusterConfig;
@@ -20,7 +21,6 @@ import io.fenceline.transport.Address;
 import io.fenceline.transport.Relay;
 import io.fenceline.transport.RequestRouter;
 import io.fenceline.transport.SocketTransport;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -140,9 +140,10 @@ public final class RaftHost implements AutoCloseable {
 
   /** Returns the state of this replica of a group, and of each that answered its last probe. */
   public List<ReplicaState> listReachableReplicas(GroupId groupId) {
-    List<ReplicaState> replicas = new ArrayList<>(peers.listReplicas(groupId, Long.MAX_VALUE));
-    replicas.add(getGroup(groupId).getMember().getState());
-    return replicas;
+    return getGroup(groupId)
+        .getMember()
+        .getState()
+        .addTo(peers.getReports().listReplicas(groupId, Long.MAX_VALUE));
   }
 
   @Override
@@ -205,7 +206,8 @@ public final class RaftHost implements AutoCloseable {
                 .receiveRequest(call.message(), caller));
     router.register(
         LogSource.FetchLog.class,
-        fetch -> getGroup(fetch.groupId()).getMember().getLogSource().fetchPage(fetch));
+        fetch ->
+            Futures.await(getGroup(fetch.groupId()).getMember().getLogSource().fetchPage(fetch)));
     router.register(
         PeerMonitor.ProbeHost.class,
         _ ->
@@ -253,8 +255,7 @@ public final class RaftHost implements AutoCloseable {
     metrics.registerGauge(
         "recovering_group_count", () -> members.stream().filter(this::isRecovering).count());
     metrics.registerGauge(
-        "raft_term_sum",
-        () -> members.stream().mapToLong(member -> member.getMetaStorage().getTerm()).sum());
+        "raft_term_sum", () -> members.stream().mapToLong(member -> member.getTerm()).sum());
     metrics.registerGauge(
         "clock_error_millis",
         () ->

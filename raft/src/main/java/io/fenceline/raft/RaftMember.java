@@ -6,11 +6,13 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.Message;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
-import io.fenceline.core.Times;
 import io.fenceline.raft.storage.GroupLogStorage;
 import io.fenceline.raft.storage.GroupMetaStorage;
 import io.fenceline.raft.storage.LogPosition;
@@ -25,11 +27,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's JRaft node: its life cycle, elections and membership. Thread-safe. */
-public final class RaftMember {
+public final class RaftMember implements LocalReplica {
   /** Exceeds the number of elections that lost members can have held without a survivor. */
   private static final long RECOVERY_TERM_STEP = 1_000_000;
-
-  private static final long VOTE_TIMEOUT_NANOS = Times.SECOND;
 
   private final GroupId groupId;
   private final HostResources host;
@@ -40,11 +40,7 @@ public final class RaftMember {
   private final NodeImpl node;
   private final RaftEndpoint endpoint;
   private final GroupOptions options;
-  private final LogCopier logCopier;
-
-  // Confined to the thread of GroupSupervisor.
-  private long electionTerm;
-  private long electionStartNanos;
+  private final GroupRecovery recovery;
 
   RaftMember(GroupId groupId, HostResources host, LogApplier<?, ?> applier) {
     this.groupId = groupId;
@@ -53,8 +49,17 @@ public final class RaftMember {
     logStorage = new GroupLogStorage(host.logDatabase(), groupId);
     metaStorage = new GroupMetaStorage(host.logDatabase(), groupId);
     gate = new VoteGate(host.directory().hasQuarantinedState());
-    logCopier = new LogCopier(this, host.transport());
-    node = logCopier.createNode(groupId, toPeerId(host.address()));
+    var logCopier = new LogCopier(this, host.transport()::send, Thread::startVirtualThread);
+    recovery = new GroupRecovery(this, logCopier);
+    node =
+        new NodeImpl(groupId.toString(), toPeerId(host.address())) {
+          @Override
+          public @Nullable Message handleAppendEntriesRequest(
+              AppendEntriesRequest request, RpcRequestClosure done) {
+            return logCopier.observeAppend(
+                request, () -> super.handleAppendEntriesRequest(request, done));
+          }
+        };
     endpoint = new RaftEndpoint(groupId, node, gate, applier.getReplica(), host.transport());
     options =
         new GroupOptions(
@@ -131,7 +136,8 @@ public final class RaftMember {
         && (node.isLeader(false) || endpoint.hasLeaderContact());
   }
 
-  ReplicaState getState() {
+  @Override
+  public ReplicaState getState() {
     VoteGate.Phase phase = gate.getPhase();
     long term = metaStorage.getTerm();
     State state = node.getNodeState();
@@ -157,34 +163,40 @@ public final class RaftMember {
         applier.getReplica().getCurrentTime().elapsedNanos());
   }
 
-  /** Returns the answer to {@link LeadershipCheck.GetTerms}. */
-  long getKnownTerm() {
-    return gate.getPhase() == VoteGate.Phase.OPEN
-        ? metaStorage.getTerm()
-        : LeadershipCheck.UNKNOWN_TERM;
+  @Override
+  public long getTerm() {
+    return metaStorage.getTerm();
   }
 
-  void advanceElapsedTime(long elapsedNanos) {
+  @Override
+  public long getCommittedIndex() {
+    return node.getLastCommittedIndex();
+  }
+
+  @Override
+  public boolean isCandidate() {
+    return node.getNodeState() == State.STATE_CANDIDATE;
+  }
+
+  @Override
+  public CompletableFuture<Message> dispatchRequest(Message request) {
+    return endpoint.dispatchRequest(request);
+  }
+
+  @Override
+  public void advanceElapsedTime(long elapsedNanos) {
     applier.getReplica().advanceElapsedTime(elapsedNanos);
   }
 
-  void adoptTerm(long term) {
+  @Override
+  public void adoptTerm(long term) {
     if (term > metaStorage.getTerm()) {
       endpoint.injectTimeoutNow(term);
     }
   }
 
-  /** Makes a candidate that has not won in time a follower, so that a split vote ends early. */
-  void endOverdueElection() {
-    if (node.getNodeState() != State.STATE_CANDIDATE || metaStorage.getTerm() != electionTerm) {
-      electionTerm = metaStorage.getTerm();
-      electionStartNanos = System.nanoTime();
-    } else if (System.nanoTime() - electionStartNanos > VOTE_TIMEOUT_NANOS) {
-      adoptTerm(electionTerm + 1);
-    }
-  }
-
-  void startElection() {
+  @Override
+  public void startElection() {
 
     endpoint.injectTimeoutNow(metaStorage.getTerm());
   }
@@ -208,14 +220,19 @@ public final class RaftMember {
   }
 
   LogSource getLogSource() {
-    return new LogSource(logStorage, options.getSnapshotStorage(), endpoint);
+    return new LogSource(
+        logStorage,
+        options.getSnapshotStorage()::open,
+        endpoint::sendRequest,
+        LogSource.MAX_ENTRY_COUNT);
   }
 
-  LogCopier getLogCopier() {
-    return logCopier;
+  GroupRecovery getRecovery() {
+    return recovery;
   }
 
-  GroupId getGroupId() {
+  @Override
+  public GroupId getGroupId() {
     return groupId;
   }
 
@@ -223,7 +240,8 @@ public final class RaftMember {
     return node;
   }
 
-  VoteGate getGate() {
+  @Override
+  public VoteGate getGate() {
     return gate;
   }
 

@@ -38,6 +38,13 @@ public record ReplicaState(
     return members;
   }
 
+  /** Returns {@code peers} and this replica. */
+  List<ReplicaState> addTo(List<ReplicaState> peers) {
+    List<ReplicaState> replicas = new ArrayList<>(peers);
+    replicas.add(this);
+    return replicas;
+  }
+
   public int getQuorumSize() {
     return members.size() / 2 + 1;
   }

@@ -1,5 +1,8 @@
 package io.fenceline.raft;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.protobuf.Message;
 import io.fenceline.raft.storage.LogPosition;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -39,6 +42,24 @@ public final class VoteGate {
 
   public Phase getPhase() {
     return phase;
+  }
+
+  boolean allowsSending(Message request) {
+    return !(request instanceof RequestVoteRequest vote)
+        || (allowsReceiving(vote)
+            && (vote.getPreVote() || allowsCandidacy(vote.getTerm(), vote.getLastLogTerm())));
+  }
+
+  boolean allowsReceiving(Message request) {
+    return switch (request) {
+      case RequestVoteRequest vote ->
+          allowsVote(
+              vote.getTerm(),
+              new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex()),
+              vote.getPreVote());
+      case TimeoutNowRequest _ -> phase == Phase.OPEN;
+      default -> phase != Phase.CLOSED;
+    };
   }
 
   /** Returns whether the replica may vote for a candidate, itself included. */

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** One group's Raft log in the {@link LogDatabase}. One thread writes; any thread reads. */
-public final class GroupLogStorage implements LogStorage {
+public final class GroupLogStorage implements LogStorage, DurableLog {
   private static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
 
   private static final int RECENT_ENTRY_COUNT = 8;
@@ -48,9 +48,7 @@ public final class GroupLogStorage implements LogStorage {
     lastPosition = readLastPosition();
   }
 
-  /**
-   * Returns the position of the last durable entry, which is empty if a snapshot covers them all.
-   */
+  @Override
   public LogPosition getLastPosition() {
     return lastPosition;
   }

@@ -1,0 +1,67 @@
+package io.fenceline.raft;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.transport.Address;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last answer of each peer to a probe.
+ *
+ * <p>Invariant: the listed reports come from processes that were all running at one instant, and
+ * describe them after it. An entry could otherwise move from a disk that is later lost to one that
+ * was reported earlier, and be in neither report. Thread-safe.
+ */
+final class PeerReports {
+  /** {@code startNanos} is the latest time at which the peer's process can have started. */
+  private record Report(PeerMonitor.HostState state, long probeNanos, long startNanos) {}
+
+  private final LongSupplier monotonicNanos;
+  private final Map<Address, Report> reports = new LinkedHashMap<>();
+
+  PeerReports(LongSupplier monotonicNanos) {
+    this.monotonicNanos = monotonicNanos;
+  }
+
+  /** Records the answer to a probe that was sent at {@code probeNanos}; null if it failed. */
+  synchronized void recordAnswer(
+      Address peer, long probeNanos, PeerMonitor.@Nullable HostState state) {
+    if (state == null) {
+      reports.remove(peer);
+    } else {
+      reports.put(
+          peer, new Report(state, probeNanos, monotonicNanos.getAsLong() - state.uptimeNanos()));
+    }
+  }
+
+  /** Returns the peers' states of one group, if not older than {@code maxAgeNanos}. */
+  synchronized List<ReplicaState> listReplicas(GroupId groupId, long maxAgeNanos) {
+    long nowNanos = monotonicNanos.getAsLong();
+    return reports.values().stream()
+        .filter(report -> nowNanos - report.probeNanos() <= maxAgeNanos && followsAllStarts(report))
+        .map(report -> report.state().replicas().get(groupId.index()))
+        .toList();
+  }
+
+  /** Returns the peer's uptime at its last report, or 0. */
+  synchronized long getUptimeNanos(Address peer) {
+    Report report = reports.get(peer);
+    return report == null ? 0 : report.state().uptimeNanos();
+  }
+
+  /** Returns every member that any peer's replica knows. */
+  synchronized List<Address> listMembers() {
+    return reports.values().stream()
+        .flatMap(report -> report.state().replicas().stream())
+        .flatMap(replica -> replica.members().stream())
+        .toList();
+  }
+
+  private boolean followsAllStarts(Report report) {
+    return reports.values().stream()
+        .allMatch(other -> report.probeNanos() - other.startNanos() >= 0);
+  }
+}
