@@ -6,6 +6,9 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Converts the product's time type: a {@code long} of nanoseconds since the Unix epoch, UTC. */
 public final class Times {
@@ -14,6 +17,7 @@ public final class Times {
   public static final long MINUTE = 60 * SECOND;
   public static final long HOUR = 60 * MINUTE;
   public static final long DAY = 24 * HOUR;
+  public static final long MAX_DURATION_DAY_COUNT = 36_500;
 
   private Times() {}
 
@@ -52,6 +56,26 @@ public final class Times {
               .formatted(text),
           e);
     }
+  }
+
+  /** Returns the nanoseconds of a duration such as {@code 15m}, or nothing if it is invalid. */
+  public static OptionalLong parseDuration(String text) {
+    Matcher matcher = Pattern.compile("(-?\\d{1,18})(ms|s|m|h|d)").matcher(text);
+    if (!matcher.matches()) {
+      return OptionalLong.empty();
+    }
+    long unit =
+        switch (matcher.group(2)) {
+          case "ms" -> MILLISECOND;
+          case "s" -> SECOND;
+          case "m" -> MINUTE;
+          case "h" -> HOUR;
+          default -> DAY;
+        };
+    long count = Long.parseLong(matcher.group(1));
+    return Math.abs(count) <= MAX_DURATION_DAY_COUNT * DAY / unit
+        ? OptionalLong.of(count * unit)
+        : OptionalLong.empty();
   }
 
   /** Writes a flow's duration literal in the greatest unit that adds at most {@code tolerance}. */

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /**
  * Tracks each stored blob's last verdict and when to ask again. A blob without a verdict counts as
@@ -54,8 +55,11 @@ final class Inventory {
   private final TimeSource timeSource;
   private final Map<GroupId, GroupBlobs> groups = new ConcurrentHashMap<>();
   private final LongAdder stagedByteCount = new LongAdder();
+  private final Consumer<BlobId> removalListener;
 
-  Inventory(BlobDisk disk, TimeSource timeSource) {
+  /** {@code removalListener} is told of each blob that is deleted or retired. */
+  Inventory(BlobDisk disk, TimeSource timeSource, Consumer<BlobId> removalListener) {
+    this.removalListener = removalListener;
     this.disk = disk;
     this.timeSource = timeSource;
     disk.getBlobIds().forEach(blobId -> markStaged(blobId, disk.getByteCount(blobId)));
@@ -71,10 +75,7 @@ final class Inventory {
   }
 
   void deleteBlob(BlobId blobId) {
-    // This order leaves a concurrently added blob tracked.
-    unmarkStaged(blobId);
-    boolean wasCommitted = getGroup(blobId.groupId()).committed().remove(blobId);
-    disk.deleteBlob(blobId, !wasCommitted);
+    deleteBlob(blobId, !isCommitted(blobId));
   }
 
   /** Deletes the blobs that have been known to be retired for long enough. */
@@ -118,12 +119,19 @@ final class Inventory {
     return blobIds;
   }
 
-  /** Applies a verdict, and returns whether it is the first one that keeps the blob for good. */
+  /**
+   * Applies a verdict, and returns whether it is the first one that keeps the blob for good.
+   * Confined to the thread that collects the group's garbage, unless the verdict is {@code MOVED}.
+   */
   boolean applyVerdict(BlobId blobId, Verdict verdict) {
     return switch (verdict) {
       case PENDING -> false;
       case DEAD -> {
         discardBlob(blobId);
+        yield false;
+      }
+      case MOVED -> {
+        deleteBlob(blobId, /* isOrphan= */ false);
         yield false;
       }
       case COMMITTED, UNKNOWN -> retainBlob(blobId);
@@ -140,6 +148,14 @@ final class Inventory {
 
   long countStagedBytes() {
     return stagedByteCount.sum();
+  }
+
+  private void deleteBlob(BlobId blobId, boolean isOrphan) {
+    // This order leaves a concurrently added blob tracked.
+    unmarkStaged(blobId);
+    getGroup(blobId.groupId()).committed().remove(blobId);
+    removalListener.accept(blobId);
+    disk.deleteBlob(blobId, isOrphan);
   }
 
   private void markStaged(BlobId blobId, int byteCount) {
@@ -159,6 +175,7 @@ final class Inventory {
   private void discardBlob(BlobId blobId) {
     GroupBlobs group = getGroup(blobId.groupId());
     if (group.committed().remove(blobId)) {
+      removalListener.accept(blobId);
       group
           .retirements()
           .add(new Retirement(blobId, timeSource.getMonotonicNanos() + RETIREMENT_DELAY_NANOS));

@@ -19,8 +19,8 @@ import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.disk.PackRewriter;
+import io.fenceline.store.tier.ObjectTier;
 import io.fenceline.transport.Ack;
-import io.fenceline.transport.Payload;
 import io.fenceline.transport.RequestRouter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles a store: its disk, request handlers and background tasks. */
 public final class StoreNode implements AutoCloseable {
@@ -47,6 +48,8 @@ public final class StoreNode implements AutoCloseable {
   private final Inventory inventory;
   private final Scrubber scrubber;
   private final Replicator replicator;
+  private final SpaceGuard space;
+  private final @Nullable ObjectTier tier;
   private final Map<GroupId, TokenChecker> tokenCheckers = new HashMap<>();
   private final List<PeriodicTask> tasks = new ArrayList<>();
   private final ExecutorService diskExecutor =
@@ -61,10 +64,13 @@ public final class StoreNode implements AutoCloseable {
             options.capacityByteCount(),
             diskExecutor,
             context.getTimeSource());
-    inventory = new Inventory(disk, context.getTimeSource());
+    inventory = new Inventory(disk, context.getTimeSource(), this::onBlobRemoved);
+    space = new SpaceGuard(disk, inventory);
     scrubber =
         new Scrubber(disk, context.getGroupClient(), context.getTimeSource(), context.getMetrics());
     replicator = new Replicator(context, disk, inventory, scrubber);
+    var copies = new StoreCopies(context.getGroupClient(), inventory, scrubber, space);
+    tier = options.tier() == null ? null : new ObjectTier(context, options.tier(), disk, copies);
     for (GroupId groupId : context.getConfig().listGroupIds()) {
       tokenCheckers.put(
           groupId, new TokenChecker(context.getGroupClient(), groupId, context.getNodeInfo()));
@@ -86,12 +92,15 @@ public final class StoreNode implements AutoCloseable {
   @Override
   public void close() throws IOException {
     tasks.forEach(PeriodicTask::close);
+    if (tier != null) {
+      tier.close();
+    }
     diskExecutor.close();
     disk.close();
   }
 
   private void registerHandlers(RequestRouter router) {
-    var space = new SpaceGuard(disk, inventory);
+    var reads = new ReadService(disk.getReader(), tier == null ? null : tier.getReader());
     var staging = new StagingService(context, space, tokenCheckers, diskExecutor);
     router.registerAsync(StageBlobs.class, (request, _) -> staging.stageBlobs(request));
     router.registerAsync(
@@ -102,11 +111,8 @@ public final class StoreNode implements AutoCloseable {
                 request.content().getBytes(),
                 BlobDisk.WriteKind.REPAIR,
                 SpacePriority.CONTINUOUS));
-    router.registerAsync(
-        ReadBlob.class, (request, _) -> CompletableFuture.completedFuture(getContent(request)));
-    router.registerAsync(
-        ReadBlobs.class,
-        (request, _) -> CompletableFuture.completedFuture(listContents(request.blobIds())));
+    router.registerAsync(ReadBlob.class, (request, _) -> reads.readRanges(request));
+    router.registerAsync(ReadBlobs.class, (request, _) -> reads.readContents(request));
     router.registerAsync(
         GetDiskStall.class, (_, _) -> CompletableFuture.completedFuture(disk.measureStall()));
     router.register(IsRepaired.class, _ -> replicator.isRepaired());
@@ -115,6 +121,7 @@ public final class StoreNode implements AutoCloseable {
         ScrubBlob.class,
         diskExecutor,
         request -> {
+          reads.verifyMovedBlob(request.blobId());
           scrubber.verifyCommittedContent(request.blobId());
           return Ack.INSTANCE;
         });
@@ -137,18 +144,17 @@ public final class StoreNode implements AutoCloseable {
     return disk.measureStall().currentNanos() / Times.MILLISECOND;
   }
 
-  private Payload getContent(ReadBlob request) {
-    return disk.getReader()
-        .findRanges(request.blobId(), request.ranges())
-        .orElseThrow(
-            () -> new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The store has no copy"));
+  private void onBlobCommitted(BlobId blobId) {
+    replicator.scheduleCheck(blobId);
+    if (tier != null) {
+      tier.addBlob(blobId);
+    }
   }
 
-  private List<Payload> listContents(List<BlobId> blobIds) {
-    return blobIds.stream()
-        .map(
-            blobId -> disk.getReader().findContent(blobId).orElseGet(() -> Payload.of(new byte[0])))
-        .toList();
+  private void onBlobRemoved(BlobId blobId) {
+    if (tier != null) {
+      tier.removeBlob(blobId);
+    }
   }
 
   private void registerMetrics(NodeMetrics metrics) {
@@ -165,7 +171,7 @@ public final class StoreNode implements AutoCloseable {
 
   private void startTasks() {
     var collector =
-        new GarbageCollector(context.getGroupClient(), inventory, replicator::scheduleCheck);
+        new GarbageCollector(context.getGroupClient(), inventory, this::onBlobCommitted);
     tokenCheckers.forEach((groupId, tokenChecker) ->
         startTask(
             "collect-" + groupId,
@@ -180,6 +186,9 @@ public final class StoreNode implements AutoCloseable {
     startTask("archive", TASK_INTERVAL, () -> rewriter.archivePacks(inventory::isCommitted));
     startTask("repair", TASK_INTERVAL, replicator::repairBlobs);
     startTask("scrub", TASK_INTERVAL, scrubber::scrubNextBlobs);
+    if (tier != null) {
+      tier.startTasks();
+    }
   }
 
   private void startTask(String name, Duration interval, Runnable action) {

@@ -22,7 +22,7 @@ class InventoryTest {
     var retiredId = new BlobId(GroupId.CATALOG, "import", 1, 0);
     var orphanId = new BlobId(GroupId.CATALOG, "import", 1, 1);
     try (BlobDisk disk = BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock)) {
-      var inventory = new Inventory(disk, clock);
+      var inventory = new Inventory(disk, clock, _ -> {});
       for (BlobId blobId : List.of(retiredId, orphanId)) {
         Futures.await(inventory.addBlob(blobId, new byte[1], BlobDisk.WriteKind.STAGING));
       }

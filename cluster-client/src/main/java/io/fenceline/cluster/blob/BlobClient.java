@@ -14,6 +14,7 @@ import io.fenceline.protocol.blob.StoreProtocol;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.transport.Payload;
 import java.time.Duration;
 import java.util.List;
@@ -117,10 +118,7 @@ public final class BlobClient {
       try {
         return operation.apply(stores);
       } catch (FencelineException e) {
-        boolean isRetryable =
-            e.getErrorCode() == ErrorCode.UNAVAILABLE
-                || (e.getErrorCode().isMissingBlob() && !isRetry);
-        if (!isRetryable || (isRetry && System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos())) {
+        if (!isRetryable(e.getErrorCode(), stores, isRetry, System.nanoTime() - startNanos)) {
           throw e;
         }
       }
@@ -129,5 +127,18 @@ public final class BlobClient {
       }
       stores = directory.reloadNodes(NodeRole.STORE);
     }
+  }
+
+  private static boolean isRetryable(
+      ErrorCode errorCode, List<NodeStatus> stores, boolean isRetry, long elapsedNanos) {
+    return switch (errorCode) {
+      case UNAVAILABLE -> !isRetry || elapsedNanos <= RETRY_TIMEOUT.toNanos();
+      case BLOB_NOT_FOUND, BLOB_UNAVAILABLE -> !isRetry;
+      // A copy that moves during its read arrives as zeros.
+      case CORRUPT_DATA ->
+          !isRetry && stores.stream().anyMatch(store -> TierMetrics.hasBucket(store.metrics()));
+      case DISK_FULL -> TierMetrics.canAwaitSpace(stores, elapsedNanos);
+      default -> false;
+    };
   }
 }

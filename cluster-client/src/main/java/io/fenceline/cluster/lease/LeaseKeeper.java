@@ -45,7 +45,7 @@ public final class LeaseKeeper implements AutoCloseable {
     this(groupClient::send);
   }
 
-  LeaseKeeper(Function<RenewLeases, CompletableFuture<RenewLeases.Reply>> sender) {
+  public LeaseKeeper(Function<RenewLeases, CompletableFuture<RenewLeases.Reply>> sender) {
     this.sender = sender;
     renewals = PeriodicTask.start("lease-renewal", RENEWAL_INTERVAL, () -> renewLeases(_ -> true));
   }

@@ -2,6 +2,7 @@ package io.fenceline.coordinator.backup;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobPlacement;
+import io.fenceline.coordinator.lease.TierKeys;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.Directories;
 import io.fenceline.core.DurableFiles;
@@ -16,14 +17,15 @@ import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.raft.storage.GroupSeeder;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Payload;
-import io.fenceline.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** Loads a backup into a new cluster, through one coordinator's data directory. Safe to repeat. */
@@ -61,7 +63,12 @@ public final class BackupRestorer {
         config.coordinators().stream().map(ClusterConfig.Coordinator::address).toList();
     for (GroupId groupId : config.listGroupIds()) {
       GroupSeeder.seedGroup(
-          directory, groupId, getCheckpoint(groupId), members, TimeSource.SYSTEM.getWallNanos());
+          directory,
+          groupId,
+          getCheckpoint(groupId),
+          TierKeys::deleteTables,
+          members,
+          TimeSource.SYSTEM.getWallNanos());
     }
     Files.createFile(getMarkerFile(workDirectory));
     RaftDirectory.syncTree(workDirectory);
@@ -82,11 +89,11 @@ public final class BackupRestorer {
           getWorkDirectory(),
           context,
           groupId,
-          blob -> restoreBlob(blob, stores, context.getTransport()));
+          blob -> restoreBlob(blob, stores, context));
     }
   }
 
-  private void restoreBlob(BlobRef blob, List<NodeInfo> stores, Transport transport)
+  private void restoreBlob(BlobRef blob, List<NodeInfo> stores, NodeContext context)
       throws IOException {
     byte[] content =
         backup
@@ -103,10 +110,24 @@ public final class BackupRestorer {
               .formatted(targets.size(), config.copyCount()));
     }
     var request = new CopyBlob(blob.blobId(), Payload.of(content));
-    targets.stream()
-        .map(store -> transport.send(store.address(), request))
-        .toList()
-        .forEach(Futures::await);
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        targets.stream()
+            .map(store -> context.getTransport().send(store.address(), request))
+            .toList()
+            .forEach(Futures::await);
+        return;
+      } catch (FencelineException e) {
+        if (e.getErrorCode() != ErrorCode.DISK_FULL
+            || !TierMetrics.canAwaitSpace(
+                context.getNodeDirectory().getNodes(NodeRole.STORE),
+                System.nanoTime() - startNanos)) {
+          throw e;
+        }
+        Futures.sleep(Duration.ofMillis(200));
+      }
+    }
   }
 
   private Path getCheckpoint(GroupId groupId) {

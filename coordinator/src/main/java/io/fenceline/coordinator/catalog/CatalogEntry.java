@@ -6,6 +6,7 @@ import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.transport.codec.TypeTag;
 
 /** The commands in the catalog's log. */
@@ -38,4 +39,8 @@ public sealed interface CatalogEntry {
   /** Forgets a node. */
   @TypeTag(7)
   record UnregisterNode(NodeId nodeId) implements CatalogEntry {}
+
+  /** A step of a move to the bucket. */
+  @TypeTag(60)
+  record Tier(TierCommand command) implements CatalogEntry {}
 }

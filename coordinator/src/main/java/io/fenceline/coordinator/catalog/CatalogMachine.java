@@ -45,6 +45,7 @@ import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -110,6 +111,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogEntry.Command(CatalogCommand command) -> applyRequest(command, time);
       case CatalogEntry.Renewal(RenewLeases request) -> leases.renewLeases(request, time);
       case CatalogEntry.StoreStart(RaiseStoreEpoch request) -> blobs.raiseStoreEpoch(request);
+      case CatalogEntry.Tier(TierCommand command) -> blobs.getTier().applyCommand(command, time);
       case CatalogEntry.ClockTick _ -> Ack.INSTANCE;
       case CatalogEntry.RegisterNode(NodeInfo node) -> nodes.registerNode(node);
       case CatalogEntry.SetDraining change ->
@@ -125,6 +127,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   @Override
   public void startTokenEpoch(LogTime time) {
     leases.startTokenEpoch(time);
+    blobs.getTier().startTokenEpoch(time);
     // The nodes that still exist register again with their next heartbeats.
     nodes.listNodes().forEach(registration -> nodes.unregisterNode(registration.node().nodeId()));
     for (Dataset dataset : datasets.listDatasets()) {

@@ -15,6 +15,8 @@ import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.protocol.tier.TierCommand;
+import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.transport.RequestRouter;
@@ -80,6 +82,16 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
   public CompletableFuture<?> findCommittedBlobs(FindCommittedBlobs request) {
     return group.read(
         (machine, _) -> machine.getBlobLedger().findCommittedBlobs(request.blobIds()));
+  }
+
+  @Override
+  public CompletableFuture<?> applyTierCommand(TierCommand command) {
+    return group.propose(new CatalogEntry.Tier(command));
+  }
+
+  @Override
+  public CompletableFuture<?> answerTierQuery(TierQuery query) {
+    return group.read((machine, now) -> machine.getBlobLedger().getTier().executeQuery(query, now));
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.transport.codec.TypeTag;
 import java.util.List;
 import java.util.Objects;
@@ -46,4 +47,8 @@ public sealed interface GateEntry {
   /** Only advances time, which expires leases and enforces recovery deadlines. */
   @TypeTag(7)
   record Tick() implements GateEntry {}
+
+  /** A step of a move to the bucket. */
+  @TypeTag(60)
+  record Tier(TierCommand command) implements GateEntry {}
 }

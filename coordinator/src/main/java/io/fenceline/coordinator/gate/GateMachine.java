@@ -21,6 +21,7 @@ import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.StateMachine;
@@ -84,6 +85,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
       case GateEntry.Dispatch dispatch -> applyDispatch(dispatch, time);
       case GateEntry.StageRejections(var tokens) ->
           recordRejections(AttemptEvent.Type.STAGE_REJECTED, tokens, time);
+      case GateEntry.Tier(TierCommand command) -> state.blobs.getTier().applyCommand(command, time);
       case GateEntry.Tick() -> Ack.INSTANCE;
     };
   }
@@ -100,6 +102,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
           new Revocation(lease.fenceToken(), "a new token epoch started"), time);
     }
     state.leases.startTokenEpoch(time);
+    state.blobs.getTier().startTokenEpoch(time);
   }
 
   /** Returns the ledger, for reads only. */

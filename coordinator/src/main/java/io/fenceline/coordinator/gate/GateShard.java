@@ -21,6 +21,8 @@ import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.protocol.tier.TierCommand;
+import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.raft.state.GroupListener;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.ReplicatedGroup;
@@ -156,6 +158,16 @@ public final class GateShard implements FencedGroup {
   public CompletableFuture<?> findCommittedBlobs(FindCommittedBlobs request) {
     return group.read(
         (machine, _) -> machine.getBlobLedger().findCommittedBlobs(request.blobIds()));
+  }
+
+  @Override
+  public CompletableFuture<?> applyTierCommand(TierCommand command) {
+    return group.propose(new GateEntry.Tier(command));
+  }
+
+  @Override
+  public CompletableFuture<?> answerTierQuery(TierQuery query) {
+    return group.read((machine, now) -> machine.getBlobLedger().getTier().executeQuery(query, now));
   }
 
   /** Ends expired long polls, and logs a tick if one is due. Call it periodically. */

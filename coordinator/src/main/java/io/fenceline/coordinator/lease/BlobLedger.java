@@ -33,6 +33,7 @@ public final class BlobLedger {
   private final RecordStore records;
   private final LeaseTable leases;
   private final StoreEpochs storeEpochs;
+  private final TierLedger tier;
 
   /** Only for the commands of release 0.3.0 and earlier, which were logged without its checks. */
   private final ReceiptPolicy policy;
@@ -42,6 +43,11 @@ public final class BlobLedger {
     records = new RecordStore(store);
     storeEpochs = new StoreEpochs(store);
     this.policy = policy;
+    tier = new TierLedger(leases.getGroupId(), store, this::findBlob);
+  }
+
+  public TierLedger getTier() {
+    return tier;
   }
 
   public StoreEpoch raiseStoreEpoch(RaiseStoreEpoch request) {
@@ -95,6 +101,7 @@ public final class BlobLedger {
 
   /** Records that the state no longer references a committed blob, so that stores delete it. */
   public void retireBlob(BlobId blobId) {
+    tier.retireBlob(blobId);
     records.delete(createKey(blobId));
   }
 
@@ -126,8 +133,9 @@ public final class BlobLedger {
     if (leases.isHeld(fenceToken) && blobId.part() >= leases.getNextPart(fenceToken)) {
       return Verdict.PENDING;
     }
-    if (findBlob(blobId).isPresent()) {
-      return Verdict.COMMITTED;
+    Optional<BlobRef> blob = findBlob(blobId);
+    if (blob.isPresent()) {
+      return tier.isMoved(blob.get()) ? Verdict.MOVED : Verdict.COMMITTED;
     }
     return leases.wasIssued(fenceToken) ? Verdict.DEAD : Verdict.UNKNOWN;
   }

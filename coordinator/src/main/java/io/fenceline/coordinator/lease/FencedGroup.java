@@ -6,6 +6,8 @@ import io.fenceline.protocol.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.protocol.tier.TierCommand;
+import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.transport.RequestRouter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,10 @@ public interface FencedGroup {
 
   CompletableFuture<?> findCommittedBlobs(FindCommittedBlobs request);
 
+  CompletableFuture<?> applyTierCommand(TierCommand command);
+
+  CompletableFuture<?> answerTierQuery(TierQuery query);
+
   /** Routes each request to the element of {@code groups} at its group's index. */
   static void registerRoutes(RequestRouter router, List<? extends FencedGroup> groups) {
     registerRoute(router, groups, RenewLeases.class, FencedGroup::renewLeases);
@@ -30,14 +36,18 @@ public interface FencedGroup {
     registerRoute(router, groups, CheckTokens.class, FencedGroup::checkTokens);
     registerRoute(router, groups, GetVerdicts.class, FencedGroup::getVerdicts);
     registerRoute(router, groups, FindCommittedBlobs.class, FencedGroup::findCommittedBlobs);
+    registerRoute(router, groups, TierCommand.class, FencedGroup::applyTierCommand);
+    registerRoute(router, groups, TierQuery.class, FencedGroup::answerTierQuery);
   }
 
-  private static <Q extends GroupRequest<?>> void registerRoute(
+  private static <Q> void registerRoute(
       RequestRouter router,
       List<? extends FencedGroup> groups,
       Class<Q> requestType,
       BiFunction<FencedGroup, Q, CompletableFuture<?>> handler) {
     router.registerFamily(
-        requestType, (request, _) -> handler.apply(groups.get(request.groupId().index()), request));
+        requestType,
+        (request, _) ->
+            handler.apply(groups.get(((GroupRequest<?>) request).groupId().index()), request));
   }
 }

@@ -26,14 +26,12 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leases and fence tokens of one group, in table tags 1 and 2 of its store.
+ * The leases and fence tokens of one group, in two tables of its store.
  *
  * <p>Invariants: a resource has at most one lease; each token is greater than all earlier ones; a
  * lease that has ended or reached its expiry is never current again. Confined to its state machine.
  */
 public final class LeaseTable {
-  private static final Key LEASES = Key.of(1);
-  private static final Key TOKENS = Key.of(2);
 
   /** Exceeds the number of tokens that the entries lost in a recovery can have issued. */
   private static final long MIN_EPOCH_STEP = 1L << 36;
@@ -53,6 +51,8 @@ public final class LeaseTable {
 
   private final GroupId groupId;
   private final RecordStore records;
+  private final Key leasesKey;
+  private final Key tokensKey;
   private final Map<Long, Entry> entriesByToken = new HashMap<>();
   private final Map<String, Lease> leasesByResource = new HashMap<>();
 
@@ -64,11 +64,18 @@ public final class LeaseTable {
 
   private TokenState tokens;
 
+  /** Opens the leases under which blobs are staged, in table tags 1 and 2. */
   public LeaseTable(GroupId groupId, KeyValueStore store) {
+    this(groupId, store, Key.of(1), Key.of(2));
+  }
+
+  LeaseTable(GroupId groupId, KeyValueStore store, Key leasesKey, Key tokensKey) {
     this.groupId = groupId;
+    this.leasesKey = leasesKey;
+    this.tokensKey = tokensKey;
     records = new RecordStore(store);
-    tokens = records.find(TOKENS, TokenState.class).orElse(new TokenState(1, List.of()));
-    records.listPrefix(LEASES, Entry.class).forEach(this::indexEntry);
+    tokens = records.find(tokensKey, TokenState.class).orElse(new TokenState(1, List.of()));
+    records.listPrefix(leasesKey, Entry.class).forEach(this::indexEntry);
   }
 
   /**
@@ -106,7 +113,7 @@ public final class LeaseTable {
     if (entry != null) {
       entriesByExpiry.remove(entry);
       leasesByResource.remove(entry.lease().resource());
-      records.delete(LEASES.add(fenceToken));
+      records.delete(leasesKey.add(fenceToken));
     }
   }
 
@@ -126,8 +133,8 @@ public final class LeaseTable {
    * flushState}.
    */
   public void flushState() {
-    records.put(TOKENS, tokens);
-    entriesByToken.forEach((fenceToken, entry) -> records.put(LEASES.add(fenceToken), entry));
+    records.put(tokensKey, tokens);
+    entriesByToken.forEach((fenceToken, entry) -> records.put(leasesKey.add(fenceToken), entry));
   }
 
   /** Returns whether the leader should log an entry that calls {@link #expireLeases}. */
@@ -204,6 +211,10 @@ public final class LeaseTable {
    */
   boolean isHeld(long fenceToken) {
     return entriesByToken.containsKey(fenceToken);
+  }
+
+  GroupId getGroupId() {
+    return groupId;
   }
 
   boolean wasIssued(long fenceToken) {

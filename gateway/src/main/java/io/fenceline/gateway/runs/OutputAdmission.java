@@ -11,10 +11,12 @@ import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.status.StoreSpace;
 import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.tier.TierMetrics;
 import java.util.List;
 
 /** Refuses runs whose output would not fit the stores or their user's quota. Thread-safe. */
@@ -47,11 +49,11 @@ final class OutputAdmission {
     // A live run has no end, so it needs room for one window, in the space reserved for streams.
     boolean isLive = specs.getFirst().mode() == RunMode.LIVE;
     boolean isUnbounded = isLive || specs.getFirst().windows().end() == WindowRange.UNBOUNDED_END;
-    StoreSpace space =
-        StoreSpace.of(
-            cluster.node().getNodeDirectory().getNodes(NodeRole.STORE), cluster.node().getConfig());
+    List<NodeStatus> stores = cluster.node().getNodeDirectory().getNodes(NodeRole.STORE);
+    StoreSpace space = StoreSpace.of(stores, cluster.node().getConfig());
+    // Stores that move blobs to a bucket make room as a run needs it.
     long freeByteCount =
-        space.isKnown()
+        space.isKnown() && stores.stream().noneMatch(TierMetrics::isMoving)
             ? space.getUsableByteCount(isLive ? SpacePriority.CONTINUOUS : SpacePriority.BULK)
             : Long.MAX_VALUE;
     long remainingByteCount = usage.getRemainingByteCount(user, quota);

@@ -7,39 +7,26 @@ import io.fenceline.core.Times;
 import java.time.LocalTime;
 import java.time.format.DateTimeParseException;
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the values of the flags that describe times. */
 public final class TimeOptions {
-  private static final Pattern DURATION = Pattern.compile("(-?\\d{1,18})(ms|s|m|h|d)");
-  private static final long MAX_DAY_COUNT = 36_500;
 
   private TimeOptions() {}
 
   /** Returns the nanoseconds of a duration such as {@code 15m}. */
   public static long parseDuration(String flag, String text, boolean allowsNegative) {
-    Matcher matcher = DURATION.matcher(text);
-    if (matcher.matches()) {
-      long unit =
-          switch (matcher.group(2)) {
-            case "ms" -> Times.MILLISECOND;
-            case "s" -> Times.SECOND;
-            case "m" -> Times.MINUTE;
-            case "h" -> Times.HOUR;
-            default -> Times.DAY;
-          };
-      long count = Long.parseLong(matcher.group(1));
-      if (Math.abs(count) <= MAX_DAY_COUNT * Times.DAY / unit && (count >= 0 || allowsNegative)) {
-        return count * unit;
-      }
+    OptionalLong nanos = Times.parseDuration(text);
+    if (nanos.isPresent() && (nanos.getAsLong() >= 0 || allowsNegative)) {
+      return nanos.getAsLong();
     }
     throw createError(
         flag,
         text,
         "an integer and ms, s, m, h or d, from %s to %dd"
-            .formatted(allowsNegative ? -MAX_DAY_COUNT + "d" : "0s", MAX_DAY_COUNT));
+            .formatted(
+                allowsNegative ? -Times.MAX_DURATION_DAY_COUNT + "d" : "0s",
+                Times.MAX_DURATION_DAY_COUNT));
   }
 
   /** Returns the nanoseconds in one {@code unit}. */

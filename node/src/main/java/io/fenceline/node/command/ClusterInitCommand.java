@@ -7,6 +7,7 @@ import io.fenceline.node.config.HostLayout;
 import io.fenceline.node.config.Limits;
 import io.fenceline.node.config.Topology;
 import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.store.tier.TierSettings;
 import io.fenceline.transport.CertificateGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class ClusterInitCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption;
+  @Mixin private ObjectStoreOptions objectStoreOptions;
 
   @Parameters(
       paramLabel = "FILE",
@@ -41,12 +43,16 @@ public final class ClusterInitCommand implements Callable<Integer> {
     Limits.checkRange("gate-shards", gateShardCount, 1, 256);
     Topology topology = HostLayout.read(layoutFile).toTopology();
     ClusterDirectory directory = directoryOption.getDirectory();
+    TierSettings tier = objectStoreOptions.resolveSettings(directory);
     try (var _ = directoryOption.lockDirectory()) {
       if (directory.isInitialized()) {
         throw new FencelineException(
             ErrorCode.ALREADY_EXISTS, directory.path() + " already holds a cluster");
       }
       CertificateGenerator.generateFiles(directory.getTlsFiles(), topology.listHosts());
+      if (tier != null) {
+        directory.writeTierSettings(tier);
+      }
       directory.initialize(topology, gateShardCount);
     }
     return 0;

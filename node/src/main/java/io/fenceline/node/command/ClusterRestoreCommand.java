@@ -11,6 +11,7 @@ import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.store.tier.TierSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Spec;
     })
 public final class ClusterRestoreCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption;
+  @Mixin private ObjectStoreOptions objectStoreOptions;
   @Spec private CommandSpec command;
 
   @Parameters(paramLabel = "BACKUP", description = "A directory that 'cluster backup' wrote.")
@@ -49,12 +51,17 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
     BackupDirectory.Summary summary = backup.readSummary();
     ClusterDirectory directory = directoryOption.getDirectory();
     PrintWriter output = command.commandLine().getErr();
+    TierSettings tier = objectStoreOptions.resolveSettings(directory);
     try (var _ = directoryOption.lockDirectory()) {
       if (!directory.isInitialized() && host == null) {
         LocalCluster.initialize(directory, NodeCounts.getLocalDefault(), summary.gateShardCount());
       }
       var cluster = new LocalCluster(directory, host, _ -> LocalCluster.ExtraOptions.NONE);
       BackupRestorer restorer = restoreMetadata(cluster, backup);
+      if (tier != null) {
+        directory.writeTierSettings(tier);
+      }
+
       if (directory.readTopology().listHosts().size() > 1) {
         output.println("The metadata is restored. Run 'cluster up' on the other hosts now.");
       }

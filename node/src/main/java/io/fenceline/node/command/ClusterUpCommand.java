@@ -11,8 +11,10 @@ import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
+import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.store.tier.TierSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -35,6 +37,7 @@ import picocli.CommandLine.Spec;
     })
 public final class ClusterUpCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption;
+  @Mixin private ObjectStoreOptions objectStoreOptions;
   @Spec private CommandSpec command;
 
   @Option(
@@ -80,12 +83,16 @@ public final class ClusterUpCommand implements Callable<Integer> {
     if (!directory.isInitialized()) {
       checkNewCluster(directory, newClusterCounts);
     }
+    TierSettings tier = objectStoreOptions.resolveSettings(directory);
     try (var _ = directoryOption.lockDirectory()) {
       if (!directory.isInitialized()) {
         LocalCluster.initialize(directory, newClusterCounts, shardCount);
       }
       updateTopology(directory);
       var cluster = new LocalCluster(directory, host, _ -> ExtraOptions.NONE);
+      if (tier != null && !tier.equals(directory.readTierSettings())) {
+        applyTierSettings(cluster, tier);
+      }
       cluster.start();
       printSummary(cluster);
     }
@@ -113,6 +120,16 @@ public final class ClusterUpCommand implements Callable<Integer> {
                 topology, topology.selectHost(host), resolveCounts(new NodeCounts(0, 0, 0, 0)))
             .withWorkerSettings(slotCount, workerHeapMegabytes);
     directory.writeTopology(updated);
+  }
+
+  private void applyTierSettings(LocalCluster cluster, TierSettings tier) throws IOException {
+    cluster.getDirectory().writeTierSettings(tier);
+    if (cluster.listNodes(NodeRole.STORE).stream().anyMatch(NodeProcess::isRunning)) {
+      command
+          .commandLine()
+          .getErr()
+          .println("Restart the stores to apply the object store's new settings.");
+    }
   }
 
   private NodeCounts resolveCounts(NodeCounts defaults) {

@@ -176,9 +176,9 @@ public final class NodeCommand implements Callable<Integer> {
       case STORE ->
           StoreNode.start(
               context,
-              capacityByteCount == null
-                  ? StoreOptions.DEFAULT
-                  : new StoreOptions(capacityByteCount));
+              new StoreOptions(
+                  requireNonNullElse(capacityByteCount, Long.MAX_VALUE),
+                  directoryOption.getDirectory().readTierSettings()));
       case GATEWAY ->
           GatewayNode.start(
               context,

@@ -11,6 +11,7 @@ import io.fenceline.core.NodeId;
 import io.fenceline.gateway.access.Tokens;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.store.tier.TierSettings;
 import io.fenceline.transport.ClusterSecret;
 import io.fenceline.transport.NodeCredentials;
 import io.fenceline.transport.TlsFiles;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 
@@ -83,6 +85,15 @@ public record ClusterDirectory(Path path) {
     return readJson(getConfigFile(), ClusterConfig.class);
   }
 
+  /** Returns the settings of the object store, or null if the cluster has none. */
+  public @Nullable TierSettings readTierSettings() {
+    return Files.exists(getTierFile()) ? readJson(getTierFile(), TierSettings.class) : null;
+  }
+
+  public void writeTierSettings(TierSettings settings) throws IOException {
+    writeJson(getTierFile(), settings);
+  }
+
   public NodeCredentials loadCredentials(NodeId nodeId) {
     var secret = new ClusterSecret(Tokens.readTokenFile(getSecretFile()));
     return new NodeCredentials(
@@ -139,6 +150,10 @@ public record ClusterDirectory(Path path) {
 
   private Path getConfigFile() {
     return path.resolve("cluster.json");
+  }
+
+  private Path getTierFile() {
+    return path.resolve("object-store.json");
   }
 
   private Path getSecretFile() {

@@ -8,6 +8,8 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.NodeId;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeSpec;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.store.tier.BucketCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -126,6 +128,9 @@ public final class NodeProcess {
     command.addAll(mainArguments);
     var builder = new ProcessBuilder(command);
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    if (spec.role() != NodeRole.STORE) {
+      builder.environment().keySet().removeAll(BucketCredentials.VARIABLE_NAMES);
+    }
     builder.redirectErrorStream(true).redirectOutput(Redirect.appendTo(getLogFile().toFile()));
     Process process = builder.start();
     Files.writeString(getRunFile(".pid"), process.pid() + "\n");

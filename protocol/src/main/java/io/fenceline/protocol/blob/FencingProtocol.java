@@ -33,10 +33,12 @@ public final class FencingProtocol {
   public record FindCommittedBlobs(GroupId groupId, List<BlobId> blobIds)
       implements GroupRequest<List<BlobRef>> {}
 
-  /** Whether a store must keep a blob. It deletes only the {@link #DEAD}. */
+  /** Whether a store must keep a blob. It deletes only the {@link #DEAD} and the {@link #MOVED}. */
   public enum Verdict {
     /** The group's state references the blob. Compaction can make it dead later. */
     COMMITTED,
+    /** The blob is committed and has a verified copy in the bucket, so no store need keep it. */
+    MOVED,
     /** The blob is not referenced, but its token can still commit it. */
     PENDING,
     /** The blob is not referenced and never can be. */

@@ -9,12 +9,14 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import io.fenceline.core.GroupId;
 import io.fenceline.raft.state.EntryCodec;
+import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.LoggedCommand;
 import io.fenceline.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Writes the Raft state of a group that starts from a checkpoint instead of from nothing. */
 public final class GroupSeeder {
@@ -23,11 +25,16 @@ public final class GroupSeeder {
 
   private GroupSeeder() {}
 
-  /** Writes a snapshot at index 1, and the start of a token epoch at index 2. */
+  /**
+   * Writes a snapshot at index 1, and the start of a token epoch at index 2.
+   *
+   * @param editor changes the checkpoint's state before it becomes the snapshot
+   */
   public static void seedGroup(
       RaftDirectory directory,
       GroupId groupId,
       Path checkpoint,
+      Consumer<KeyValueStore> editor,
       List<Address> members,
       long wallNanos)
       throws IOException {
@@ -39,6 +46,7 @@ public final class GroupSeeder {
     }
     try (var store = new RocksKeyValueStore(directory.getStateDirectory(groupId), checkpoint);
         SnapshotWriter writer = snapshots.create()) {
+      editor.accept(store);
       RaftOutter.SnapshotMeta meta =
           RaftOutter.SnapshotMeta.newBuilder()
               .setLastIncludedIndex(1)

@@ -7,6 +7,7 @@ import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.transport.Ack;
 import java.io.Closeable;
@@ -23,6 +24,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -148,6 +151,23 @@ public final class BlobDisk implements Closeable {
   /** Returns the content bytes on disk, including garbage that is not yet reclaimed. */
   public long getStoredByteCount() {
     return index.getStoredByteCount();
+  }
+
+  /** Returns the content bytes of the stored blobs. */
+  public long getLiveByteCount() {
+    return index.getLiveByteCount();
+  }
+
+  /** Returns the stored blobs by the wall time at which their packs were last written. */
+  public SortedMap<Long, List<BlobId>> listBlobsByWriteTime() throws IOException {
+    SortedMap<Long, List<BlobId>> blobIds = new TreeMap<>();
+    for (PackUsage usage : index.listPacks()) {
+      long writeTime = Times.toNanos(Files.getLastModifiedTime(usage.pack().path()).toInstant());
+      for (PackRecord record : index.listRecords(usage.pack())) {
+        blobIds.computeIfAbsent(writeTime, _ -> new ArrayList<>()).add(record.header().blobId());
+      }
+    }
+    return blobIds;
   }
 
   /** Returns how long writes have been in progress without any of them completing. */

@@ -4,10 +4,14 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.transport.Payload;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -106,6 +110,25 @@ public final class PackReader {
       LOGGER.warn("Cannot read {}: {}", record.pack().path(), e.toString());
       return unreadableRecords.add(record);
     }
+  }
+
+  PackRecord requireRecord(BlobId blobId) {
+    PackRecord record = index.findRecord(blobId);
+    if (record == null) {
+      throw new FencelineException(
+          ErrorCode.BLOB_NOT_FOUND, "The store has no copy of blob " + blobId);
+    }
+    return record;
+  }
+
+  byte[] readRange(PackRecord record, ByteRange range) {
+    var output = new ByteArrayOutputStream(range.byteCount());
+    try {
+      copyRanges(record, List.of(range), output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
   }
 
   private Payload streamRanges(PackRecord record, List<ByteRange> ranges) {

@@ -16,6 +16,13 @@ public enum Step {
   STORE_DELETE("store.disk.BlobDisk", "deleteBlob"),
   STORE_PACK_REWRITE("store.disk.PackRewriter", "moveSurvivors"),
   STORE_REPAIR("store.Replicator", "sendCopy"),
+  // Only a store with a bucket reaches these, so listSteps omits them.
+  TIER_BEGIN("store.tier.Mover", "beginMove"),
+  TIER_UPLOAD("store.tier.Mover", "uploadObject"),
+  TIER_VERIFY("store.tier.Mover", "verifyObject"),
+  TIER_COMMIT("store.tier.Mover", "commitMove"),
+  TIER_DROP("store.StoreCopies", "dropMovedCopies"),
+  TIER_DELETE("store.tier.ObjectCollector", "deleteObject"),
   GATEWAY_STAGE("cluster.blob.BlobStager", "stageBlobs"),
   GATEWAY_APPEND("ingest.feed.FeedAppender", "appendSegment"),
   GATEWAY_IMPORT("ingest.importer.ImportAttempt", "commitImport"),

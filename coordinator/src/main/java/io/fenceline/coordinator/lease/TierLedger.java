@@ -1,0 +1,192 @@
+package io.fenceline.coordinator.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.lease.Lease;
+import io.fenceline.protocol.tier.BlobLocation;
+import io.fenceline.protocol.tier.Move;
+import io.fenceline.protocol.tier.ObjectId;
+import io.fenceline.protocol.tier.TierCommand;
+import io.fenceline.protocol.tier.TierCommand.BeginMove;
+import io.fenceline.protocol.tier.TierCommand.CommitMove;
+import io.fenceline.protocol.tier.TierCommand.RenewMoves;
+import io.fenceline.protocol.tier.TierQuery;
+import io.fenceline.raft.state.KeyValueStore;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
+import io.fenceline.transport.Ack;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The moves of one group's blobs to the bucket. Each has a lease, whose token names its object, and
+ * claims its blobs, so that their other holders upload no second copy.
+ *
+ * <p>Invariants: only the holder of a current lease adds locations; a location never changes; an
+ * object whose verdict was {@code DEAD} is never referenced. Confined to its state machine.
+ */
+public final class TierLedger {
+  private record Claim(Lease lease, List<BlobRef> blobs) {}
+
+  private final RecordStore records;
+  private final LeaseTable leases;
+  private final ObjectTable objects;
+  private final Function<BlobId, Optional<BlobRef>> committedBlobs;
+  private final Map<Long, Claim> claimsByToken = new HashMap<>();
+  private final Map<BlobId, Lease> leasesByBlob = new HashMap<>();
+
+  TierLedger(
+      GroupId groupId, KeyValueStore store, Function<BlobId, Optional<BlobRef>> committedBlobs) {
+    this.committedBlobs = committedBlobs;
+    records = new RecordStore(store);
+    leases = new LeaseTable(groupId, store, TierKeys.LEASES, TierKeys.TOKENS);
+    objects = new ObjectTable(groupId, records);
+    records.listPrefix(TierKeys.CLAIMS, Claim.class).forEach(this::indexClaim);
+  }
+
+  public Object applyCommand(TierCommand command, LogTime time) {
+    leases.expireLeases(time, (lease, _) -> removeClaim(lease));
+    Object reply =
+        switch (command) {
+          case BeginMove request -> beginMove(request, time);
+          case RenewMoves request -> leases.renewLeases(request.renewal(), time);
+          case CommitMove request -> commitMove(request, time);
+        };
+    leases.flushState();
+    return reply;
+  }
+
+  /** The read must be linearizable. */
+  public Object executeQuery(TierQuery query, LogTime now) {
+    return switch (query) {
+      case TierQuery.FindMovableBlobs request ->
+          findMovableBlobs(request.blobIds(), now).stream().map(BlobRef::blobId).toList();
+      case TierQuery.LocateBlobs request ->
+          request.blobIds().stream().flatMap(blobId -> findLocation(blobId).stream()).toList();
+      case TierQuery.GetObjectVerdicts request ->
+          request.objectIds().stream().map(this::getVerdict).toList();
+      case TierQuery.GetTierState _ -> objects.getState();
+    };
+  }
+
+  /**
+   * Ends the moves in progress. Lost entries may have committed them, so their objects are kept.
+   */
+  public void startTokenEpoch(LogTime time) {
+    if (objects.hasNamespace()) {
+      for (Lease lease : leases.listLeases()) {
+        records.put(TierKeys.INTERRUPTED_MOVES.add(lease.fenceToken()), lease);
+        removeClaim(lease);
+      }
+      leases.startTokenEpoch(time);
+      leases.flushState();
+    }
+  }
+
+  boolean isMoved(BlobRef blob) {
+    return objects.findLocation(blob).isPresent();
+  }
+
+  /** Must be called while the blob is still committed. */
+  void retireBlob(BlobId blobId) {
+    findLocation(blobId).ifPresent(objects::removeLocation);
+  }
+
+  private Optional<BlobLocation> findLocation(BlobId blobId) {
+    return objects.hasNamespace()
+        ? committedBlobs.apply(blobId).flatMap(objects::findLocation)
+        : Optional.empty();
+  }
+
+  private Move beginMove(BeginMove request, LogTime time) {
+    objects.proposeNamespace(request.namespace());
+    Lease lease = leases.findLease(request.moveId()).orElse(null);
+    if (lease == null) {
+      lease = leases.grantLease(request.moveId(), request.holder(), time);
+      var claim = new Claim(lease, findMovableBlobs(request.blobIds(), time));
+      records.put(TierKeys.CLAIMS.add(lease.fenceToken()), claim);
+      indexClaim(claim);
+    }
+    return new Move(lease, objects.getObjectId(lease.fenceToken()), getClaimedBlobs(lease));
+  }
+
+  private Ack commitMove(CommitMove request, LogTime time) {
+    Lease lease = request.lease();
+    if (objects.hasObject(lease.fenceToken())) {
+      return Ack.INSTANCE;
+    }
+    leases.requireCurrent(lease, time);
+    List<BlobRef> blobs = getClaimedBlobs(lease);
+    if (request.offsets().size() != blobs.size()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The commit has %d offsets, but its move claimed %d blobs"
+              .formatted(request.offsets().size(), blobs.size()));
+    }
+    Map<BlobRef, Integer> offsetsByBlob = new LinkedHashMap<>();
+    for (int index = 0; index < blobs.size(); index++) {
+      // A compaction or roll-up can retire a blob during its move.
+      if (committedBlobs.apply(blobs.get(index).blobId()).isPresent()) {
+        offsetsByBlob.put(blobs.get(index), request.offsets().get(index));
+      }
+    }
+    objects.addObject(lease.fenceToken(), request.byteCount(), offsetsByBlob);
+    removeClaim(lease);
+    leases.endLease(lease.fenceToken());
+    return Ack.INSTANCE;
+  }
+
+  private List<BlobRef> findMovableBlobs(List<BlobId> blobIds, LogTime time) {
+    return blobIds.stream()
+        .filter(blobId -> !isClaimed(blobId, time))
+        .flatMap(blobId -> committedBlobs.apply(blobId).stream())
+        .filter(blob -> !isMoved(blob))
+        .toList();
+  }
+
+  private boolean isClaimed(BlobId blobId, LogTime time) {
+    Lease lease = leasesByBlob.get(blobId);
+    return lease != null && leases.isCurrent(lease, time);
+  }
+
+  private Verdict getVerdict(ObjectId objectId) {
+    long fenceToken = objectId.fenceToken();
+    if (!objects.hasNamespace() || !objectId.equals(objects.getObjectId(fenceToken))) {
+      return Verdict.UNKNOWN;
+    }
+    if (leases.isHeld(fenceToken)) {
+      return Verdict.PENDING;
+    }
+    if (objects.hasObject(fenceToken)) {
+      return Verdict.COMMITTED;
+    }
+    boolean isInterrupted =
+        records.find(TierKeys.INTERRUPTED_MOVES.add(fenceToken), Lease.class).isPresent();
+    return leases.wasIssued(fenceToken) && !isInterrupted ? Verdict.DEAD : Verdict.UNKNOWN;
+  }
+
+  private List<BlobRef> getClaimedBlobs(Lease lease) {
+    return requireNonNull(claimsByToken.get(lease.fenceToken())).blobs();
+  }
+
+  private void indexClaim(Claim claim) {
+    claimsByToken.put(claim.lease().fenceToken(), claim);
+    claim.blobs().forEach(blob -> leasesByBlob.put(blob.blobId(), claim.lease()));
+  }
+
+  private void removeClaim(Lease lease) {
+    getClaimedBlobs(lease).forEach(blob -> leasesByBlob.remove(blob.blobId()));
+    claimsByToken.remove(lease.fenceToken());
+    records.delete(TierKeys.CLAIMS.add(lease.fenceToken()));
+  }
+}

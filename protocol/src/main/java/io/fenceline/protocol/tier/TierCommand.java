@@ -1,0 +1,52 @@
+package io.fenceline.protocol.tier;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.core.Polymorphic;
+import io.fenceline.protocol.cluster.GroupRequest;
+import io.fenceline.protocol.lease.Lease;
+import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.transport.Ack;
+import io.fenceline.transport.codec.TypeTag;
+import java.util.List;
+
+/** The requests by which stores move a group's blobs to the bucket. Each is idempotent. */
+@Polymorphic
+public sealed interface TierCommand {
+  /**
+   * Grants the lease of one new object, and claims for it those of {@code blobIds} that are
+   * movable.
+   *
+   * @param moveId a random name, by which a repeat finds its lease
+   * @param namespace a random name, which becomes the group's namespace if it has none
+   */
+  @TypeTag(1)
+  record BeginMove(
+      GroupId groupId, NodeId holder, String moveId, String namespace, List<BlobId> blobIds)
+      implements TierCommand, GroupRequest<Move> {}
+
+  /** Renews the leases of moves. Like every command here, it first ends the expired ones. */
+  @TypeTag(2)
+  record RenewMoves(RenewLeases renewal) implements TierCommand, GroupRequest<RenewLeases.Reply> {
+    @Override
+    public GroupId groupId() {
+      return renewal.groupId();
+    }
+  }
+
+  /**
+   * Records the locations of a move's blobs in its verified object, and ends its lease.
+   *
+   * @param offsets of each claimed blob's content, in the order of {@link Move#blobs}
+   * @param byteCount the size of the object
+   */
+  @TypeTag(3)
+  record CommitMove(Lease lease, List<Integer> offsets, int byteCount)
+      implements TierCommand, GroupRequest<Ack> {
+    @Override
+    public GroupId groupId() {
+      return lease.groupId();
+    }
+  }
+}

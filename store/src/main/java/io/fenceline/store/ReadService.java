@@ -1,0 +1,76 @@
+package io.fenceline.store;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
+import io.fenceline.protocol.blob.StoreProtocol.ReadBlobs;
+import io.fenceline.store.disk.PackReader;
+import io.fenceline.store.tier.MovedBlobReader;
+import io.fenceline.transport.Ack;
+import io.fenceline.transport.Payload;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reads from the disk, and those of moved blobs from the bucket. Never blocks. */
+record ReadService(PackReader disk, @Nullable MovedBlobReader bucket) {
+  private static final Payload NO_CONTENT = Payload.of(new byte[0]);
+
+  CompletableFuture<Payload> readRanges(ReadBlob request) {
+    Optional<Payload> local = disk.findRanges(request.blobId(), request.ranges());
+    CompletableFuture<Optional<Payload>> content =
+        local.isPresent()
+            ? CompletableFuture.completedFuture(local)
+            : askBucket(reader -> reader.findRanges(request.blobId(), request.ranges()), local);
+    return content.thenApply(payload ->
+        payload.orElseThrow(
+            () -> new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The store has no copy")));
+  }
+
+  CompletableFuture<List<Payload>> readContents(ReadBlobs request) {
+    Map<BlobId, Payload> local = new HashMap<>();
+    List<BlobId> missingBlobIds = new ArrayList<>();
+    for (BlobId blobId : request.blobIds()) {
+      disk.findContent(blobId)
+          .ifPresentOrElse(content -> local.put(blobId, content), () -> missingBlobIds.add(blobId));
+    }
+    CompletableFuture<Map<BlobId, Payload>> movedContents =
+        missingBlobIds.isEmpty()
+            ? CompletableFuture.completedFuture(Map.of())
+            : askBucket(reader -> reader.findContents(missingBlobIds), Map.of());
+    // A moved payload can be sent only once, and the client asks again for one that is missing.
+    return movedContents
+        .thenApply(HashMap::new)
+        .thenApply(moved ->
+            request.blobIds().stream()
+                .map(blobId ->
+                    local.getOrDefault(
+                        blobId, requireNonNullElse(moved.remove(blobId), NO_CONTENT)))
+                .toList());
+  }
+
+  /** Checks a moved blob in the background, after a reader's report of a wrong hash. */
+  void verifyMovedBlob(BlobId blobId) {
+    askBucket(
+        reader -> {
+          reader.verifyBlob(blobId);
+          return Ack.INSTANCE;
+        },
+        Ack.INSTANCE);
+  }
+
+  private <R> CompletableFuture<R> askBucket(Function<MovedBlobReader, R> query, R withoutBucket) {
+    MovedBlobReader reader = bucket;
+    return reader == null
+        ? CompletableFuture.completedFuture(withoutBucket)
+        : CompletableFuture.supplyAsync(() -> query.apply(reader), Thread::startVirtualThread);
+  }
+}

@@ -1,0 +1,198 @@
+package io.fenceline.store.tier;
+
+import io.fenceline.cluster.NodeMetrics;
+import io.fenceline.core.ByteRange;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.transport.Ack;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.retry.RetryMode;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * The objects under one prefix of an S3 bucket. No other class uses the S3 client, so only a store
+ * with a bucket loads it. A request fails with {@code UNAVAILABLE}, or with {@code NOT_FOUND} for a
+ * missing object. Thread-safe.
+ */
+final class Bucket implements AutoCloseable {
+  /** The most keys that S3 lists at once. */
+  static final int PAGE_SIZE = 1_000;
+
+  private static final int MAX_CONNECTION_COUNT = 128;
+  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(20);
+  private static final int MIN_BYTES_PER_SECOND = 512 << 10;
+  private static final int PRECONDITION_FAILED = 412;
+
+  /** Consumes a response's body. It is called again if the request is retried. */
+  interface BodyReader<T> {
+    T readBody(InputStream body) throws IOException;
+  }
+
+  private final TierSettings settings;
+  private final String name;
+  private final String prefix;
+  private final S3Client client;
+  private final LongAdder requestCount;
+  private final LongAdder failureCount;
+
+  /** Every setting is explicit, so the client reads no profile and asks no metadata service. */
+  Bucket(TierSettings settings, NodeMetrics metrics) {
+    this.settings = settings;
+    String[] path = (settings.getPath() + "/").split("/", 2);
+    name = path[0];
+    prefix = path[1];
+    requestCount = metrics.getCounter("object_store_request_count");
+    failureCount = metrics.getCounter("object_store_failure_count");
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .region(Region.of(settings.region()))
+            .credentialsProvider(this::readCredentials)
+            .defaultsMode(DefaultsMode.STANDARD)
+            .overrideConfiguration(options ->
+                options
+                    .retryStrategy(RetryMode.STANDARD)
+                    .defaultProfileFile(ProfileFile.aggregator().build()))
+            // Not every server accepts these extensions, and each object is read back anyway.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(options -> options.chunkedEncodingEnabled(false))
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(MAX_CONNECTION_COUNT)
+                    .socketTimeout(MIN_TIMEOUT));
+    if (settings.endpoint() != null) {
+      builder.endpointOverride(URI.create(settings.endpoint())).forcePathStyle(true);
+    }
+    client = builder.build();
+  }
+
+  /** Creates an object, and never replaces one. The caller must verify what the key then holds. */
+  void putObject(String key, int byteCount, Supplier<InputStream> content) {
+    sendRequest(
+        "PUT",
+        key,
+        () -> {
+          try {
+            client.putObject(
+                request ->
+                    request
+                        .bucket(name)
+                        .key(prefix + key)
+                        .ifNoneMatch("*")
+                        .overrideConfiguration(limitTime(byteCount)),
+                RequestBody.fromContentProvider(
+                    content::get, byteCount, "application/octet-stream"));
+          } catch (S3Exception e) {
+            // An attempt whose response was lost has created the object.
+            if (e.statusCode() != PRECONDITION_FAILED) {
+              throw e;
+            }
+          }
+          return Ack.INSTANCE;
+        });
+  }
+
+  /** Reads a range, which must not be empty. It ends early if the object does. */
+  <T> T readRange(String key, ByteRange range, BodyReader<T> reader) {
+    return sendRequest(
+        "GET",
+        key,
+        () ->
+            client.getObject(
+                request ->
+                    request
+                        .bucket(name)
+                        .key(prefix + key)
+                        .range("bytes=" + range.offset() + "-" + (range.getEnd() - 1))
+                        .overrideConfiguration(limitTime(range.byteCount())),
+                (_, body) -> reader.readBody(body)));
+  }
+
+  /** Returns a page of the keys in {@code directory} that follow {@code previousKey}, in order. */
+  List<String> listKeys(String directory, String previousKey) {
+    return sendRequest(
+        "LIST",
+        directory,
+        () ->
+            client
+                .listObjectsV2Paginator(request ->
+                    request
+                        .bucket(name)
+                        .prefix(prefix + directory)
+                        .startAfter(prefix + previousKey)
+                        .overrideConfiguration(limitTime(0)))
+                .contents()
+                .stream()
+                .limit(PAGE_SIZE)
+                .map(object -> object.key().substring(prefix.length()))
+                .toList());
+  }
+
+  void deleteObject(String key) {
+    sendRequest(
+        "DELETE",
+        key,
+        () ->
+            client.deleteObject(request ->
+                request.bucket(name).key(prefix + key).overrideConfiguration(limitTime(0))));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static Consumer<AwsRequestOverrideConfiguration.Builder> limitTime(int byteCount) {
+    return options ->
+        options.apiCallTimeout(MIN_TIMEOUT.plusSeconds(byteCount / MIN_BYTES_PER_SECOND));
+  }
+
+  private <T> T sendRequest(String method, String key, Supplier<T> request) {
+    requestCount.increment();
+    try {
+      return request.get();
+    } catch (SdkException | UncheckedIOException | FencelineException e) {
+      failureCount.increment();
+      // A server's message can quote the access key, so only its code is passed on.
+      String cause =
+          e instanceof S3Exception response
+              ? "HTTP %d %s"
+                  .formatted(response.statusCode(), response.awsErrorDetails().errorCode())
+              : e.getMessage();
+      throw new FencelineException(
+          e instanceof NoSuchKeyException ? ErrorCode.NOT_FOUND : ErrorCode.UNAVAILABLE,
+          "%s of s3://%s/%s%s failed: %s".formatted(method, name, prefix, key, cause));
+    }
+  }
+
+  /** Runs for each request, so that the credentials can be rotated without a restart. */
+  private AwsCredentials readCredentials() {
+    BucketCredentials keys = BucketCredentials.read(settings);
+    return keys.sessionToken() == null
+        ? AwsBasicCredentials.create(keys.accessKeyId(), keys.secretKey())
+        : AwsSessionCredentials.create(keys.accessKeyId(), keys.secretKey(), keys.sessionToken());
+  }
+}

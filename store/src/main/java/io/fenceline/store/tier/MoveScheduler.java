@@ -1,0 +1,122 @@
+package io.fenceline.store.tier;
+
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
+import io.fenceline.protocol.tier.TierQuery;
+import io.fenceline.store.disk.BlobDisk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Decides which of a store's blobs move, by their age and by its free space. All holders of a blob
+ * decide alike: the first to claim it moves it, and the others then drop their copies. Thread-safe.
+ */
+final class MoveScheduler {
+  /** How long a due blob waits for others to fill its object. */
+  private static final Duration MAX_PACKING_DELAY = Duration.ofHours(1);
+
+  /** This much above its share of the space, a store no longer waits for full objects. */
+  private static final int URGENT_EXCESS_PERCENT = 5;
+
+  private final NodeContext context;
+  private final TierSettings settings;
+  private final BlobDisk disk;
+  private final LocalCopies copies;
+  private final MoveQueue queue = new MoveQueue();
+
+  /** Takes each stored blob's age from its pack, which is never older than the blob. */
+  MoveScheduler(NodeContext context, TierSettings settings, BlobDisk disk, LocalCopies copies)
+      throws IOException {
+    this.context = context;
+    this.settings = settings;
+    this.disk = disk;
+    this.copies = copies;
+    long wallNanos = context.getTimeSource().getWallNanos();
+    long currentSecond = getCurrentSecond();
+    disk.listBlobsByWriteTime()
+        .forEach((writeTime, blobIds) -> {
+          long second = currentSecond - Math.max(0, wallNanos - writeTime) / Times.SECOND;
+          blobIds.forEach(blobId -> queue.addBlob(blobId, disk.getByteCount(blobId), second));
+        });
+  }
+
+  void addBlob(BlobId blobId) {
+    queue.addBlob(blobId, disk.getByteCount(blobId), getCurrentSecond());
+    // The copy may have been dropped meanwhile, and no later call would remove it.
+    if (!copies.isCommitted(blobId)) {
+      queue.removeBlob(blobId);
+    }
+  }
+
+  void removeBlob(BlobId blobId) {
+    queue.removeBlob(blobId);
+  }
+
+  /** Returns whether an object is due, whichever store moves it. */
+  boolean hasDueBlobs(GroupId groupId) {
+    return !listDueBlobs(groupId, Set.of()).isEmpty();
+  }
+
+  /** Returns the blobs of the group's next object, or none if no object is due. */
+  List<BlobId> selectBlobs(GroupId groupId) {
+    Set<BlobId> skippedBlobIds = new HashSet<>();
+    while (true) {
+      List<BlobId> dueBlobIds = listDueBlobs(groupId, skippedBlobIds);
+      if (dueBlobIds.isEmpty()) {
+        return dueBlobIds;
+      }
+      Set<BlobId> unmovableBlobIds = new HashSet<>(dueBlobIds);
+      context
+          .getGroupClient()
+          .call(new TierQuery.FindMovableBlobs(groupId, dueBlobIds))
+          .forEach(unmovableBlobIds::remove);
+      if (unmovableBlobIds.isEmpty()) {
+        return dueBlobIds;
+      }
+      applyVerdicts(groupId, List.copyOf(unmovableBlobIds));
+      skippedBlobIds.addAll(unmovableBlobIds);
+    }
+  }
+
+  private List<BlobId> listDueBlobs(GroupId groupId, Set<BlobId> skippedBlobIds) {
+    long percentByteCount = (disk.getStoredByteCount() + disk.getFreeByteCount()) / 100;
+    long excessByteCount = disk.getLiveByteCount() - settings.localPercent() * percentByteCount;
+    long dueSecond = getCurrentSecond() - settings.moveAfterSeconds();
+    MoveQueue.Batch batch =
+        queue.selectBatch(
+            groupId,
+            Math.max(dueSecond, queue.findCutoffSecond(excessByteCount)),
+            blobId -> !skippedBlobIds.contains(blobId) && isReadable(blobId));
+    boolean isOverdue =
+        batch.oldestSecond() <= dueSecond - settings.scaleDelay(MAX_PACKING_DELAY).toSeconds();
+    return batch.isFull() || isOverdue || excessByteCount > URGENT_EXCESS_PERCENT * percentByteCount
+        ? batch.blobIds()
+        : List.of();
+  }
+
+  private boolean isReadable(BlobId blobId) {
+    return copies.isCommitted(blobId)
+        && disk.getReader().getFingerprint(blobId) != FindBlobs.NO_COPY;
+  }
+
+  /** A blob that its group does not know is kept, but can never move. */
+  private void applyVerdicts(GroupId groupId, List<BlobId> blobIds) {
+    List<Verdict> verdicts = copies.dropMovedCopies(groupId, blobIds);
+    for (int index = 0; index < blobIds.size(); index++) {
+      if (verdicts.get(index) == Verdict.UNKNOWN) {
+        queue.removeBlob(blobIds.get(index));
+      }
+    }
+  }
+
+  private long getCurrentSecond() {
+    return Math.floorDiv(context.getTimeSource().getMonotonicNanos(), Times.SECOND);
+  }
+}

@@ -1,0 +1,137 @@
+package io.fenceline.store.tier;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.cluster.GroupClient;
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.Rendezvous;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ByteRange;
+import io.fenceline.core.GroupId;
+import io.fenceline.protocol.blob.FencingProtocol;
+import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.protocol.tier.ObjectId;
+import io.fenceline.protocol.tier.TierCommand;
+import io.fenceline.protocol.tier.TierMetrics;
+import io.fenceline.protocol.tier.TierQuery;
+import io.fenceline.store.disk.PackImage;
+import java.io.InputStream;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lists one group's objects, a page at a time, and deletes those that it declares dead. Only a
+ * listing finds an object that a zombie has written long after its lease. Confined to one thread.
+ */
+final class ObjectCollector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ObjectCollector.class);
+
+  private final NodeContext context;
+  private final GroupId groupId;
+  private final Bucket bucket;
+  private final LocalCopies copies;
+  private final LongAdder deletedObjectCount;
+
+  /** The unknown objects that have nothing more to give, so that each is downloaded once. */
+  private final Set<ObjectId> salvagedObjectIds = new HashSet<>();
+
+  private String previousKey = "";
+
+  ObjectCollector(NodeContext context, GroupId groupId, Bucket bucket, LocalCopies copies) {
+    this.context = context;
+    this.groupId = groupId;
+    this.bucket = bucket;
+    this.copies = copies;
+    deletedObjectCount = context.getMetrics().getCounter("object_store_deleted_count");
+  }
+
+  void collectNextPage() {
+    if (!isResponsible()) {
+      return;
+    }
+    GroupClient groupClient = context.getGroupClient();
+    String namespace = groupClient.call(new TierQuery.GetTierState(groupId)).namespace();
+    if (namespace == null) {
+      return;
+    }
+    String directory = ObjectKeys.formatDirectory(groupId, namespace);
+    List<String> keys = bucket.listKeys(directory, previousKey.isEmpty() ? directory : previousKey);
+    previousKey = keys.size() < Bucket.PAGE_SIZE ? "" : keys.getLast();
+    List<ObjectId> objectIds =
+        keys.stream()
+            .flatMap(key -> ObjectKeys.parseKey(groupId, namespace, key).stream())
+            .toList();
+    List<Verdict> verdicts = groupClient.call(new TierQuery.GetObjectVerdicts(groupId, objectIds));
+    for (int index = 0; index < objectIds.size(); index++) {
+      if (verdicts.get(index) == Verdict.DEAD) {
+        deleteObject(objectIds.get(index));
+      } else if (verdicts.get(index) == Verdict.UNKNOWN) {
+        salvageObject(objectIds.get(index));
+      }
+    }
+    if (verdicts.contains(Verdict.PENDING)) {
+      // Only a logged command ends an expired lease.
+      groupClient.call(
+          new TierCommand.RenewMoves(new RenewLeases(groupId, context.getNodeId(), List.of())));
+    }
+  }
+
+  /** One store collects for a group. A second one during a change of stores does no harm. */
+  private boolean isResponsible() {
+    List<NodeInfo> stores =
+        context.getNodeDirectory().reloadNodes(NodeRole.STORE).stream()
+            .filter(store ->
+                store.isUp() && !store.isDraining() && TierMetrics.hasBucket(store.metrics()))
+            .map(NodeStatus::node)
+            .toList();
+    return !stores.isEmpty()
+        && Rendezvous.rankNodes(groupId.index(), stores)
+            .getFirst()
+            .nodeId()
+            .equals(context.getNodeId());
+  }
+
+  private void deleteObject(ObjectId objectId) {
+    bucket.deleteObject(ObjectKeys.formatKey(objectId));
+    deletedObjectCount.increment();
+  }
+
+  /**
+   * A forced recovery can lose the commit of a move after the stores have dropped their copies. The
+   * object's blobs then return to this store. The object stays, like a blob of an unknown token.
+   */
+  private void salvageObject(ObjectId objectId) {
+    if (salvagedObjectIds.contains(objectId)) {
+      return;
+    }
+    String key = ObjectKeys.formatKey(objectId);
+    Map<BlobId, byte[]> contents = new LinkedHashMap<>();
+    var range = new ByteRange(0, MoveQueue.OBJECT_BYTE_COUNT + 2 * BlobRef.MAX_BYTE_COUNT);
+    byte[] pack = bucket.readRange(key, range, InputStream::readAllBytes);
+    boolean isIntact = PackImage.readBlobs(pack, objectId.fenceToken(), contents::put);
+    List<BlobId> blobIds = List.copyOf(contents.keySet());
+    List<Verdict> verdicts =
+        context.getGroupClient().call(new FencingProtocol.GetVerdicts(groupId, blobIds));
+    for (int index = 0; index < blobIds.size(); index++) {
+      if (verdicts.get(index) == Verdict.COMMITTED) {
+        copies.addCopy(blobIds.get(index), requireNonNull(contents.get(blobIds.get(index))));
+      }
+    }
+    LOGGER.warn(
+        "Object {} is from before a forced recovery; read {} blobs from it", key, blobIds.size());
+    if (isIntact) {
+      salvagedObjectIds.add(objectId);
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.fenceline.store.tier;
+
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.NodeMetrics;
+import io.fenceline.cluster.PeriodicTask;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
+import io.fenceline.protocol.tier.TierMetrics;
+import io.fenceline.store.disk.BlobDisk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/** A store's part in the object-store tier: it moves, reads and collects. Thread-safe. */
+public final class ObjectTier implements AutoCloseable {
+  private static final Duration MOVE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MAX_BACKOFF = Duration.ofSeconds(10);
+  private static final Duration MAX_COLLECTION_INTERVAL = Duration.ofSeconds(30);
+  private static final int MAX_CONCURRENT_MOVE_COUNT = 4;
+
+  private final NodeContext context;
+  private final TierSettings settings;
+  private final LocalCopies copies;
+  private final Bucket bucket;
+  private final MoveScheduler scheduler;
+  private final Mover mover;
+  private final MovedBlobReader reader;
+  private final Semaphore movePermits = new Semaphore(MAX_CONCURRENT_MOVE_COUNT, true);
+  private final List<PeriodicTask> tasks = new ArrayList<>();
+
+  /** For each group whose moves are failing, the monotonic time of the first failure. */
+  private final Map<GroupId, Long> firstFailureNanosByGroup = new ConcurrentHashMap<>();
+
+  private volatile boolean isClosed;
+
+  /** Contacts nothing, so a store starts while its bucket is down. */
+  public ObjectTier(NodeContext context, TierSettings settings, BlobDisk disk, LocalCopies copies)
+      throws IOException {
+    this.context = context;
+    this.settings = settings;
+    this.copies = copies;
+    bucket = new Bucket(settings, context.getMetrics());
+    scheduler = new MoveScheduler(context, settings, disk, copies);
+    mover = new Mover(context, bucket, disk, copies);
+    reader = new MovedBlobReader(context, bucket);
+    context.getMetrics().registerGauge(TierMetrics.FAILING_SECONDS, this::getFailingSeconds);
+    context
+        .getMetrics()
+        .registerGauge(
+            "object_store_active_moves",
+            () -> MAX_CONCURRENT_MOVE_COUNT - movePermits.availablePermits());
+  }
+
+  /** Fails with {@code INVALID_ARGUMENT} unless the bucket can be listed with these settings. */
+  public static void checkAccess(TierSettings settings) {
+    BucketCredentials.read(settings);
+    try (var bucket = new Bucket(settings, new NodeMetrics())) {
+      bucket.listKeys("", "");
+    } catch (FencelineException e) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          e.getMessage()
+              + ". Check that the bucket exists, and its endpoint, region and credentials");
+    }
+  }
+
+  public void startTasks() {
+    for (GroupId groupId : context.getConfig().listGroupIds()) {
+      tasks.add(
+          PeriodicTask.startOnPlatformThread(
+              "move-" + groupId, MOVE_INTERVAL, () -> moveDueBlobs(groupId)));
+      tasks.add(
+          PeriodicTask.start(
+              "collect-objects-" + groupId,
+              settings.scaleDelay(MAX_COLLECTION_INTERVAL),
+              new ObjectCollector(context, groupId, bucket, copies)::collectNextPage));
+    }
+  }
+
+  public MovedBlobReader getReader() {
+    return reader;
+  }
+
+  /** Starts the wait of a committed blob for its move. */
+  public void addBlob(BlobId blobId) {
+    scheduler.addBlob(blobId);
+  }
+
+  public void removeBlob(BlobId blobId) {
+    scheduler.removeBlob(blobId);
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    tasks.forEach(PeriodicTask::close);
+    mover.close();
+    bucket.close();
+  }
+
+  private void moveDueBlobs(GroupId groupId) {
+    if (!scheduler.hasDueBlobs(groupId)) {
+      firstFailureNanosByGroup.remove(groupId);
+      return;
+    }
+    if (firstFailureNanosByGroup.containsKey(groupId)) {
+      Futures.sleep(Duration.ofSeconds(Math.min(getFailingSeconds() / 4, MAX_BACKOFF.toSeconds())));
+    }
+    boolean hasMoved = true;
+    while (hasMoved && !isClosed) {
+      movePermits.acquireUninterruptibly();
+      try {
+        hasMoved = moveNextObject(groupId);
+      } finally {
+        movePermits.release();
+      }
+    }
+  }
+
+  private boolean moveNextObject(GroupId groupId) {
+    List<BlobId> blobIds = scheduler.selectBlobs(groupId);
+    if (blobIds.isEmpty()) {
+      return false;
+    }
+    try {
+      mover.moveBlobs(groupId, blobIds);
+      firstFailureNanosByGroup.remove(groupId);
+      return true;
+    } catch (FencelineException e) {
+      firstFailureNanosByGroup.putIfAbsent(groupId, System.nanoTime());
+      throw e;
+    }
+  }
+
+  private long getFailingSeconds() {
+    return firstFailureNanosByGroup.values().stream()
+        .mapToLong(startNanos -> 1 + (System.nanoTime() - startNanos) / Times.SECOND)
+        .max()
+        .orElse(0);
+  }
+}

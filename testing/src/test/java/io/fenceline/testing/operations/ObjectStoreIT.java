@@ -1,0 +1,245 @@
+package io.fenceline.testing.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.tier.TierState;
+import io.fenceline.store.tier.BucketCredentials;
+import io.fenceline.testing.bucket.BucketProxy.Fault;
+import io.fenceline.testing.bucket.TestBucket;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ObjectStoreIT {
+  private static final Duration SOON = Duration.ofSeconds(1);
+
+  @AutoClose private static final TestBucket BUCKET = TestBucket.start();
+
+  private final RecordedHistory history = new RecordedHistory();
+
+  @Test
+  void servesRunsReadsAndBackupsWithoutLocalCopies(@TempDir Path backup) throws IOException {
+    Map<String, Long> originalObjects;
+    try (var tier = TieredCluster.start(createSmallCluster(), BUCKET, "shared", SOON)) {
+      TestCluster cluster = tier.cluster();
+      history.publishNextDay(cluster);
+      tier.importPrices("wide", 50_000);
+
+      Path flow =
+          cluster.writeFile(
+              "wide.flow",
+              "flow wide\ninput wide\nbar 1m\noutput price = latest(wide.price, 1d) * bar_index()");
+      String runId =
+          cluster
+              .runCli("run", flow, "--to=2024-01-01T02:00Z", "--json")
+              .requireJson()
+              .get("run_id")
+              .asString();
+      String results = cluster.runCli("results", "get", runId).requireOutput();
+      tier.awaitAllMoved();
+      for (NodeRole role : List.of(NodeRole.STORE, NodeRole.WORKER, NodeRole.GATEWAY)) {
+        cluster.listNodes(role).forEach(cluster::wipeNode);
+      }
+      cluster.killAllNodes();
+      cluster.startAllNodes();
+
+      assertThat(
+              cluster.runCli("results", "get", runId, "--key=K7").requireOutput().lines().skip(1))
+          .isNotEmpty()
+          .containsExactlyElementsOf(
+              results.lines().filter(line -> line.contains(",K7,")).toList());
+      long oneKeyByteCount = tier.sumStoreMetric("object_store_read_bytes");
+      assertThat(cluster.runCli("results", "get", runId).requireOutput()).isEqualTo(results);
+      assertThat(oneKeyByteCount)
+          .isPositive()
+          .isLessThan(tier.sumStoreMetric("object_store_read_bytes") / 2);
+      cluster.runCli("results", "verify", runId).requireOutput();
+      history.verifyAndExtend(cluster);
+      tier.awaitAllMoved();
+      cluster
+          .runCli("cluster", "backup", backup, "--dir", cluster.getDirectory().path())
+          .requireOutput();
+      originalObjects = tier.listObjects();
+      cluster.killAllNodes();
+      assertHasNoCredentials(cluster.getDirectory().path());
+    }
+    originalObjects.keySet().forEach(key -> BUCKET.writeObject(key, new byte[1]));
+
+    try (TestCluster restored = createSmallCluster().create()) {
+      List<Object> arguments =
+          new ArrayList<>(
+              List.of(
+                  "cluster",
+                  "restore",
+                  backup,
+                  "--dir",
+                  restored.getDirectory().path(),
+                  "--move-after=1s"));
+      arguments.addAll(BUCKET.listCliOptions("shared"));
+      restored.runCli(arguments.toArray()).requireOutput();
+      NodeProcess store = restored.getNode("store-1");
+      await()
+          .atMost(TieredCluster.TIMEOUT)
+          .until(() -> restored.readMetric(store, "blob_count") == 0);
+
+      history.verifyAndExtend(restored);
+      assertThat(BUCKET.listObjects("shared/"))
+          .containsKeys(originalObjects.keySet().toArray(String[]::new));
+    }
+  }
+
+  @Test
+  void takesSeveralTimesTheCapacityOfItsStores() throws IOException {
+    var builder =
+        createSmallCluster()
+            .stores(3)
+            .extraOptions(node ->
+                new ExtraOptions(
+                    List.of(),
+                    node.role() == NodeRole.STORE
+                        ? List.of("--capacity-bytes=8000000")
+                        : List.of()));
+    try (var tier = TieredCluster.start(builder, BUCKET, "pressure", Duration.ofDays(7))) {
+      TestCluster cluster = tier.cluster();
+      tier.importPrices("wide", 1_000);
+
+      Path flow =
+          cluster.writeFile(
+              "wide.flow",
+              "flow wide\ninput wide\nbar 1m\noutput price = latest(wide.price, 5d) * bar_index()");
+      List<String> runIds = new ArrayList<>();
+      for (int hour = 0; hour < 72; hour += 4) {
+        Instant start = Instant.parse("2024-01-01T00:00:00Z").plus(Duration.ofHours(hour));
+        runIds.add(
+            cluster
+                .runCli(
+                    "run",
+                    flow,
+                    "--from=" + start,
+                    "--to=" + start.plus(Duration.ofHours(4)),
+                    "--json")
+                .requireJson()
+                .get("run_id")
+                .asString());
+      }
+
+      assertThat(tier.listStates().stream().mapToLong(TierState::blobByteCount).sum())
+          .isGreaterThan(20_000_000);
+      assertThat(tier.sumStoreMetric("blob_count")).isPositive();
+      cluster.runCli("results", "verify", runIds.getFirst()).requireOutput();
+    }
+  }
+
+  @Test
+  void recoversBlobsWhoseMoveAForcedRecoveryHasLost() throws IOException {
+    try (var tier =
+        TieredCluster.start(createSmallCluster().coordinators(3), BUCKET, "recovery", SOON)) {
+      TestCluster cluster = tier.cluster();
+      history.publishNextDay(cluster);
+      tier.awaitAllMoved();
+      BUCKET.getProxy().setFault(Fault.DOWN);
+      String expected = tier.importPrices("later", 10);
+      NodeProcess survivor = cluster.getNode("coordinator-3");
+      cluster.restartNode(survivor);
+      await()
+          .atMost(TieredCluster.TIMEOUT)
+          .until(() -> cluster.readMetric(survivor, "recovering_group_count") == 0);
+      survivor.kill();
+      BUCKET.getProxy().setFault(Fault.NONE);
+      tier.awaitAllMoved();
+      cluster.wipeNode(cluster.getNode("store-1"));
+      cluster.startNode(cluster.getNode("store-1"));
+      cluster.getNode("coordinator-1").kill();
+      cluster.getNode("coordinator-2").kill();
+      cluster.getLauncher().startNodes(List.of(survivor));
+
+      await()
+          .atMost(TieredCluster.TIMEOUT)
+          .untilAsserted(() ->
+              cluster
+                  .runCli(
+                      "cluster",
+                      "recover",
+                      "--dir",
+                      cluster.getDirectory().path(),
+                      "--accept-data-loss")
+                  .requireOutput());
+
+      await()
+          .atMost(TieredCluster.TIMEOUT)
+          .untilAsserted(
+              () -> assertThat(tier.exportDataset("later").requireOutput()).isEqualTo(expected));
+    }
+  }
+
+  @Test
+  void refusesSettingsThatCannotWork(@TempDir Path directory) throws IOException {
+    Path wrongKeys =
+        Files.writeString(
+            directory.resolve("keys"),
+            "AWS_ACCESS_KEY_ID=nobody\nAWS_SECRET_ACCESS_KEY=private-text");
+    try (TestCluster cluster = createSmallCluster().create()) {
+      assertThat(
+              cluster
+                  .runCli(
+                      "cluster", "up", "--dir", cluster.getDirectory().path(), "--move-after=1d")
+                  .stderr())
+          .contains("add --object-store");
+      cluster.getDirectory().writeTierSettings(BUCKET.createSettings("first", SOON));
+
+      Map.of(
+              "--s3-credentials=" + wrongKeys,
+              "HTTP 403 InvalidAccessKeyId",
+              "--s3-credentials=" + directory.resolve("missing"),
+              "Cannot read the object store's credentials",
+              "--s3-endpoint=http://user:private-text@127.0.0.1",
+              "without credentials",
+              "--object-store=s3://fenceline/second",
+              "cannot change",
+              "--move-after=soon",
+              "at least 1s",
+              "--local-percent=99",
+              "1 to 70")
+          .forEach((option, message) ->
+              assertThat(
+                      cluster
+                          .runCli("cluster", "up", "--dir", cluster.getDirectory().path(), option)
+                          .stderr())
+                  .contains("INVALID_ARGUMENT", message)
+                  .doesNotContain("private-text"));
+      assertThat(cluster.getDirectory().readTierSettings())
+          .isEqualTo(BUCKET.createSettings("first", SOON));
+    }
+  }
+
+  private static TestCluster.Builder createSmallCluster() {
+    return TestCluster.builder().coordinators(1).stores(1).workers(1);
+  }
+
+  private static void assertHasNoCredentials(Path directory) throws IOException {
+    BucketCredentials keys = BucketCredentials.read(BUCKET.createSettings("any", SOON));
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+        assertThat(text.contains(keys.secretKey()) || text.contains(keys.accessKeyId()))
+            .as(file.toString())
+            .isFalse();
+      }
+    }
+  }
+}
