@@ -2,7 +2,7 @@
 # Shared by the scripts in this directory: selects a JDK and keeps a checkout's build current.
 
 readonly MIN_JAVA_VERSION=25
-root_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd -P)
+root_directory=$(cd "${BASH_SOURCE[0]%/*}/.." && pwd -P)
 module_options=(
   --enable-native-access=ALL-UNNAMED
   --sun-misc-unsafe-memory-access=allow

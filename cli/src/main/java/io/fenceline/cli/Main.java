@@ -3,8 +3,6 @@ package io.fenceline.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.ClientConfig;
-import io.fenceline.client.runs.Run;
-import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -13,14 +11,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -63,16 +59,8 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
-    startPreloading();
+    Preloader.startThreads();
     System.exit(execute(Terminal.createSystemTerminal(), arguments));
-  }
-
-  /** Initializes JSON and HTTP on other cores while picocli parses the arguments. */
-  static void startPreloading() {
-    Thread.Builder threads = Thread.ofPlatform().daemon().name("preload");
-    threads.start(
-        () -> List.of(ClientConfig.class, Run.class).forEach(Codec.getJsonMapper()::readerFor));
-    threads.start(new FutureTask<>(() -> URI.create("http://localhost").toURL().openConnection()));
   }
 
   /** Runs one command in this process and returns its exit code. */

@@ -30,7 +30,8 @@ public final class Codec {
   }
 
   private static final class Json {
-    static final ObjectMapper MAPPER = buildMapper(JsonMapper.builder());
+    static final ObjectMapper MAPPER =
+        buildMapper(JsonMapper.builder().addModule(RecordInstantiator.createModule()));
   }
 
   public static byte[] encode(Object value) {
