@@ -1,11 +1,9 @@
 package io.fenceline.engine.graph;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the rows of closed evaluators on to new ones. A task's state is tens of megabytes that
@@ -16,7 +14,7 @@ final class RowPool {
   static final RowPool SHARED = new RowPool(Runtime.getRuntime().maxMemory() / 8);
 
   private final long maxByteCount;
-  private final SequencedMap<Integer, Deque<double[]>> rowsByWidth =
+  private final SequencedMap<Integer, List<double[]>> rowsByWidth =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private long byteCount;
 
@@ -24,33 +22,67 @@ final class RowPool {
     this.maxByteCount = maxByteCount;
   }
 
-  /** Returns a row of undefined values. */
-  double[] acquireRow(int width) {
-    double[] row = pollRow(width);
-    return row == null ? new double[width] : row;
+  /**
+   * The rows of one width that an evaluator has taken. It takes more at once as it grows, so that
+   * evaluators do not contend for the pool. Not thread-safe.
+   */
+  final class Lease {
+    private static final int MAX_BATCH_ROW_COUNT = 128;
+
+    private final int width;
+    private final List<double[]> rows = new ArrayList<>();
+    private int usedCount;
+
+    private Lease(int width) {
+      this.width = width;
+    }
+
+    /** Returns a row of undefined values. */
+    double[] acquireRow() {
+      if (usedCount == rows.size()) {
+        int targetCount = usedCount + Math.clamp(usedCount / 32, 1, MAX_BATCH_ROW_COUNT);
+        rows.addAll(removeRows(width, targetCount - usedCount));
+        while (rows.size() < targetCount) {
+          rows.add(new double[width]);
+        }
+      }
+      return rows.get(usedCount++);
+    }
+
+    /** The caller must not use its rows again. */
+    void releaseRows() {
+      addRows(width, rows);
+      rows.clear();
+      usedCount = 0;
+    }
   }
 
-  /** The caller must not use {@code rows} again. */
-  synchronized void releaseRows(List<double[]> rows) {
-    for (double[] row : rows) {
-      rowsByWidth.computeIfAbsent(row.length, _ -> new ArrayDeque<>()).push(row);
-      byteCount += getByteCount(row.length);
-    }
+  Lease openLease(int width) {
+    return new Lease(width);
+  }
+
+  private synchronized void addRows(int width, List<double[]> rows) {
+    rowsByWidth.computeIfAbsent(width, _ -> new ArrayList<>()).addAll(rows);
+    byteCount += rows.size() * getByteCount(width);
     while (byteCount > maxByteCount) {
-      pollRow(rowsByWidth.firstEntry().getKey());
+      int oldestWidth = rowsByWidth.firstEntry().getKey();
+      removeRows(oldestWidth, Math.ceilDiv(byteCount - maxByteCount, getByteCount(oldestWidth)));
     }
   }
 
-  private synchronized double @Nullable [] pollRow(int width) {
-    Deque<double[]> rows = rowsByWidth.get(width);
+  private synchronized List<double[]> removeRows(int width, long maxCount) {
+    List<double[]> rows = rowsByWidth.get(width);
     if (rows == null) {
-      return null;
+      return List.of();
     }
-    if (rows.size() == 1) {
+    List<double[]> tail = rows.subList((int) Math.max(0, rows.size() - maxCount), rows.size());
+    List<double[]> removed = new ArrayList<>(tail);
+    tail.clear();
+    if (rows.isEmpty()) {
       rowsByWidth.remove(width);
     }
-    byteCount -= getByteCount(width);
-    return rows.pop();
+    byteCount -= removed.size() * getByteCount(width);
+    return removed;
   }
 
   /** Includes the array's header and its reference. */

@@ -3,6 +3,7 @@ package io.fenceline.engine.graph;
 import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ final class Selection implements Workspace {
   /** A lookback within a session has another bar count at each of the session's first bars. */
   private static final int MAX_CONSTANT_ROW_COUNT = 16;
 
-  private final List<double[]> pooledRows = new ArrayList<>();
+  private final Int2ObjectMap<RowPool.Lease> leasesByWidth = new Int2ObjectArrayMap<>();
   private final List<double[]> denseRows = new ArrayList<>();
   private final List<double[]> sparseRows = new ArrayList<>();
   private final Int2ObjectMap<double[]> constantRows = new Int2ObjectOpenHashMap<>();
@@ -35,7 +36,7 @@ final class Selection implements Workspace {
   void setWidth(int width) {
     // A cache line holds 8 values, so gathering more slots costs as much as a vectorized loop.
     slots = new int[Math.min(width / 2, 4 + width / 8)];
-    pooledRows.clear();
+    leasesByWidth.clear();
     denseRows.clear();
     sparseRows.clear();
     constantRows.clear();
@@ -52,8 +53,7 @@ final class Selection implements Workspace {
   }
 
   private double[] acquireRow(int width) {
-    pooledRows.add(RowPool.SHARED.acquireRow(width));
-    return pooledRows.getLast();
+    return leasesByWidth.computeIfAbsent(width, RowPool.SHARED::openLease).acquireRow();
   }
 
   private double[] acquireRow(int width, double value) {
@@ -64,8 +64,7 @@ final class Selection implements Workspace {
 
   /** Returns all rows to the pool. The selection cannot be used afterwards. */
   void releaseRows() {
-    RowPool.SHARED.releaseRows(pooledRows);
-    pooledRows.clear();
+    leasesByWidth.values().forEach(RowPool.Lease::releaseRows);
   }
 
   /** Returns the number of slots above which all slots are computed. */

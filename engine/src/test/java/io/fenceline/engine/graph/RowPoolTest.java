@@ -2,31 +2,51 @@ package io.fenceline.engine.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RowPoolTest {
   @Test
   void returnsAReleasedRowOnceAndOnlyForItsWidth() {
     var pool = new RowPool(10_000);
-    double[] row = pool.acquireRow(100);
+    double[] row = useRow(pool, 100);
 
-    pool.releaseRows(List.of(row));
-
-    assertThat(pool.acquireRow(99)).hasSize(99);
-    assertThat(pool.acquireRow(100)).isSameAs(row);
-    assertThat(pool.acquireRow(100)).isNotSameAs(row);
+    assertThat(pool.openLease(99).acquireRow()).hasSize(99);
+    assertThat(pool.openLease(100).acquireRow()).isSameAs(row);
+    assertThat(pool.openLease(100).acquireRow()).isNotSameAs(row);
   }
 
   @Test
   void dropsTheLeastRecentlyUsedWidthWhenItIsFull() {
     var pool = new RowPool(2_000);
-    double[] olderRow = pool.acquireRow(100);
-    double[] newerRow = pool.acquireRow(200);
+    double[] olderRow = useRow(pool, 100);
+    double[] newerRow = useRow(pool, 200);
 
-    pool.releaseRows(List.of(olderRow, newerRow));
+    assertThat(pool.openLease(100).acquireRow()).isNotSameAs(olderRow);
+    assertThat(pool.openLease(200).acquireRow()).isSameAs(newerRow);
+  }
 
-    assertThat(pool.acquireRow(100)).isNotSameAs(olderRow);
-    assertThat(pool.acquireRow(200)).isSameAs(newerRow);
+  @Test
+  void givesConcurrentLeasesDistinctRows() {
+    var pool = new RowPool(1_000_000);
+    List<RowPool.Lease> leases = List.of(pool.openLease(8), pool.openLease(8));
+    for (int round = 0; round < 2; round++) {
+      Set<double[]> rows = Collections.newSetFromMap(new IdentityHashMap<>());
+      IntStream.range(0, 2_000).forEach(index -> rows.add(leases.get(index % 2).acquireRow()));
+
+      assertThat(rows).hasSize(2_000);
+      leases.forEach(RowPool.Lease::releaseRows);
+    }
+  }
+
+  private static double[] useRow(RowPool pool, int width) {
+    RowPool.Lease lease = pool.openLease(width);
+    double[] row = lease.acquireRow();
+    lease.releaseRows();
+    return row;
   }
 }

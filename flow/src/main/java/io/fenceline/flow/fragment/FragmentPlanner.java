@@ -140,6 +140,11 @@ public final class FragmentPlanner {
     return column;
   }
 
+  static int findMaxBlockWindowCount(long width) {
+    return Integer.highestOneBit(
+        Math.clamp(MAX_BLOCK_BYTE_COUNT / (Double.BYTES * Math.max(1, width)), 1, 1 << 16));
+  }
+
   private static int roundRetention(int retention) {
     int rounded = retention == 0 ? 0 : MIN_SHARED_RETENTION;
     while (rounded < retention) {
@@ -154,10 +159,7 @@ public final class FragmentPlanner {
    */
   private int chooseBlockWindowCount(PlannedFragment planned) {
     Plan plan = planned.fragment().plan();
-    long width = plan.isSummary() ? 1 : keyCount;
-    int maxCount =
-        Integer.highestOneBit(
-            Math.clamp(MAX_BLOCK_BYTE_COUNT / (Double.BYTES * width), 1, 1 << 16));
+    int maxCount = findMaxBlockWindowCount(plan.isSummary() ? 1 : keyCount);
     int lookbackWindowCount = plan.getLookbackBars() / plan.getSchedule().getMaxBarsPerWindow();
     return Math.min(
         maxCount,

@@ -8,9 +8,11 @@ import java.util.List;
 /** Finds the parts of a plan that are too large for one evaluator, and can be split by keys. */
 final class KeySplitting {
   private static final long MAX_UNSPLIT_BYTE_COUNT = 128 << 20;
-  private static final long BUCKET_BYTE_COUNT = 160 << 20;
+  private static final long BUCKET_BYTE_COUNT = 320 << 20;
+
+  // Nearly all flows get the same count, and so share their buckets' bar blocks.
+  private static final int USUAL_BUCKET_COUNT = 16;
   private static final int MAX_BUCKET_COUNT = 64;
-  private static final int BUCKET_GROWTH_FACTOR = 4;
 
   /** A cut must leave at most this fraction of the state with its readers. */
   private static final int MIN_REDUCTION_FACTOR = 8;
@@ -60,13 +62,13 @@ final class KeySplitting {
   }
 
   static int chooseBucketCount(Plan plan, long keyCount) {
-    long count = Math.ceilDiv(plan.estimateMemoryBytes(keyCount), BUCKET_BYTE_COUNT);
-    // Few distinct counts let flows share their buckets' bar blocks.
-    int bucketCount = 1;
-    while (bucketCount < Math.min(count, MAX_BUCKET_COUNT)) {
-      bucketCount *= BUCKET_GROWTH_FACTOR;
+    long byteCount = plan.estimateMemoryBytes(keyCount);
+    if (byteCount <= MAX_UNSPLIT_BYTE_COUNT) {
+      return 1;
     }
-    return bucketCount;
+    return byteCount <= USUAL_BUCKET_COUNT * BUCKET_BYTE_COUNT
+        ? USUAL_BUCKET_COUNT
+        : MAX_BUCKET_COUNT;
   }
 
   private boolean isSplit(int id) {

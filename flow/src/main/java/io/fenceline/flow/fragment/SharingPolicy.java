@@ -122,10 +122,13 @@ public final class SharingPolicy {
             + WRITE_NANOS * countCells(id);
     double storeNanos = maskedIds.get(id) ? Masks.SELECTED_FRACTION * fullNanos : fullNanos;
     double saving = privateNanos - readNanos;
-    int factor =
-        cones.getRetention(id) > 0 && plan.getRevisions(id) != Revisions.NONE
-            ? RESTATEMENT_FACTOR
-            : 1;
+    int retention = plan.getRevisions(id) == Revisions.NONE ? 0 : cones.getRetention(id);
+    if (retention
+        > FragmentPlanner.findMaxBlockWindowCount(plan.getTyping(id).global() ? 1 : keyCount)) {
+      // Each block would be mostly warm-up.
+      return 0;
+    }
+    int factor = retention > 0 ? RESTATEMENT_FACTOR : 1;
     return privateNanos >= MIN_READ_RATIO * readNanos && useCount * saving >= factor * storeNanos
         ? saving
         : 0;

@@ -140,8 +140,12 @@ public final class BarBlock {
       readSparseCells(start, map, codes, row);
       return;
     }
-    if (map.isContiguous()) {
-      rows.readDoubles(start + map.keys[0], row, map.slots[0], map.slots.length);
+    if (map.hasLongRuns()) {
+      for (int run = 0; run + 1 < map.runStarts.length; run++) {
+        int first = map.runStarts[run];
+        rows.readDoubles(
+            start + map.keys[first], row, map.slots[first], map.runStarts[run + 1] - first);
+      }
     } else {
       rows.gatherDoubles(start, map.keys, row, map.slots);
     }

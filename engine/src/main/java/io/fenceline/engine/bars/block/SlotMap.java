@@ -1,10 +1,12 @@
 package io.fenceline.engine.bars.block;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Maps the keys of a block to the slots of a source, which may omit some. Immutable. */
 final class SlotMap {
   static final int NO_SLOT = -1;
+  private static final int MIN_MEAN_RUN_LENGTH = 16;
 
   /** The map of a global column, whose one key is the one element of a row. */
   static final SlotMap GLOBAL = new SlotMap(new int[] {0});
@@ -21,6 +23,12 @@ final class SlotMap {
   /** A bit for each of {@link #keys}. */
   final long[] keyWords;
 
+  /**
+   * The indexes in {@link #keys} that start a run of consecutive keys with consecutive slots, and
+   * then their count.
+   */
+  final int[] runStarts;
+
   SlotMap(int[] slotsByKey) {
     this.slotsByKey = slotsByKey;
     keyWords = new long[Math.ceilDiv(slotsByKey.length, Long.SIZE)];
@@ -35,11 +43,18 @@ final class SlotMap {
     keys = Arrays.copyOf(mappedKeys, count);
     slots = new int[count];
     Arrays.setAll(slots, index -> slotsByKey[keys[index]]);
+    runStarts = IntStream.rangeClosed(0, count).filter(this::startsRun).toArray();
   }
 
-  /** Tells whether consecutive keys have consecutive slots. */
-  boolean isContiguous() {
-    int last = keys.length - 1;
-    return last >= 0 && keys[last] - keys[0] == last && slots[last] - slots[0] == last;
+  /** Tells whether copying each run is faster than gathering the cells. */
+  boolean hasLongRuns() {
+    return (runStarts.length - 1L) * MIN_MEAN_RUN_LENGTH <= keys.length;
+  }
+
+  private boolean startsRun(int index) {
+    return index == 0
+        || index == keys.length
+        || keys[index] != keys[index - 1] + 1
+        || slots[index] != slots[index - 1] + 1;
   }
 }
