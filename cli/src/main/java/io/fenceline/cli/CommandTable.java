@@ -119,6 +119,8 @@ final class CommandTable {
 
     // Flows, runs and results
     COMMANDS.put("calendar add", CalendarCommands.Add.class);
+    COMMANDS.put("calendar update", CalendarCommands.Update.class);
+    COMMANDS.put("calendar close", CalendarCommands.Close.class);
     COMMANDS.put("calendar list", CalendarCommands.ListCalendars.class);
     COMMANDS.put("flow alias", AliasCommands.SetAlias.class);
     COMMANDS.put("flow aliases", AliasCommands.ListAliases.class);

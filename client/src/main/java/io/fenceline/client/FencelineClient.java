@@ -9,6 +9,7 @@ import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotApi;
 import io.fenceline.client.datasets.SnapshotSummary;
 import io.fenceline.client.flows.AliasApi;
+import io.fenceline.client.flows.CalendarApi;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.client.http.Empty;
@@ -131,6 +132,25 @@ public final class FencelineClient {
   public SnapshotSummary sealSnapshot(List<String> datasets, @Nullable Instant frontier) {
     return connection.call(
         SnapshotApi.SEAL_SNAPSHOT, new SnapshotApi.SealRequest(datasets, frontier));
+  }
+
+  public List<CalendarApi.CalendarSummary> listCalendars() {
+    return connection.call(CalendarApi.LIST_CALENDARS, new Empty()).calendars();
+  }
+
+  /** Adds a calendar from a CSV with the columns {@code open,close}. */
+  public CalendarApi.CalendarSummary addCalendar(String name, byte[] csv) {
+    return connection.upload(CalendarApi.ADD_CALENDAR, new CalendarApi.CalendarName(name), csv);
+  }
+
+  /** Replaces a calendar's sessions from the first open to the last close of {@code csv}. */
+  public CalendarApi.CalendarSummary updateCalendar(String name, byte[] csv) {
+    return connection.upload(CalendarApi.UPDATE_CALENDAR, new CalendarApi.CalendarName(name), csv);
+  }
+
+  /** Removes the sessions of a date, or closes a session early. */
+  public CalendarApi.CalendarSummary closeSession(CalendarApi.CloseRequest request) {
+    return connection.call(CalendarApi.CLOSE_SESSION, request);
   }
 
   public FlowApi.FlowSummary checkFlow(FlowFiles flow, Map<String, Double> params) {

@@ -1,6 +1,10 @@
 package io.fenceline.flow;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.flow.check.FlowChecker;
 import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.plan.Plan;
@@ -10,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** The compiler's entry point. An error in a flow is a {@code CompileException}. Thread-safe. */
 public final class FlowCompiler {
@@ -25,13 +30,14 @@ public final class FlowCompiler {
             new TreeMap<>(parameters),
             new TreeMap<>(),
             new TreeMap<>(),
+            new TreeMap<>(),
             new TreeMap<>());
     return new CompiledFlow(
         definition,
         FlowChecker.checkFlow(
             source,
             parameters,
-            new RecordingEnvironment(environment, definition),
+            new RecordingEnvironment(environment, environment::listCalendarChanges, definition),
             LanguageVersion.CURRENT));
   }
 
@@ -43,8 +49,32 @@ public final class FlowCompiler {
         LanguageVersion.of(definition.formatVersion()));
   }
 
+  /** Compiles a stored flow with other changes of its calendars, and records those. */
+  public static CompiledFlow compile(
+      FlowDefinition stored, Function<ContentHash, List<CalendarChange>> calendarChanges) {
+    var definition =
+        new FlowDefinition(
+            stored.formatVersion(),
+            stored.source(),
+            stored.parameters(),
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeMap<>());
+    return new CompiledFlow(
+        definition,
+        FlowChecker.checkFlow(
+            stored.source(),
+            stored.parameters(),
+            new RecordingEnvironment(stored, calendarChanges, definition),
+            LanguageVersion.of(stored.formatVersion())));
+  }
+
   /** Copies each answer of {@code catalog} into {@code definition}. */
-  private record RecordingEnvironment(FlowEnvironment catalog, FlowDefinition definition)
+  private record RecordingEnvironment(
+      FlowEnvironment catalog,
+      Function<ContentHash, List<CalendarChange>> calendarChanges,
+      FlowDefinition definition)
       implements FlowEnvironment {
     @Override
     public Optional<DatasetBinding> findDataset(String name) {
@@ -54,6 +84,12 @@ public final class FlowCompiler {
     @Override
     public Optional<Calendar> findCalendar(String name) {
       return recordAnswer(definition.calendars(), name, catalog.findCalendar(name));
+    }
+
+    @Override
+    public List<CalendarChange> listCalendarChanges(ContentHash changeKey) {
+      return requireNonNull(definition.calendarChanges())
+          .computeIfAbsent(changeKey.toString(), _ -> calendarChanges.apply(changeKey));
     }
 
     @Override

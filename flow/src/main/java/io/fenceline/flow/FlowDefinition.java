@@ -1,17 +1,23 @@
 package io.fenceline.flow;
 
 import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.flow.UpstreamBinding.SourceDataset;
 import io.fenceline.flow.operator.LanguageVersion;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything from which any node compiles the same plan, without access to the catalog.
@@ -20,6 +26,8 @@ import java.util.stream.Stream;
  * @param parameters the overrides of {@code param} values
  * @param calendars the flow's calendar by name, unless it is built in
  * @param plugins the content of each plug-in's jar by name
+ * @param calendarChanges an entry for the flow's calendar and those of its input flows. Later
+ *     changes give the same flow id. Null in a definition of release 0.3.0 or earlier
  */
 public record FlowDefinition(
     int formatVersion,
@@ -27,7 +35,8 @@ public record FlowDefinition(
     Map<String, Double> parameters,
     Map<String, DatasetBinding> datasets,
     Map<String, Calendar> calendars,
-    Map<String, byte[]> plugins)
+    Map<String, byte[]> plugins,
+    @Nullable Map<String, List<CalendarChange>> calendarChanges)
     implements FlowEnvironment {
   public static final int FORMAT_VERSION = LanguageVersion.CURRENT.getNumber();
 
@@ -59,6 +68,15 @@ public record FlowDefinition(
     return listSourceDatasets().stream().map(SourceDataset::name).collect(Collectors.toSet());
   }
 
+  /** Returns the number of changes that it has of each calendar, by change key. */
+  public Map<ContentHash, Integer> countCalendarChanges() {
+    Map<ContentHash, Integer> counts = new HashMap<>();
+    if (calendarChanges != null) {
+      calendarChanges.forEach((key, changes) -> counts.put(ContentHash.parse(key), changes.size()));
+    }
+    return counts;
+  }
+
   public byte[] encode() {
     return Codec.encode(this);
   }
@@ -74,7 +92,24 @@ public record FlowDefinition(
   }
 
   @Override
+  public List<CalendarChange> listCalendarChanges(ContentHash changeKey) {
+    return calendarChanges == null
+        ? List.of()
+        : calendarChanges.getOrDefault(changeKey.toString(), List.of());
+  }
+
+  @Override
   public Optional<byte[]> findPlugin(String name) {
     return Optional.ofNullable(plugins.get(name));
+  }
+
+  /** Returns this definition with other changes of the calendars that it has entries for. */
+  public FlowDefinition withCalendarChanges(Function<ContentHash, List<CalendarChange>> changes) {
+    Map<String, List<CalendarChange>> newChanges = new TreeMap<>();
+    countCalendarChanges()
+        .keySet()
+        .forEach(key -> newChanges.put(key.toString(), changes.apply(key)));
+    return new FlowDefinition(
+        formatVersion, source, parameters, datasets, calendars, plugins, newChanges);
   }
 }

@@ -1,6 +1,9 @@
 package io.fenceline.flow;
 
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.CalendarChange;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -10,9 +13,14 @@ import java.util.Set;
 public interface FlowEnvironment {
   Optional<DatasetBinding> findDataset(String name);
 
-  /** Finds a calendar that a user added. The compiler resolves built-in calendars itself. */
+  /** Finds a calendar as a user added it. The compiler resolves built-in calendars itself. */
   default Optional<Calendar> findCalendar(String name) {
     return Optional.empty();
+  }
+
+  /** Lists the changes of the calendars with {@link BuiltInCalendars#getChangeKey}. */
+  default List<CalendarChange> listCalendarChanges(ContentHash changeKey) {
+    return List.of();
   }
 
   /** Finds the content of a plug-in's jar. */
@@ -28,5 +36,9 @@ public interface FlowEnvironment {
   /** Lists the datasets. Called only to suggest a name in an error message. */
   default Collection<String> listDatasetNames() {
     return List.of();
+  }
+
+  default Calendar applyChanges(Calendar original) {
+    return original.applyChanges(listCalendarChanges(BuiltInCalendars.getChangeKey(original)));
   }
 }

@@ -38,11 +38,12 @@ public record UpstreamBinding(
   /** One generation of a dataset. */
   public record SourceDataset(String name, ContentHash datasetId) {}
 
-  public Schedule createSchedule() {
+  public Schedule createSchedule(FlowEnvironment environment) {
     return new Schedule(
-        calendar != null || calendarName == null
-            ? calendar
-            : BuiltInCalendars.find(calendarName).orElseThrow(),
+        calendarName == null
+            ? null
+            : environment.applyChanges(
+                calendar != null ? calendar : BuiltInCalendars.find(calendarName).orElseThrow()),
         barDuration,
         windowDuration,
         delay,

@@ -128,7 +128,8 @@ class LanguageVersionTest {
             Map.of(),
             Map.of("t", dataset),
             Map.of("FX", new Calendar(OPENS, CLOSES)),
-            Map.of());
+            Map.of(),
+            null);
     return FlowCompiler.compile(FlowDefinition.decode(definition.encode()));
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.gateway;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.gateway.http.MemoryBudget;
@@ -13,13 +14,16 @@ import io.fenceline.gateway.http.MemoryBudget;
 public record ClusterClients(
     NodeContext node,
     CatalogClient catalog,
+    CalendarClient calendars,
     GateClient gate,
     BlobClient blobs,
     MemoryBudget memory) {
   public static ClusterClients create(NodeContext node) {
+    var catalog = new CatalogClient(node);
     return new ClusterClients(
         node,
-        new CatalogClient(node),
+        catalog,
+        new CalendarClient(catalog),
         new GateClient(node),
         new BlobClient(node),
         MemoryBudget.createForHeap());

@@ -18,6 +18,7 @@ import io.fenceline.gateway.extensions.ModelFeatures;
 import io.fenceline.gateway.extensions.PluginRegistry;
 import io.fenceline.gateway.flows.AliasRoutes;
 import io.fenceline.gateway.flows.CalendarRegistry;
+import io.fenceline.gateway.flows.CalendarRoutes;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.flows.FlowRoutes;
@@ -85,7 +86,7 @@ public final class GatewayNode implements AutoCloseable {
       DatasetGuard guard,
       InputTimes inputTimes,
       StorageUsage usage) {
-    var calendars = new CalendarRegistry(cluster.catalog());
+    var calendars = new CalendarRegistry(cluster.catalog(), cluster.calendars());
     var plugins = new PluginRegistry(cluster.catalog());
     var flowRegistry = new FlowRegistry(cluster);
     var binder =
@@ -96,7 +97,7 @@ public final class GatewayNode implements AutoCloseable {
             new StoredFlows(cluster, flowRegistry));
     routeGroups.add(new CacheRoutes(context, binder.getNodeUses()));
     var scanner = new RecordScanner(cluster);
-    routeGroups.add(calendars);
+    routeGroups.add(new CalendarRoutes(cluster, calendars));
     routeGroups.add(plugins);
 
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));

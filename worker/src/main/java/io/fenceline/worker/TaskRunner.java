@@ -1,5 +1,6 @@
 package io.fenceline.worker;
 
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.RunMode;
@@ -10,6 +11,7 @@ import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.task.TaskContext;
+import io.fenceline.worker.task.TaskFlow;
 import io.fenceline.worker.task.TaskOutput;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Runs attempts to their end, resuming a driver after the failures that new manifests cure. */
 record TaskRunner(
     PlanCache plans,
+    CalendarClient calendars,
     ManifestCache manifests,
     MemoryPool memory,
     Function<RunMode, Driver> drivers) {
@@ -37,7 +40,9 @@ record TaskRunner(
           };
       var task =
           new TaskContext(
-              attempt, plans.getPlan(run.flow()), memory.openReservation(use, "The flow's state"));
+              attempt,
+              new TaskFlow(attempt, plans, calendars),
+              memory.openReservation(use, "The flow's state"));
       runDriver(drivers.apply(task.getRun().mode()), task);
       task.getOutput().commitWindows();
     } catch (RuntimeException | Error e) {
@@ -48,10 +53,16 @@ record TaskRunner(
   private void runDriver(Driver driver, TaskContext task) {
     TaskOutput output = task.getOutput();
     int failureCount = 0;
+    long backoffNanos = 0;
     while (!output.isComplete()) {
       long firstWindow = output.getNextWindow();
       try {
+        task.sleepUntil(System.nanoTime() + backoffNanos);
+        backoffNanos = 0;
         computeWindows(driver, task);
+      } catch (TaskFlow.CalendarChangedException _) {
+        LOGGER.info("Run {} continues on its changed calendar", task.getRun().runId());
+        task.reloadFlow();
       } catch (FencelineException e) {
         failureCount = output.getNextWindow() > firstWindow ? 1 : failureCount + 1;
         manifests.invalidateManifests(task.getPlan());
@@ -59,7 +70,7 @@ record TaskRunner(
           throw e;
         }
         LOGGER.info("Resuming run {}: {}", task.getRun().runId(), e.getMessage());
-        task.sleepUntil(System.nanoTime() + (failureCount - 1) * BACKOFF_NANOS);
+        backoffNanos = (failureCount - 1) * BACKOFF_NANOS;
       }
     }
   }

@@ -2,6 +2,7 @@ package io.fenceline.worker;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
@@ -70,6 +71,7 @@ public final class WorkerNode implements AutoCloseable {
     runner =
         new TaskRunner(
             plans,
+            new CalendarClient(inputs.catalog()),
             inputs.manifests(),
             memory.getPool(),
             createDrivers(inputs, new FlowClient(context), batchDriver, liveInputs));

@@ -6,8 +6,9 @@ import io.fenceline.client.http.Permission;
 import io.fenceline.core.ContentHash;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The endpoints that add and list calendars. */
+/** The endpoints that add, change and list calendars. */
 public final class CalendarApi {
   public static final int MAX_FILE_BYTES = 4 << 20;
 
@@ -20,6 +21,14 @@ public final class CalendarApi {
       Instant firstOpen,
       Instant lastClose) {}
 
+  /**
+   * Either of two closures.
+   *
+   * @param date an ISO date, whose sessions are removed
+   * @param time the new close of the session that contains it
+   */
+  public record CloseRequest(String name, @Nullable String date, @Nullable Instant time) {}
+
   public record CalendarList(List<CalendarSummary> calendars) {}
 
   public static final Endpoint<CalendarName, CalendarSummary> ADD_CALENDAR =
@@ -30,6 +39,23 @@ public final class CalendarApi {
               CalendarName.class,
               CalendarSummary.class)
           .withUpload();
+
+  public static final Endpoint<CalendarName, CalendarSummary> UPDATE_CALENDAR =
+      Endpoint.post(
+              "/v1/calendars/{name}/sessions",
+              Permission.ADMIN,
+              "Extend or correct a calendar: a CSV's sessions replace those from its first open to its last close",
+              CalendarName.class,
+              CalendarSummary.class)
+          .withUpload();
+
+  public static final Endpoint<CloseRequest, CalendarSummary> CLOSE_SESSION =
+      Endpoint.post(
+          "/v1/calendars/{name}/closures",
+          Permission.ADMIN,
+          "Remove the sessions of a date, or close a session early",
+          CloseRequest.class,
+          CalendarSummary.class);
 
   public static final Endpoint<Empty, CalendarList> LIST_CALENDARS =
       Endpoint.get(

@@ -73,7 +73,8 @@ public final class LanguageBenchmark {
                     Map.of(),
                     datasets,
                     Map.of(),
-                    plugins));
+                    plugins,
+                    null));
     String header = "input daily\ninput model\nbar 1d\nlet x = last(daily.Close)\noutput z = ";
     String factors =
         Files.readString(Path.of(System.getProperty("fenceline.root"), "examples/factors.flow"));

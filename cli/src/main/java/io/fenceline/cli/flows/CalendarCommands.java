@@ -6,6 +6,8 @@ import io.fenceline.cli.TextTable;
 import io.fenceline.client.flows.CalendarApi;
 import io.fenceline.client.flows.CalendarApi.CalendarSummary;
 import io.fenceline.client.http.Empty;
+import io.fenceline.client.http.Endpoint;
+import io.fenceline.core.Times;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -19,8 +21,13 @@ import picocli.CommandLine.Parameters;
 public final class CalendarCommands {
   private CalendarCommands() {}
 
-  @Command(description = "Add a calendar. A name's sessions never change.")
-  public static final class Add extends ClientCommand {
+  private static String describeCalendar(CalendarSummary calendar) {
+    return "Calendar %s has %d sessions from %s to %s"
+        .formatted(
+            calendar.name(), calendar.sessionCount(), calendar.firstOpen(), calendar.lastClose());
+  }
+
+  abstract static class Upload extends ClientCommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "The name that flows use.")
     private String name;
 
@@ -30,21 +37,58 @@ public final class CalendarCommands {
         description = "A CSV with the columns open,close.")
     private Path file;
 
+    void uploadSessions(Endpoint<CalendarApi.CalendarName, CalendarSummary> endpoint)
+        throws IOException {
+      try (InputStream input = Files.newInputStream(file)) {
+        printStatus(
+            describeCalendar(
+                createClient()
+                    .getConnection()
+                    .upload(
+                        endpoint,
+                        new CalendarApi.CalendarName(name),
+                        input.readNBytes(CalendarApi.MAX_FILE_BYTES + 1))));
+      }
+    }
+  }
+
+  @Command(description = "Add a calendar.")
+  public static final class Add extends Upload {
     @Override
     protected void execute() throws IOException {
-      try (InputStream input = Files.newInputStream(file)) {
-        CalendarSummary calendar =
-            createClient()
-                .getConnection()
-                .upload(
-                    CalendarApi.ADD_CALENDAR,
-                    new CalendarApi.CalendarName(name),
-                    input.readNBytes(CalendarApi.MAX_FILE_BYTES + 1));
-        printStatus(
-            "Calendar %s has %d sessions from %s to %s"
-                .formatted(
-                    name, calendar.sessionCount(), calendar.firstOpen(), calendar.lastClose()));
-      }
+      uploadSessions(CalendarApi.ADD_CALENDAR);
+    }
+  }
+
+  @Command(
+      description =
+          "Extend or correct a calendar. The file's sessions replace those from its first open to its last close.")
+  public static final class Update extends Upload {
+    @Override
+    protected void execute() throws IOException {
+      uploadSessions(CalendarApi.UPDATE_CALENDAR);
+    }
+  }
+
+  @Command(description = "Record an unscheduled closure or early close.")
+  public static final class Close extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The name that flows use.")
+    private String name;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "WHEN",
+        description =
+            "A date, whose sessions are removed, or the time at which a session closes early, such as 2027-03-05T13:00-05:00.")
+    private String when;
+
+    @Override
+    protected void execute() {
+      var request =
+          when.matches("[0-9-]+")
+              ? new CalendarApi.CloseRequest(name, when, null)
+              : new CalendarApi.CloseRequest(name, null, Times.toInstant(Times.parse(when)));
+      printStatus(describeCalendar(callEndpoint(CalendarApi.CLOSE_SESSION, request)));
     }
   }
 

@@ -36,7 +36,6 @@ import io.fenceline.protocol.gate.SchedulerRequest;
 import io.fenceline.protocol.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.protocol.gate.SchedulerRequest.GetClusterLoad;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -92,14 +91,19 @@ public final class GateClient {
 
   /** Lists all running runs, or those of {@code owner}, newest first. */
   public List<RunStatus> listRunningRuns(@Nullable String owner) {
-    List<RunStatus> runs = new ArrayList<>();
-    List<RunStatus> page;
-    do {
-      long beforeTime = runs.isEmpty() ? Long.MAX_VALUE : runs.getLast().submitTime();
-      page = listRuns(owner, RunState.RUNNING, beforeTime, GateQuery.MAX_PAGE_SIZE);
-      runs.addAll(page);
-    } while (page.size() >= GateQuery.MAX_PAGE_SIZE);
-    return runs;
+    return streamRuns(owner, RunState.RUNNING).toList();
+  }
+
+  /** Streams the runs, newest first. Null is any owner or state. */
+  public Stream<RunStatus> streamRuns(@Nullable String owner, @Nullable RunState state) {
+    return Stream.iterate(
+            listRuns(owner, state, Long.MAX_VALUE, GateQuery.MAX_PAGE_SIZE),
+            page -> !page.isEmpty(),
+            page ->
+                page.size() < GateQuery.MAX_PAGE_SIZE
+                    ? List.of()
+                    : listRuns(owner, state, page.getLast().submitTime(), GateQuery.MAX_PAGE_SIZE))
+        .flatMap(List::stream);
   }
 
   /** Ends a running stream at its cursor; for an ended one, only returns its status. */

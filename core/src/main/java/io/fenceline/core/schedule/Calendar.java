@@ -7,7 +7,13 @@ import io.fenceline.core.Times;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable table of sessions. Session {@code i} lasts from {@code opens[i]} to {@code
@@ -15,9 +21,26 @@ import java.util.stream.IntStream;
  *
  * <p>Invariant: there is at least one session, and sessions ascend without overlap. Callers must
  * not modify the arrays.
+ *
+ * @param lineage null unless it results from {@link #applyChanges}. Such a calendar is never stored
  */
-public record Calendar(long[] opens, long[] closes) {
+public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
   public static final int MAX_SESSION_COUNT = 40_000;
+
+  /** An outlook reads at most the rest of a month, and the next session. */
+  private static final long OUTLOOK_DURATION = 40 * Times.DAY;
+
+  /**
+   * What a changed calendar keeps of its earlier versions.
+   *
+   * @param fixedOutlooks by the open of their sessions
+   */
+  public record Lineage(
+      ContentHash originalId, ContentHash version, Map<Long, Outlook> fixedOutlooks) {}
+
+  public Calendar(long[] opens, long[] closes) {
+    this(opens, closes, null);
+  }
 
   public Calendar {
     if (opens.length != closes.length || opens.length == 0 || opens.length > MAX_SESSION_COUNT) {
@@ -44,6 +67,58 @@ public record Calendar(long[] opens, long[] closes) {
     return opens.length;
   }
 
+  public long getLastClose() {
+    return closes[closes.length - 1];
+  }
+
+  /** Returns the calendar after {@code changes}, which knows this one's id without hashing. */
+  public Calendar applyChanges(List<CalendarChange> changes) {
+    Calendar calendar =
+        lineage != null
+            ? this
+            : new Calendar(opens, closes, new Lineage(getId(), ContentHash.ZERO, Map.of()));
+    for (CalendarChange change : changes) {
+      calendar = calendar.applyChange(change);
+    }
+    return calendar;
+  }
+
+  private Calendar applyChange(CalendarChange change) {
+    Map<Long, Outlook> outlooks = new HashMap<>(lineage == null ? Map.of() : lineage.fixedOutlooks);
+    int lastFixed = countSessionsBefore(change.fixedTime()) - 1;
+    for (int session = lastFixed;
+        session >= 0 && opens[lastFixed] - opens[session] < OUTLOOK_DURATION;
+        session--) {
+      outlooks.put(opens[session], getOutlook(session));
+    }
+    Calendar changed = change.replaceSessions(this);
+    return new Calendar(
+        changed.opens,
+        changed.closes,
+        new Lineage(
+            getId(),
+            ContentHash.of("%s %s %s".formatted(getVersion(), changed.getId(), change.fixedTime())),
+            Map.copyOf(outlooks)));
+  }
+
+  int countSessionsBefore(long time) {
+    int index = Arrays.binarySearch(opens, time);
+    return index >= 0 ? index : -index - 1;
+  }
+
+  /** Identifies the changes since the original, for caches. It is zero if there are none. */
+  public ContentHash getVersion() {
+    return lineage == null ? ContentHash.ZERO : lineage.version;
+  }
+
+  Outlook getOutlook(int session) {
+    return findFixedOutlook(session).orElseGet(() -> Outlook.computeOutlook(this, session));
+  }
+
+  Optional<Outlook> findFixedOutlook(int session) {
+    return Optional.ofNullable(lineage == null ? null : lineage.fixedOutlooks.get(opens[session]));
+  }
+
   long findMaxSessionLength() {
     return IntStream.range(0, opens.length)
         .mapToLong(session -> closes[session] - opens[session])
@@ -51,8 +126,13 @@ public record Calendar(long[] opens, long[] closes) {
         .orElseThrow();
   }
 
-  /** Hashes each session's open and close as big-endian 64-bit integers. Linear in the sessions. */
+  /**
+   * Hashes each original session's open and close as big-endian 64-bit integers, in linear time.
+   */
   public ContentHash getId() {
+    if (lineage != null) {
+      return lineage.originalId;
+    }
     ByteBuffer content = ByteBuffer.allocate(opens.length * 2 * Long.BYTES);
     for (int session = 0; session < opens.length; session++) {
       content.putLong(opens[session]).putLong(closes[session]);
@@ -67,7 +147,7 @@ public record Calendar(long[] opens, long[] closes) {
   }
 
   /** Returns the UTC date of the middle of a session. */
-  LocalDate getDate(int session) {
+  public LocalDate getDate(int session) {
     long middle = opens[session] + (closes[session] - opens[session]) / 2;
     return LocalDate.ofEpochDay(Math.floorDiv(middle, Times.DAY));
   }
@@ -81,7 +161,8 @@ public record Calendar(long[] opens, long[] closes) {
   public boolean equals(Object other) {
     return other instanceof Calendar calendar
         && Arrays.equals(opens, calendar.opens)
-        && Arrays.equals(closes, calendar.closes);
+        && Arrays.equals(closes, calendar.closes)
+        && Objects.equals(lineage, calendar.lineage);
   }
 
   @Override

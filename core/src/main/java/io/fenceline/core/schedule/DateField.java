@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.Times;
 import java.time.LocalDate;
-import java.time.YearMonth;
 
 /**
  * A property of a bar's date. With a calendar, that is the UTC date of the middle of its session,
@@ -29,22 +28,7 @@ public enum DateField {
       case MONTH -> date.getMonthValue();
       case DAY_OF_WEEK -> date.getDayOfWeek().getValue();
       case SESSIONS_LEFT_IN_MONTH ->
-          countSessionsThrough(
-              requireNonNull(calendar),
-              schedule.getSession(bar),
-              YearMonth.from(date).atEndOfMonth());
+          requireNonNull(calendar).getOutlook(schedule.getSession(bar)).sessionsLeftInMonth();
     };
-  }
-
-  private static double countSessionsThrough(Calendar calendar, int session, LocalDate lastDate) {
-    int sessionCount = calendar.getSessionCount();
-    if (calendar.getDate(sessionCount - 1).isBefore(lastDate)) {
-      return Double.NaN;
-    }
-    int end = session + 1;
-    while (end < sessionCount && !calendar.getDate(end).isAfter(lastDate)) {
-      end++;
-    }
-    return end - session - 1;
   }
 }

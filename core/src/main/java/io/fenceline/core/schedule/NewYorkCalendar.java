@@ -16,26 +16,26 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
- * The sessions of the New York Stock Exchange from 2015 to 2027.
+ * The sessions of the New York Stock Exchange from 2000 to 2027.
  *
  * <p>The calendar's content is part of flow ids, so UTC offsets come from the daylight-saving rule
  * in this class and not from the JDK's time zone database, which differs between nodes.
  */
 final class NewYorkCalendar {
-  private static final LocalDate START_DATE = LocalDate.of(2015, 1, 1);
+
   private static final LocalDate END_DATE = LocalDate.of(2028, 1, 1);
   private static final LocalTime OPEN = LocalTime.of(9, 30);
   private static final LocalTime CLOSE = LocalTime.of(16, 0);
 
-  static final Calendar CALENDAR = buildCalendar();
-
   private NewYorkCalendar() {}
 
-  private static Calendar buildCalendar() {
+  static Calendar buildCalendar(int firstYear) {
     Map<String, String> exceptions = readExceptions();
     LongStream.Builder opens = LongStream.builder();
     LongStream.Builder closes = LongStream.builder();
-    for (LocalDate date = START_DATE; date.isBefore(END_DATE); date = date.plusDays(1)) {
+    for (LocalDate date = LocalDate.of(firstYear, 1, 1);
+        date.isBefore(END_DATE);
+        date = date.plusDays(1)) {
       String closeTime = exceptions.get(date.toString());
       if (date.getDayOfWeek().compareTo(DayOfWeek.FRIDAY) <= 0 && !"closed".equals(closeTime)) {
         opens.add(toNanos(date, OPEN));
@@ -46,12 +46,17 @@ final class NewYorkCalendar {
   }
 
   private static long toNanos(LocalDate date, LocalTime time) {
-    LocalDate daylightStart =
-        date.withMonth(3).with(TemporalAdjusters.dayOfWeekInMonth(2, DayOfWeek.SUNDAY));
-    LocalDate daylightEnd =
-        date.withMonth(11).with(TemporalAdjusters.firstInMonth(DayOfWeek.SUNDAY));
+    boolean hasEarlierRule = date.getYear() < 2007;
+    LocalDate daylightStart = hasEarlierRule ? findSunday(date, 4, 1) : findSunday(date, 3, 2);
+    LocalDate daylightEnd = hasEarlierRule ? findSunday(date, 10, -1) : findSunday(date, 11, 1);
     int offsetHours = !date.isBefore(daylightStart) && date.isBefore(daylightEnd) ? -4 : -5;
     return Times.toNanos(date.atTime(time).toInstant(ZoneOffset.ofHours(offsetHours)));
+  }
+
+  /** An {@code ordinal} of -1 is the last Sunday of {@code month}, in the year of {@code date}. */
+  private static LocalDate findSunday(LocalDate date, int month, int ordinal) {
+    return date.withMonth(month)
+        .with(TemporalAdjusters.dayOfWeekInMonth(ordinal, DayOfWeek.SUNDAY));
   }
 
   /** Maps the ISO date of each holiday to {@code closed}, and of each early close to its time. */

@@ -29,14 +29,20 @@ public enum Period {
 
   /** Returns the close of each period's last session. */
   long[] listEnds(Calendar calendar) {
-    int lastSession = calendar.getSessionCount() - 1;
-    return IntStream.rangeClosed(0, lastSession)
+    return IntStream.range(0, calendar.getSessionCount())
         .filter(session ->
-            session == lastSession
-                || !findFirstDate(calendar.getDate(session))
-                    .equals(findFirstDate(calendar.getDate(session + 1))))
+            calendar
+                .findFixedOutlook(session)
+                .map(outlook -> this == WEEK ? outlook.endsWeek() : outlook.endsMonth())
+                .orElseGet(() -> isLastSession(calendar, session)))
         .mapToLong(session -> calendar.closes()[session])
         .toArray();
+  }
+
+  boolean isLastSession(Calendar calendar, int session) {
+    return session == calendar.getSessionCount() - 1
+        || !findFirstDate(calendar.getDate(session))
+            .equals(findFirstDate(calendar.getDate(session + 1)));
   }
 
   private LocalDate findFirstDate(LocalDate date) {

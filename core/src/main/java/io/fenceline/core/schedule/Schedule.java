@@ -1,5 +1,6 @@
 package io.fenceline.core.schedule;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -139,6 +140,11 @@ public final class Schedule {
     return calendar;
   }
 
+  /** Returns what a cache key needs in addition to the ids of a plan, which outlast a change. */
+  public ContentHash getCalendarVersion() {
+    return calendar == null ? ContentHash.ZERO : calendar.getVersion();
+  }
+
   public long getBarDuration() {
     return barDuration;
   }
@@ -256,7 +262,7 @@ public final class Schedule {
       return;
     }
     long firstOpen = calendar.opens()[0];
-    long lastClose = calendar.closes()[calendar.getSessionCount() - 1];
+    long lastClose = calendar.getLastClose();
     if (time < firstOpen - CALENDAR_MARGIN || time > lastClose + CALENDAR_MARGIN) {
       throw new FencelineException(
           ErrorCode.OUTSIDE_CALENDAR,

@@ -18,6 +18,12 @@ public final class StateCursor {
     return checkpoint == null ? Checkpoint.createInitial(plan) : checkpoint;
   }
 
+  /** Moves back to the flow's start. */
+  public void reset() {
+    checkpoint = null;
+    newerStates = null;
+  }
+
   public void moveTo(Checkpoint newCheckpoint) {
     checkpoint = newCheckpoint;
     newerStates = null;

@@ -3,12 +3,18 @@ package io.fenceline.engine.evaluation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.engine.state.StateCursor;
+import io.fenceline.flow.CompiledFlow;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.RecordVersion;
 import io.fenceline.reference.ReferenceEvaluator;
@@ -51,11 +57,9 @@ class SessionFeatureTest {
         new TestDataset("t", Schema.of(new Schema.Column("x", ColumnType.FLOAT64)), versions));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"2h", "1d", "week", "month"})
-  void agreesWithTheReferenceInEveryMode(String window) {
-    Plan plan =
-        CATALOG.compileFlow(
+  private static CompiledFlow compileFlow(String window) {
+    return FlowCompiler.compile(
+        FlowSource.of(
             """
             input t
             calendar XNYS
@@ -76,7 +80,65 @@ class SessionFeatureTest {
               output pooled_{i} = lag(panel_coefficient(y, x, 11, i), 2) + sessions_left_in_month()
             end
             """
-                .formatted(window));
+                .formatted(window)),
+        Map.of(),
+        CATALOG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2h", "1d", "week", "month"})
+  void changesOfTheCalendarKeepTheFixedWindows(String window) {
+    CompiledFlow flow = compileFlow(window);
+    Calendar original = flow.plan().getSchedule().getCalendar();
+    var random = new SplittableRandom(1);
+    List<CalendarChange> changes = new ArrayList<>();
+    Plan plan = flow.plan();
+    for (long fixedTime = START_TIME + 20 * Times.DAY;
+        fixedTime < END_TIME;
+        fixedTime += random.nextLong(3 * Times.DAY)) {
+      Calendar calendar = original.applyChanges(changes);
+      CalendarChange change = generateChange(calendar, fixedTime, random);
+      try {
+        change.checkApplicable(calendar);
+      } catch (FencelineException e) {
+        assertThat(e).hasMessageContaining("would alter windows");
+        continue;
+      }
+      changes.add(change);
+      Plan changed = FlowCompiler.compile(flow.definition(), _ -> changes).plan();
+      long end = plan.getSchedule().findWindowAtOrBefore(fixedTime) + 1;
+      var windows = new WindowRange(plan.getStartWindow(), end);
+
+      assertThat(changed.getFlowId()).isEqualTo(plan.getFlowId());
+      assertThat(changed.getSchedule().findWindowAtOrBefore(fixedTime)).isEqualTo(end - 1);
+      if (!windows.isEmpty()) {
+        assertThat(Driver.BATCH.computeHashes(changed, CATALOG, windows, random))
+            .isEqualTo(Driver.BATCH.computeHashes(plan, CATALOG, windows, random));
+      }
+      plan = changed;
+    }
+    assertThat(changes).hasSizeGreaterThan(20);
+  }
+
+  /** Removes, shortens or lengthens a session near {@code fixedTime}. */
+  private static CalendarChange generateChange(
+      Calendar calendar, long fixedTime, SplittableRandom random) {
+    int session = calendar.findSession(fixedTime) + random.nextInt(-1, 3);
+    long open = calendar.opens()[session];
+    return random.nextBoolean()
+        ? new CalendarChange(open, open + 1, new long[0], new long[0], fixedTime)
+        : new CalendarChange(
+            open,
+            open + 1,
+            new long[] {open},
+            new long[] {open + random.nextInt(1, 12) * Times.HOUR},
+            fixedTime);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2h", "1d", "week", "month"})
+  void agreesWithTheReferenceInEveryMode(String window) {
+    Plan plan = compileFlow(window).plan();
     var windows =
         new WindowRange(plan.getStartWindow(), plan.getSchedule().findWindowAtOrBefore(END_TIME));
     var random = new SplittableRandom(1);

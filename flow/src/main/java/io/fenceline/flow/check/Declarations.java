@@ -175,7 +175,7 @@ final class Declarations {
     inputPositions.put(input, name.position());
   }
 
-  private static Input createInput(Statement.InputDeclaration declaration, DatasetBinding binding) {
+  private Input createInput(Statement.InputDeclaration declaration, DatasetBinding binding) {
     Token name = declaration.dataset();
     Set<String> keys = declaration.keys() == null ? null : new TreeSet<>(declaration.keys());
     UpstreamBinding upstream = binding.upstream();
@@ -195,7 +195,7 @@ final class Declarations {
         binding.datasetId().toString(),
         binding.datasetId(),
         keys == null ? null : List.copyOf(keys),
-        new Upstream(binding.datasetId(), upstream));
+        new Upstream(binding.datasetId(), upstream, upstream.createSchedule(environment)));
   }
 
   Position getPosition(Input input) {
@@ -290,10 +290,11 @@ final class Declarations {
   private Calendar resolveCalendar(Token name) {
     return BuiltInCalendars.find(name.text())
         .or(() -> environment.findCalendar(name.text()))
+        .map(environment::applyChanges)
         .orElseThrow(() ->
             name.position()
                 .createError(
                     "Unknown calendar '%s'".formatted(name.text()),
-                    "XNYS is built in. Add others with 'fenceline calendar add'."));
+                    "XNYS and \"XNYS-2000\" are built in. Add others with 'fenceline calendar add'."));
   }
 }

@@ -157,6 +157,7 @@ public final class PlanBuilder {
   ContentHash hashColumn(Term term, int retention) {
     return new CanonicalHasher("column")
         .addHash(barsId)
+        .addHash(schedule.getCalendarVersion())
         .addLong(schedule.getWindowStep())
         .addLong(schedule.getDelay())
         .addHash(term.getHash())

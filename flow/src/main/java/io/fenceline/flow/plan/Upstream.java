@@ -26,10 +26,10 @@ public final class Upstream {
   private final UpstreamBinding binding;
   private final Schedule schedule;
 
-  public Upstream(ContentHash flowId, UpstreamBinding binding) {
+  public Upstream(ContentHash flowId, UpstreamBinding binding, Schedule schedule) {
     this.flowId = flowId;
     this.binding = binding;
-    schedule = binding.createSchedule();
+    this.schedule = schedule;
   }
 
   public ContentHash getFlowId() {

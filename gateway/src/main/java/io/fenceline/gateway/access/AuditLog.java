@@ -52,6 +52,8 @@ public final class AuditLog implements RouteFilter {
           Map.entry(ExtensionApi.ADD_MODEL, "model"),
           Map.entry(ExtensionApi.ADD_PLUGIN, "plugin"),
           Map.entry(CalendarApi.ADD_CALENDAR, "calendar"),
+          Map.entry(CalendarApi.UPDATE_CALENDAR, "calendar update"),
+          Map.entry(CalendarApi.CLOSE_SESSION, "calendar close"),
           Map.entry(AliasApi.SET_ALIAS, "alias"),
           Map.entry(RunApi.STOP_STREAM, "stop"),
           Map.entry(RunApi.CANCEL_RUN, "cancel"),

@@ -1,8 +1,13 @@
 package io.fenceline.gateway.flows;
 
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.BuiltInCalendars;
+import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
@@ -129,6 +134,18 @@ public record BoundFlow(
     return ContentHash.of(datasetIds + " " + schedule.getBarDuration() + " " + getCalendarName());
   }
 
+  /** Forbids the changes of its calendars that would move the bounded range {@code windows}. */
+  public void fixCalendars(CalendarClient calendars, WindowRange windows) {
+    Map<ContentHash, Integer> changeCounts = definition.countCalendarChanges();
+    if (!windows.isEmpty()
+        && !changeCounts.isEmpty()
+        && !calendars.fixSessions(
+            changeCounts, plan.getSchedule().getWindowEnd(windows.end() - 1))) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE, "The flow's calendar has just changed; try again");
+    }
+  }
+
   /** Returns the time up to which all inputs are complete. */
   public long getFrontier() {
     return listInputDatasets().stream().mapToLong(DatasetInfo::frontier).min().orElseThrow();
@@ -139,8 +156,11 @@ public record BoundFlow(
   }
 
   static @Nullable String getCalendarName(FlowDefinition definition, Plan plan) {
-    return plan.getSchedule().getCalendar() == null
+    Calendar calendar = plan.getSchedule().getCalendar();
+    return calendar == null
         ? null
-        : definition.calendars().keySet().stream().findFirst().orElse(BuiltInCalendars.XNYS);
+        : definition.calendars().keySet().stream()
+            .findFirst()
+            .orElseGet(() -> BuiltInCalendars.getName(calendar));
   }
 }

@@ -3,90 +3,106 @@ package io.fenceline.gateway.flows;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.client.flows.CalendarApi;
-import io.fenceline.client.flows.CalendarApi.CalendarSummary;
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.cluster.catalog.CatalogClient;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.gateway.VersionedRecords;
-import io.fenceline.gateway.http.Arguments;
-import io.fenceline.gateway.http.RouteGroup;
-import io.fenceline.gateway.http.Router;
 import io.fenceline.protocol.catalog.RegistryEntry;
-import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** The calendars by name. Invariant: a name's sessions never change. Thread-safe. */
-public final class CalendarRegistry implements RouteGroup {
+/** The calendars by name. Invariant: a name's original sessions never change. Thread-safe. */
+public final class CalendarRegistry {
   private static final String NAMESPACE = "calendars";
-  private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,63}");
+
+  private record Original(Calendar calendar, ContentHash changeKey) {}
+
+  private record Version(String name, int changeCount) {}
 
   private final CatalogClient catalog;
-  private final Cache<String, Calendar> cache = Caffeine.newBuilder().maximumSize(64).build();
+  private final CalendarClient changes;
+  private final Cache<String, Original> originals = Caffeine.newBuilder().maximumSize(64).build();
+  private final Cache<Version, Calendar> versions = Caffeine.newBuilder().maximumSize(64).build();
 
-  public CalendarRegistry(CatalogClient catalog) {
+  public CalendarRegistry(CatalogClient catalog, CalendarClient changes) {
     this.catalog = catalog;
+    this.changes = changes;
   }
 
-  @Override
-  public void registerRoutes(Router router) {
-    router.add(
-        CalendarApi.ADD_CALENDAR,
-        (call, request) ->
-            addCalendar(
-                request.name(),
-                CalendarParser.parseCalendar(call.readRequestBody(CalendarApi.MAX_FILE_BYTES))));
-    router.add(CalendarApi.LIST_CALENDARS, (_, _) -> listCalendars());
-  }
-
+  /** Finds a calendar with its changes as of {@link CalendarClient#listChanges}. */
   public Optional<Calendar> findCalendar(String name) {
-    Optional<Calendar> calendar =
-        BuiltInCalendars.find(name)
-            .or(() -> Optional.ofNullable(cache.getIfPresent(name)))
-            .or(() -> catalog.findEntry(NAMESPACE, name).map(CalendarRegistry::decodeCalendar));
-    calendar.ifPresent(found -> cache.put(name, found));
-    return calendar;
+    return findVersion(name, changes::listChanges);
   }
 
-  private CalendarSummary addCalendar(String name, Calendar calendar) {
-    Arguments.checkArgument(
-        NAME.matcher(name).matches(), "Calendar name '%s' must match %s".formatted(name, NAME));
-    if (findCalendar(name).isEmpty()) {
-      VersionedRecords.putIfAbsent(catalog, NAMESPACE, name, calendar);
+  /** Finds a calendar with all the changes so far. */
+  public Optional<Calendar> readCalendar(String name) {
+    return findVersion(name, changes::readChanges);
+  }
+
+  private Optional<Calendar> findVersion(
+      String name, Function<ContentHash, List<CalendarChange>> changeLister) {
+    return loadOriginal(name)
+        .map(original -> {
+          List<CalendarChange> applied = changeLister.apply(original.changeKey);
+          return versions.get(
+              new Version(name, applied.size()), _ -> original.calendar.applyChanges(applied));
+        });
+  }
+
+  Optional<Calendar> findOriginal(String name) {
+    return loadOriginal(name).map(Original::calendar);
+  }
+
+  Optional<ContentHash> findChangeKey(String name) {
+    return loadOriginal(name).map(Original::changeKey);
+  }
+
+  List<CalendarChange> listChanges(ContentHash changeKey) {
+    return changes.listChanges(changeKey);
+  }
+
+  private Optional<Original> loadOriginal(String name) {
+    Original cached = originals.getIfPresent(name);
+    if (cached != null) {
+      return Optional.of(cached);
     }
-    if (!findCalendar(name).orElseThrow().equals(calendar)) {
-      throw new FencelineException(
-          ErrorCode.ALREADY_EXISTS,
-          "Calendar %s exists with other sessions. A calendar is immutable: add this one under a new name"
-              .formatted(name));
-    }
-    return describeCalendar(name, calendar);
+    Optional<Original> original =
+        BuiltInCalendars.find(name)
+            .or(() ->
+                catalog
+                    .findEntry(NAMESPACE, name)
+                    .map(entry -> VersionedRecords.decode(entry.value(), Calendar.class)))
+            .map(calendar -> new Original(calendar, BuiltInCalendars.getChangeKey(calendar)));
+    original.ifPresent(found -> originals.put(name, found));
+    return original;
+  }
+
+  void addIfAbsent(String name, Calendar calendar) {
+    VersionedRecords.putIfAbsent(catalog, NAMESPACE, name, calendar);
   }
 
   public CalendarApi.CalendarList listCalendars() {
-    var calendars = new ArrayList<CalendarSummary>();
-    calendars.add(
-        describeCalendar(BuiltInCalendars.XNYS, findCalendar(BuiltInCalendars.XNYS).orElseThrow()));
-    for (RegistryEntry entry : catalog.listEntries(NAMESPACE, "")) {
-      calendars.add(describeCalendar(entry.key(), decodeCalendar(entry)));
-    }
-    return new CalendarApi.CalendarList(calendars);
+    return new CalendarApi.CalendarList(
+        Stream.concat(
+                BuiltInCalendars.NAMES.stream(),
+                catalog.listEntries(NAMESPACE, "").stream().map(RegistryEntry::key))
+            .map(this::describeCalendar)
+            .toList());
   }
 
-  private static Calendar decodeCalendar(RegistryEntry entry) {
-    return VersionedRecords.decode(entry.value(), Calendar.class);
-  }
-
-  private static CalendarSummary describeCalendar(String name, Calendar calendar) {
-    int sessionCount = calendar.getSessionCount();
-    return new CalendarSummary(
+  CalendarApi.CalendarSummary describeCalendar(String name) {
+    Calendar calendar = findCalendar(name).orElseThrow();
+    return new CalendarApi.CalendarSummary(
         name,
         calendar.getId(),
-        sessionCount,
+        calendar.getSessionCount(),
         Times.toInstant(calendar.opens()[0]),
-        Times.toInstant(calendar.closes()[sessionCount - 1]));
+        Times.toInstant(calendar.getLastClose()));
   }
 }

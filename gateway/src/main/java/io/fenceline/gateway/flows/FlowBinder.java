@@ -1,9 +1,11 @@
 package io.fenceline.gateway.flows;
 
 import io.fenceline.client.flows.FlowFiles;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
@@ -95,7 +97,12 @@ public final class FlowBinder {
 
           @Override
           public Optional<Calendar> findCalendar(String name) {
-            return calendars.findCalendar(name);
+            return calendars.findOriginal(name);
+          }
+
+          @Override
+          public List<CalendarChange> listCalendarChanges(ContentHash changeKey) {
+            return calendars.listChanges(changeKey);
           }
 
           @Override

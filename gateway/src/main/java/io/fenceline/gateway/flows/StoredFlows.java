@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
@@ -60,18 +61,22 @@ public final class StoredFlows {
 
   public StoredFlow getFlow(String runId) {
     StoredFlow flow = flowsByRunId.getIfPresent(runId);
-    if (flow == null) {
+    if (flow == null || !cluster.calendars().isCurrent(flow.definition().countCalendarChanges())) {
       RunSpec spec = cluster.gate().getRunSpec(RunId.parse(runId));
-      FlowDefinition definition = FlowDefinition.decode(spec.flow().definition());
+      CompiledFlow compiled = compileFlow(cluster, spec);
       ColumnChoice columns = spec.flow().columns();
       flow =
           new StoredFlow(
-              definition,
-              FlowCompiler.compile(definition),
-              columns == null ? 1 : columns.keyCount());
+              compiled.definition(), compiled.plan(), columns == null ? 1 : columns.keyCount());
       flowsByRunId.put(runId, flow);
     }
     return flow;
+  }
+
+  /** Compiles a run's flow with the recent changes of its calendars. */
+  public static CompiledFlow compileFlow(ClusterClients cluster, RunSpec run) {
+    return FlowCompiler.compile(
+        FlowDefinition.decode(run.flow().definition()), cluster.calendars()::listChanges);
   }
 
   /** Resolves a reference to what the compiler needs, or fails with {@code NOT_FOUND}. */

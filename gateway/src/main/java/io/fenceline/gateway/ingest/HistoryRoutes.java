@@ -6,6 +6,7 @@ import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.StorageUsage;
@@ -40,7 +41,11 @@ final class HistoryRoutes implements RouteGroup {
     this.usage = usage;
     this.context = context;
     this.streams = streams;
-    importer = new Importer(context, new CalendarRegistry(context.catalog())::findCalendar);
+    importer =
+        new Importer(
+            context,
+            new CalendarRegistry(context.catalog(), new CalendarClient(context.catalog()))
+                ::findCalendar);
   }
 
   @Override

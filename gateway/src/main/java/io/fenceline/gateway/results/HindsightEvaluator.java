@@ -13,11 +13,10 @@ import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
 import io.fenceline.engine.bars.block.BlockBarSource;
-import io.fenceline.flow.FlowCompiler;
-import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.gate.RunSpec;
@@ -43,7 +42,7 @@ final class HindsightEvaluator {
 
   HindsightEvaluator(ClusterClients cluster, RunSpec run, long firstWindow) {
     checkLimit("bytes of memory", run.flow().cost().memoryBytes(), MAX_MEMORY_BYTES);
-    Plan publishedPlan = FlowCompiler.compile(FlowDefinition.decode(run.flow().definition()));
+    Plan publishedPlan = StoredFlows.compileFlow(cluster, run).plan();
     Arguments.checkArgument(
         !publishedPlan.hasUpstream(),
         "The flow reads other flows, whose windows are never revised; measure the drift of those");

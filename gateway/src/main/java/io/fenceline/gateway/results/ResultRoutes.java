@@ -85,7 +85,15 @@ public final class ResultRoutes implements RouteGroup {
     if (alias == null) {
       ResultSource source = sources.resolveVersions(call, request.source()).getFirst();
       var session =
-          new SubscriptionSession(gate, reader, poller, source.reference(), source, null, request);
+          new SubscriptionSession(
+              gate,
+              reader,
+              poller,
+              source.reference(),
+              source,
+              null,
+              request,
+              sources.createCalendarCheck(source, request));
       if (source.isPreview()) {
         try (var preview =
             openPreview(source, source.selectReadableWindows(request.after(), request.to()))) {
@@ -99,7 +107,15 @@ public final class ResultRoutes implements RouteGroup {
     var follower = new AliasFollower(flows, sources.createAliasReader(call, alias));
     ResultSource current =
         ResultSource.findVersion(follower.getVersions(), Times.toInstant(cluster.getWallNanos()));
-    new SubscriptionSession(gate, reader, poller, alias.toString(), current, follower, request)
+    new SubscriptionSession(
+            gate,
+            reader,
+            poller,
+            alias.toString(),
+            current,
+            follower,
+            request,
+            sources.createCalendarCheck(current, request))
         .serveSubscriber(call);
   }
 

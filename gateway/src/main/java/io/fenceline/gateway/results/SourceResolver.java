@@ -1,6 +1,7 @@
 package io.fenceline.gateway.results;
 
 import io.fenceline.client.flows.FlowApi;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -14,6 +15,7 @@ import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +47,28 @@ final class SourceResolver {
     return FlowReference.isAlias(flow.selector())
         ? createAliasReader(call, flow).get()
         : List.of(loadVersion(call, flow, WindowRange.ALL));
+  }
+
+  /**
+   * Returns a check that fails once a change of the calendar may have moved the windows of a future
+   * bound of {@code request}. The subscriber then resumes.
+   */
+  Runnable createCalendarCheck(ResultSource source, ResultApi.SubscribeRequest request) {
+    String name = RunMetadata.decode(source.run().metadata()).calendarName();
+    Instant lastBound = request.to() == null ? request.after() : request.to();
+    if (name == null || lastBound == null || lastBound.isBefore(Instant.now())) {
+      return () -> {};
+    }
+    return () -> {
+      if (!calendars
+          .findCalendar(name)
+          .orElseThrow()
+          .getVersion()
+          .equals(source.schedule().getCalendarVersion())) {
+        throw new FencelineException(
+            ErrorCode.UNAVAILABLE, "Calendar %s has changed; subscribe again".formatted(name));
+      }
+    };
   }
 
   /** Returns the alias that {@code reference} names, if it names one. */
@@ -119,7 +143,7 @@ final class SourceResolver {
         reference,
         run,
         isFlowVersion,
-        metadata.createSchedule(calendars),
+        metadata.createSchedule(calendars::readCalendar),
         metadata.columns(),
         scope);
   }

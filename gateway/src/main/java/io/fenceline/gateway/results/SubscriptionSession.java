@@ -47,6 +47,7 @@ final class SubscriptionSession {
   private final ResultApi.SubscribeRequest request;
   private final RowSelection selection;
   private final KeySelector keySelector;
+  private final Runnable calendarCheck;
   private final long endWindow;
   private long nextWindow;
 
@@ -58,7 +59,9 @@ final class SubscriptionSession {
       String reference,
       ResultSource source,
       @Nullable AliasFollower alias,
-      ResultApi.SubscribeRequest request) {
+      ResultApi.SubscribeRequest request,
+      Runnable calendarCheck) {
+    this.calendarCheck = calendarCheck;
     this.reference = reference;
     this.alias = alias;
     this.gate = gate;
@@ -195,6 +198,7 @@ final class SubscriptionSession {
       }
       events.flushEvents();
       call.recheckAccess();
+      calendarCheck.run();
     }
   }
 
@@ -210,6 +214,7 @@ final class SubscriptionSession {
       }
       events.flushEvents();
       call.recheckAccess();
+      calendarCheck.run();
     }
   }
 

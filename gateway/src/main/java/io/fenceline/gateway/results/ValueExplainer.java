@@ -11,8 +11,6 @@ import io.fenceline.core.Times;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.query.RecordQuery;
-import io.fenceline.flow.FlowCompiler;
-import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.plan.Input;
@@ -21,6 +19,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.datasets.RecordScanner;
+import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.RequestMemory;
 import io.fenceline.gateway.runs.RunMetadata;
@@ -72,7 +71,7 @@ final class ValueExplainer {
     int limit = Arguments.resolveLimit(request.limit());
     Publication publication = getPublication(source, request.windowEnd());
     RunSpec spec = cluster.gate().getRunSpec(source.run().runId());
-    Plan plan = FlowCompiler.compile(FlowDefinition.decode(spec.flow().definition()));
+    Plan plan = StoredFlows.compileFlow(cluster, spec).plan();
     Arguments.checkArgument(
         plan.isSummary() || request.key() != null, "key is required, unless the flow is a summary");
     String key = Objects.requireNonNullElse(request.key(), "");

@@ -6,9 +6,10 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.BoundFlow;
-import io.fenceline.gateway.flows.CalendarRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,9 +87,8 @@ public record RunMetadata(
     return VersionedRecords.decode(bytes, RunMetadata.class);
   }
 
-  public Schedule createSchedule(CalendarRegistry calendars) {
-    Calendar calendar =
-        calendarName == null ? null : calendars.findCalendar(calendarName).orElseThrow();
+  public Schedule createSchedule(Function<String, Optional<Calendar>> calendars) {
+    Calendar calendar = calendarName == null ? null : calendars.apply(calendarName).orElseThrow();
     return new Schedule(calendar, barDuration, windowDuration, delay, hasWholeSessionDays);
   }
 }

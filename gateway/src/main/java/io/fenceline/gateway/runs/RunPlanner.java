@@ -119,6 +119,9 @@ final class RunPlanner {
             : request.onSeal()
                 ? checker.resolveOnSealWindows(sealed, request.from())
                 : checker.resolveSealedWindows(sealed, request.from(), request.to());
+    if (sealed != null && !request.onSeal()) {
+      flow.fixCalendars(cluster.calendars(), windows);
+    }
     RunMode mode = request.mode() == null ? RunMode.BATCH : RunMode.valueOf(request.mode().name());
 
     ContentHash requestHash =

@@ -223,7 +223,7 @@ public final class RunRoutes implements RouteGroup {
   }
 
   private Schedule getSchedule(RunStatus run) {
-    return RunMetadata.decode(run.metadata()).createSchedule(calendars);
+    return RunMetadata.decode(run.metadata()).createSchedule(calendars::readCalendar);
   }
 
   private static Duration resolveWait(long waitMillis) {
@@ -248,7 +248,7 @@ public final class RunRoutes implements RouteGroup {
 
   private Run describeRun(RunStatus run, @Nullable String waitReason) {
     RunMetadata metadata = RunMetadata.decode(run.metadata());
-    Schedule schedule = metadata.createSchedule(calendars);
+    Schedule schedule = metadata.createSchedule(calendars::findCalendar);
     RunFailure failure = run.failure();
     WindowRange previewWindows = Previews.findPreviewWindows(run);
     return new Run(

@@ -33,6 +33,7 @@ record SealFollower(ClusterClients cluster, StoredFlows storedFlows, UpstreamRun
               status.runId().text(),
               status.flowId(),
               new WindowRange(status.windows().start(), end));
+      flow.fixCalendars(cluster.calendars(), link.windows());
       upstreams.publishWindows(run, link, sealed.resolveSnapshot(flow.sources()));
       return;
     }

@@ -201,6 +201,9 @@ final class UpstreamRuns {
     RunLinks readerLinks = RunLinks.of(reader);
     boolean recomputes = readerLinks.recomputesUpstreams();
     BoundFlow flow = storedFlows.bindCurrentInputs(link.sourceRunId());
+    if (mode == RunMode.BATCH) {
+      flow.fixCalendars(cluster.calendars(), windows);
+    }
     var links =
         new RunLinks(
             flow.sources().stream()

@@ -66,7 +66,7 @@ final class LiveMonitor {
       calendarRemainders.forEach((name, remainder) -> {
         if (remainder.isPositive() && remainder.compareTo(MIN_CALENDAR_REMAINDER) < 0) {
           warnings.add(
-              "Calendar %s ends in %d days; add a longer one under a new name, and restart its streams on it"
+              "Calendar %s ends in %d days; extend it with `calendar update`"
                   .formatted(name, remainder.toDays()));
         }
       });
@@ -80,7 +80,7 @@ final class LiveMonitor {
 
   LiveMonitor(ClusterClients cluster) {
     this.cluster = cluster;
-    calendars = new CalendarRegistry(cluster.catalog());
+    calendars = new CalendarRegistry(cluster.catalog(), cluster.calendars());
     inputsByRun =
         Caffeine.newBuilder()
             .maximumSize(100_000)
@@ -94,7 +94,7 @@ final class LiveMonitor {
     Map<String, Boolean> isReadInSession = new HashMap<>();
     for (RunStatus run : listStreams(now)) {
       RunMetadata metadata = RunMetadata.decode(run.metadata());
-      Schedule schedule = metadata.createSchedule(calendars);
+      Schedule schedule = metadata.createSchedule(calendars::findCalendar);
       long lagNanos =
           run.cursor() > schedule.getLastWindow()
               ? 0

@@ -27,4 +27,8 @@ public record FlowDescriptor(
       CostEstimate cost) {
     this(flowId, definition, kernelVersion, inputKey, cost, null);
   }
+
+  public FlowDescriptor withDefinition(byte[] newDefinition) {
+    return new FlowDescriptor(flowId, newDefinition, kernelVersion, inputKey, cost, columns);
+  }
 }

@@ -87,4 +87,20 @@ public record RunSpec(
   public boolean reusesPublications() {
     return mode != RunMode.REPLAY && !recompute && !isPreview();
   }
+
+  public RunSpec withFlow(FlowDescriptor newFlow) {
+    return new RunSpec(
+        runId,
+        owner,
+        newFlow,
+        snapshotId,
+        mode,
+        windows,
+        recompute,
+        replaySpeed,
+        metadata,
+        group,
+        supervision,
+        previewGateway);
+  }
 }

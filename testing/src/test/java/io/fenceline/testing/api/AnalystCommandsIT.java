@@ -255,7 +255,7 @@ class AnalystCommandsIT {
   }
 
   @Test
-  void runsOnAnAddedCalendarThatNeverChanges() {
+  void runsOnAnAddedCalendar() {
     Path sessions =
         cluster.writeFile("short.csv", "open,close\n2024-01-02T00:00:00Z,2024-01-02T00:01:45Z\n");
     cluster.runCli("calendar", "add", "SHORT", sessions).requireOutput();

@@ -125,8 +125,12 @@ class UpgradeIT {
     assertRecordedData(cluster);
     for (RecordedCommand command : readCommands(cluster)) {
       if (command.printsJson()) {
-        assertContainsFields(
-            command.run(cluster).requireJson(), parseJson(command.output), command.arguments);
+        JsonNode actual = command.run(cluster).requireJson();
+        if (command.arguments.startsWith("calendar list")) {
+          // The recorded releases did not have this built-in calendar.
+          assertThat(actual.asArray().remove(1).path("name").asString()).isEqualTo("XNYS-2000");
+        }
+        assertContainsFields(actual, parseJson(command.output), command.arguments);
       }
     }
   }

@@ -46,7 +46,8 @@ final class FragmentCache {
   /** A flow's own fragment, and every column below it by id. */
   record Fragments(Fragment root, Map<ContentHash, Column> columns) {}
 
-  private record CacheKey(ContentHash flowId, ColumnChoice choice, @Nullable String isolationKey) {}
+  private record CacheKey(
+      ContentHash definitionHash, ColumnChoice choice, @Nullable String isolationKey) {}
 
   private final PlanCache plans;
   private final Cache<CacheKey, Fragments> fragments =
@@ -60,7 +61,7 @@ final class FragmentCache {
     ColumnChoice choice = key.getChoice();
     Plan plan = plans.getPlan(key.flow());
     return fragments.get(
-        new CacheKey(plan.getFlowId(), choice, key.isolationKey()),
+        new CacheKey(ContentHash.of(key.flow().definition()), choice, key.isolationKey()),
         _ -> {
           Fragment root =
               key.isolationKey() == null

@@ -5,31 +5,39 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.FlowDescriptor;
 
-/** Compiles each flow once. Thread-safe. */
+/** Compiles each definition once. Thread-safe. */
 public final class PlanCache {
   private static final int MAX_PLAN_COUNT = 64;
 
-  private final Cache<ContentHash, Plan> plans =
+  private final Cache<ContentHash, CompiledFlow> flows =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_PLAN_COUNT).build();
 
   public Plan getPlan(FlowDescriptor flow) {
-    return plans.get(flow.flowId(), _ -> compilePlan(flow));
+    return getFlow(flow).plan();
+  }
+
+  /** The key is not the flow's id, which stays the same when its calendar changes. */
+  public CompiledFlow getFlow(FlowDescriptor flow) {
+    return flows.get(ContentHash.of(flow.definition()), _ -> compileFlow(flow));
   }
 
   /** A worker of another release must not publish another plan's results under the flow's id. */
-  private static Plan compilePlan(FlowDescriptor flow) {
-    Plan plan = FlowCompiler.compile(FlowDefinition.decode(flow.definition()));
+  private static CompiledFlow compileFlow(FlowDescriptor flow) {
+    FlowDefinition definition = FlowDefinition.decode(flow.definition());
+    CompiledFlow compiled = FlowCompiler.compile(definition, definition::listCalendarChanges);
+    Plan plan = compiled.plan();
     if (!plan.getFlowId().equals(flow.flowId())) {
       throw new FencelineException(
           ErrorCode.UNSUPPORTED_FORMAT,
           "This worker compiles flow %s to id %s: it runs another release than the gateway"
               .formatted(flow.flowId(), plan.getFlowId()));
     }
-    return plan;
+    return compiled;
   }
 }

@@ -25,6 +25,7 @@ final class FeedIds {
     Set<String> traits = new TreeSet<>();
     plan.getInputs().forEach(input -> traits.add(input.datasetId().toString()));
     traits.add("bar " + schedule.getBarDuration());
+    traits.add("calendar " + schedule.getCalendarVersion());
     traits.add("long " + (plan.getLookbackBars() > SHORT_LOOKBACK / schedule.getBarDuration()));
     if (!isShared) {
       traits.add("flow " + plan.getFlowId());

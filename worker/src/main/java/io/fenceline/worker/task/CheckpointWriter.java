@@ -6,6 +6,7 @@ import io.fenceline.engine.state.Checkpoint;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.session.TaskAttempt;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,16 +21,16 @@ final class CheckpointWriter {
   private static final long STREAM_INTERVAL_NANOS = 10 * Times.SECOND;
 
   private final TaskAttempt attempt;
-  private final Plan plan;
+  private final Supplier<Plan> plan;
   private final StateCursor states;
   private boolean isEnabled;
   private long lastNanos = System.nanoTime();
 
-  CheckpointWriter(TaskAttempt attempt, Plan plan, StateCursor states) {
+  CheckpointWriter(TaskAttempt attempt, Supplier<Plan> plan, StateCursor states) {
     this.attempt = attempt;
     this.plan = plan;
     this.states = states;
-    isEnabled = plan.hasStates() && !attempt.getAssignment().run().isPreview();
+    isEnabled = plan.get().hasStates() && !attempt.getAssignment().run().isPreview();
   }
 
   boolean isDue(boolean isLastWindow) {
@@ -42,14 +43,14 @@ final class CheckpointWriter {
   }
 
   void commitCheckpoint() {
-    Checkpoint checkpoint = states.getCheckpoint(plan);
+    Checkpoint checkpoint = states.getCheckpoint(plan.get());
     byte[] content = checkpoint.encode();
     if (content.length <= BlobRef.MAX_BYTE_COUNT) {
       attempt.commitCheckpoint(checkpoint.window(), content);
     } else {
       LOGGER.warn(
           "Flow {} gets no checkpoint: it would have {} bytes, and the limit is {}",
-          plan.getFlowId(),
+          plan.get().getFlowId(),
           content.length,
           BlobRef.MAX_BYTE_COUNT);
       isEnabled = false;

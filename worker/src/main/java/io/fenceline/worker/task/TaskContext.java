@@ -1,5 +1,6 @@
 package io.fenceline.worker.task;
 
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.engine.state.StateCursor;
@@ -20,7 +21,7 @@ public final class TaskContext {
   private static final long MAX_STANDBY_DELAY_NANOS = 200 * Times.MILLISECOND;
 
   private final TaskAttempt attempt;
-  private final Plan plan;
+  private final TaskFlow flow;
   private final StateCursor states = new StateCursor();
   private final TaskOutput output;
   private final long firstWindow;
@@ -29,21 +30,27 @@ public final class TaskContext {
 
   private int reservedKeyCount = -1;
 
-  public TaskContext(TaskAttempt attempt, Plan plan, MemoryPool.Reservation reservation) {
+  public TaskContext(TaskAttempt attempt, TaskFlow flow, MemoryPool.Reservation reservation) {
     this.reservation = reservation;
     this.attempt = attempt;
-    this.plan = plan;
-    output = new TaskOutput(attempt, new CheckpointWriter(attempt, plan, states));
+    this.flow = flow;
+    output = new TaskOutput(attempt, flow, new CheckpointWriter(attempt, flow::getPlan, states));
     firstWindow = output.getNextWindow();
     attempt.onRevoked(() -> LockSupport.unpark(thread));
   }
 
   public Plan getPlan() {
-    return plan;
+    return flow.getPlan();
+  }
+
+  /** Moves to the newest calendars, and forgets the states, which may be of a stale window. */
+  public void reloadFlow() {
+    flow.reload();
+    states.reset();
   }
 
   public RunSpec getRun() {
-    return attempt.getAssignment().run();
+    return flow.getRun();
   }
 
   /** Returns the cursor that all evaluators of the task share. */
@@ -88,7 +95,7 @@ public final class TaskContext {
 
   /** Waits for the memory of an evaluator of the task's whole plan. */
   public void reserveState(int keyCount) {
-    reserveState(plan, keyCount);
+    reserveState(getPlan(), keyCount);
   }
 
   public void releaseState() {
@@ -99,7 +106,7 @@ public final class TaskContext {
   /** Commits a stream's windows, and tells the gate that it waits only for its next as-of time. */
   public void commitBeforeIdling() {
     output.commitWindows();
-    var schedule = plan.getSchedule();
+    var schedule = getPlan().getSchedule();
     long nextWindow = output.getNextWindow();
     attempt.reportCaughtUp(
         nextWindow > schedule.getLastWindow() ? Long.MAX_VALUE : schedule.getAsOfTime(nextWindow));
@@ -144,6 +151,12 @@ public final class TaskContext {
 
   private void parkThread(long timeoutNanos) {
     output.checkNotCancelled();
-    LockSupport.parkNanos(timeoutNanos);
+    if (flow.needsPolling()) {
+      flow.pollCalendars(output.getNextWindow());
+    }
+    LockSupport.parkNanos(
+        flow.needsPolling()
+            ? Math.min(timeoutNanos, CalendarClient.MAX_AGE.toNanos())
+            : timeoutNanos);
   }
 }

@@ -26,6 +26,7 @@ public final class TaskOutput {
   private static final long MAX_PART_NANOS = 500 * Times.MILLISECOND;
 
   private final TaskAttempt attempt;
+  private final TaskFlow flow;
   private final CheckpointWriter checkpoints;
   private final long lastWindow;
   private ResultBlobWriter writer = new ResultBlobWriter();
@@ -41,7 +42,8 @@ public final class TaskOutput {
   private int uncommittedPartCount;
   private boolean hasFailed;
 
-  TaskOutput(TaskAttempt attempt, CheckpointWriter checkpoints) {
+  TaskOutput(TaskAttempt attempt, TaskFlow flow, CheckpointWriter checkpoints) {
+    this.flow = flow;
     this.checkpoints = checkpoints;
     this.attempt = attempt;
     nextWindow = attempt.getAssignment().windows().start();
@@ -86,6 +88,7 @@ public final class TaskOutput {
       throw new IllegalArgumentException(
           "Got window=%d, expected window=%d".formatted(result.window(), nextWindow));
     }
+    flow.requireFixed(result.windowEnd());
     // The commit of the last window ends the lease. Any other is not delayed by its checkpoint.
     if (nextWindow == lastWindow && checkpoints.isDue(true)) {
       commitCheckpoint();

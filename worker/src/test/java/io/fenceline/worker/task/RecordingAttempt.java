@@ -1,8 +1,13 @@
 package io.fenceline.worker.task;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.flow.CompiledFlow;
 import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.InputState;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.worker.session.TaskAttempt;
 import java.util.ArrayList;
@@ -19,13 +24,31 @@ final class RecordingAttempt implements TaskAttempt {
   Throwable reportedFailure;
   private final WindowRange windows;
 
-  RecordingAttempt(long start, long end) {
+  private final RunSpec run;
+
+  RecordingAttempt(CompiledFlow flow, long start, long end) {
     windows = new WindowRange(start, end);
+    var descriptor =
+        new FlowDescriptor(
+            flow.plan().getFlowId(), flow.definition().encode(), 0, ContentHash.ZERO, null);
+    run =
+        new RunSpec(
+            null,
+            "alice",
+            descriptor,
+            ContentHash.ZERO,
+            RunMode.BATCH,
+            windows,
+            false,
+            0,
+            new byte[0],
+            null,
+            null);
   }
 
   @Override
   public Assignment getAssignment() {
-    return new Assignment(null, TaskKind.RANGE, null, windows, false, 0);
+    return new Assignment(null, TaskKind.RANGE, run, windows, false, 0);
   }
 
   @Override

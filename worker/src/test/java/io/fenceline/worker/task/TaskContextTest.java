@@ -3,6 +3,7 @@ package io.fenceline.worker.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -10,10 +11,11 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
+import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
-import io.fenceline.flow.plan.Plan;
+import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.memory.MemoryPool;
 import java.util.List;
 import java.util.Map;
@@ -27,21 +29,21 @@ class TaskContextTest {
   private static final int KEY_COUNT = 1 << 15;
   private static final ResultKeys KEYS =
       ResultKeys.of(IntStream.range(0, KEY_COUNT).mapToObj(Integer::toString).sorted().toList());
-  private static final Plan PLAN =
+  private static final CompiledFlow FLOW =
       FlowCompiler.compile(
-              FlowSource.of("input trades\nbar 1s\noutput score = sum(trades.size)"),
-              Map.of(),
-              _ ->
-                  Optional.of(
-                      new DatasetBinding(
-                          ContentHash.ZERO,
-                          Schema.of(new Schema.Column("size", ColumnType.INT64)))))
-          .plan();
+          FlowSource.of("input trades\nbar 1s\noutput score = sum(trades.size)"),
+          Map.of(),
+          _ ->
+              Optional.of(
+                  new DatasetBinding(
+                      ContentHash.ZERO, Schema.of(new Schema.Column("size", ColumnType.INT64)))));
 
-  private final RecordingAttempt attempt = new RecordingAttempt(1, 1_000);
+  private final RecordingAttempt attempt = new RecordingAttempt(FLOW, 1, 1_000);
   private final TaskContext task =
       new TaskContext(
-          attempt, PLAN, new MemoryPool(1).openReservation(MemoryPool.Use.TASK, "The task"));
+          attempt,
+          new TaskFlow(attempt, new PlanCache(), new CalendarClient(null)),
+          new MemoryPool(1).openReservation(MemoryPool.Use.TASK, "The task"));
 
   @Test
   void commitsFromTheFirstWindowOfItsAssignment() {

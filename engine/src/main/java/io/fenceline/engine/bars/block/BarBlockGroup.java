@@ -39,6 +39,7 @@ public record BarBlockGroup(List<Node.Aggregate> aggregates, Schedule schedule, 
   public ContentHash getBlockId(Node.Aggregate aggregate) {
     MessageDigest digest = ContentHash.createDigest();
     digest.update(aggregate.contentId().toBytes());
+    digest.update(schedule.getCalendarVersion().toBytes());
     hashLongs(
         digest,
         BarBlock.FORMAT.version(),

@@ -1,0 +1,182 @@
+package io.fenceline.cluster.catalog;
+
+import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.CalendarChange;
+import io.fenceline.protocol.catalog.RegistryEntry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Reads and appends the changes of calendars, each of which is named by its change key.
+ *
+ * <p>Invariant: no change alters a calendar through its fixed time, which never decreases. Both are
+ * in one catalog entry. A window is published only after {@link #fixSessions} has succeeded for its
+ * end, so every version of its calendar gives it the same bytes. Thread-safe.
+ */
+public final class CalendarClient {
+  /** How long a node may serve a calendar without reading its entry again. */
+  public static final Duration MAX_AGE = Duration.ofSeconds(1);
+
+  private static final String NAMESPACE = "calendar-changes";
+  private static final int FORMAT_VERSION = 1;
+
+  /** A catalog entry. See docs/formats/gateway.md. */
+  public record State(int formatVersion, long fixedTime, List<CalendarChange> changes) {}
+
+  private record Reading(State state, long entryVersion, long startNanos) {
+    boolean isRecent() {
+      return System.nanoTime() - startNanos < MAX_AGE.toNanos();
+    }
+  }
+
+  private final CatalogClient catalog;
+  private final Map<ContentHash, Reading> readings = new ConcurrentHashMap<>();
+  private final Map<ContentHash, CompletableFuture<?>> refreshes = new ConcurrentHashMap<>();
+
+  public CalendarClient(CatalogClient catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Lists a calendar's changes as they were at most {@link #MAX_AGE} ago. */
+  public List<CalendarChange> listChanges(ContentHash changeKey) {
+    Reading reading = readings.get(changeKey);
+    return (reading != null && reading.isRecent() ? reading : readEntry(changeKey)).state.changes;
+  }
+
+  public List<CalendarChange> readChanges(ContentHash changeKey) {
+    return readEntry(changeKey).state.changes;
+  }
+
+  /** Tells whether no calendar has had more changes than its count, by {@link #listChanges}. */
+  public boolean isCurrent(Map<ContentHash, Integer> changeCounts) {
+    return changeCounts.entrySet().stream()
+        .allMatch(entry -> listChanges(entry.getKey()).size() == entry.getValue());
+  }
+
+  /** Returns the entry as last read, however long ago, or reads it if this is the first use. */
+  public State getCachedState(ContentHash changeKey) {
+    Reading reading = readings.get(changeKey);
+    return (reading == null ? readEntry(changeKey) : reading).state;
+  }
+
+  /**
+   * Forbids changes through {@code time}. Returns false if a calendar does not have exactly its
+   * count of changes.
+   */
+  public boolean fixSessions(Map<ContentHash, Integer> changeCounts, long time) {
+    return changeCounts.entrySet().stream()
+        .allMatch(entry -> fixSessions(entry.getKey(), entry.getValue(), time));
+  }
+
+  private boolean fixSessions(ContentHash changeKey, int changeCount, long time) {
+    State cached = getCachedState(changeKey);
+    if (cached.changes.size() == changeCount && cached.fixedTime >= time) {
+      return true;
+    }
+    State state =
+        updateEntry(
+            changeKey,
+            old ->
+                old.changes.size() == changeCount && old.fixedTime < time
+                    ? Optional.of(new State(FORMAT_VERSION, time, old.changes))
+                    : Optional.empty());
+    return state.changes.size() == changeCount;
+  }
+
+  /**
+   * Starts {@link #fixSessions}, or a read if the entry is not recent, unless one is under way. A
+   * failure has no effect.
+   */
+  public void startRefresh(ContentHash changeKey, int changeCount, long time) {
+    Reading reading = readings.get(changeKey);
+    boolean isFixed = reading != null && reading.state.fixedTime >= time;
+    if (isFixed && reading != null && reading.isRecent()) {
+      return;
+    }
+    Runnable refresh =
+        isFixed ? () -> readEntry(changeKey) : () -> fixSessions(changeKey, changeCount, time);
+    refreshes.compute(
+        changeKey,
+        (_, running) ->
+            running == null || running.isDone()
+                ? CompletableFuture.runAsync(refresh, Thread::startVirtualThread)
+                : running);
+  }
+
+  /** Appends the change, if any, that {@code findChange} derives from the current entry. */
+  public void appendChange(
+      ContentHash changeKey, Function<State, Optional<CalendarChange>> findChange) {
+    updateEntry(
+        changeKey,
+        old ->
+            findChange
+                .apply(old)
+                .map(change ->
+                    new State(
+                        FORMAT_VERSION,
+                        change.fixedTime(),
+                        Stream.concat(old.changes.stream(), Stream.of(change)).toList())));
+  }
+
+  private State updateEntry(ContentHash changeKey, Function<State, Optional<State>> update) {
+    while (true) {
+      Reading old = readEntry(changeKey);
+      Optional<State> updated = update.apply(old.state);
+      if (updated.isEmpty()) {
+        return old.state;
+      }
+      try {
+        long version =
+            catalog
+                .putEntry(
+                    NAMESPACE, changeKey.toString(), Codec.encode(updated.get()), old.entryVersion)
+                .version();
+        cacheReading(changeKey, new Reading(updated.get(), version, old.startNanos));
+        return updated.get();
+      } catch (FencelineException e) {
+        if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Reading readEntry(ContentHash changeKey) {
+    long startNanos = System.nanoTime();
+    return cacheReading(
+        changeKey,
+        catalog
+            .findEntry(NAMESPACE, changeKey.toString())
+            .map(entry -> new Reading(decodeState(entry), entry.version(), startNanos))
+            .orElseGet(() ->
+                new Reading(
+                    new State(FORMAT_VERSION, Long.MIN_VALUE, List.of()),
+                    RegistryEntry.ABSENT,
+                    startNanos)));
+  }
+
+  private Reading cacheReading(ContentHash changeKey, Reading reading) {
+    return readings.merge(
+        changeKey, reading, (old, added) -> added.entryVersion >= old.entryVersion ? added : old);
+  }
+
+  private static State decodeState(RegistryEntry entry) {
+    State state = entry.decodeValue(State.class);
+    if (state.formatVersion != FORMAT_VERSION) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "The changes of a calendar have formatVersion=%s, but this release reads only %s"
+              .formatted(state.formatVersion, FORMAT_VERSION));
+    }
+    return state;
+  }
+}

@@ -1,0 +1,108 @@
+package io.fenceline.core.schedule;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Replaces a calendar's sessions that overlap the time between {@code from} and {@code to}.
+ *
+ * @param fixedTime the time through which results may have been published before this change
+ */
+public record CalendarChange(long from, long to, long[] opens, long[] closes, long fixedTime) {
+
+  /** Returns the least change that gives {@code calendar} the sessions of {@code target}. */
+  public static Optional<CalendarChange> findChange(
+      Calendar calendar, Calendar target, long fixedTime) {
+    int maxCount = Math.min(calendar.getSessionCount(), target.getSessionCount());
+    int start = 0;
+    while (start < maxCount && isSameSession(calendar, start, target, start)) {
+      start++;
+    }
+    int end = calendar.getSessionCount();
+    int targetEnd = target.getSessionCount();
+    while (Math.min(end, targetEnd) > start
+        && isSameSession(calendar, end - 1, target, targetEnd - 1)) {
+      end--;
+      targetEnd--;
+    }
+    if (start == end && start == targetEnd) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new CalendarChange(
+            Math.min(
+                start < end ? calendar.opens()[start] : Long.MAX_VALUE,
+                start < targetEnd ? target.opens()[start] : Long.MAX_VALUE),
+            Math.max(
+                start < end ? calendar.closes()[end - 1] : Long.MIN_VALUE,
+                start < targetEnd ? target.closes()[targetEnd - 1] : Long.MIN_VALUE),
+            Arrays.copyOfRange(target.opens(), start, targetEnd),
+            Arrays.copyOfRange(target.closes(), start, targetEnd),
+            fixedTime));
+  }
+
+  private static boolean isSameSession(
+      Calendar left, int leftSession, Calendar right, int rightSession) {
+    return left.opens()[leftSession] == right.opens()[rightSession]
+        && left.closes()[leftSession] == right.closes()[rightSession];
+  }
+
+  /** Returns the sessions of {@code calendar} after this change, as a new calendar. */
+  public Calendar replaceSessions(Calendar calendar) {
+    int start = (int) LongStream.of(calendar.closes()).filter(close -> close <= from).count();
+    int end = (int) LongStream.of(calendar.opens()).filter(open -> open < to).count();
+    return new Calendar(
+        replaceRange(calendar.opens(), start, end, opens),
+        replaceRange(calendar.closes(), start, end, closes));
+  }
+
+  private static long[] replaceRange(long[] times, int start, int end, long[] replacement) {
+    return LongStream.concat(
+            LongStream.concat(Arrays.stream(times, 0, start), Arrays.stream(replacement)),
+            Arrays.stream(times, end, times.length))
+        .toArray();
+  }
+
+  /** Refuses this change unless it keeps the flow ids, and all bars through {@link #fixedTime}. */
+  public void checkApplicable(Calendar calendar) {
+    Calendar changed = replaceSessions(calendar);
+    if (from < calendar.closes()[0]) {
+      throw createError(
+          "The first session cannot change, and none can precede it, because bars are numbered from it. Add a calendar with another name");
+    }
+    if (changed.getLastClose() <= calendar.opens()[calendar.getSessionCount() - 1]) {
+      throw createError("The last session cannot be removed. Extend the calendar first");
+    }
+    if (Math.max(Times.DAY, changed.findMaxSessionLength())
+        != Math.max(Times.DAY, calendar.findMaxSessionLength())) {
+      throw createError(
+          "The longest session cannot change where it exceeds 24 hours, because flow ids cover it. Add a calendar with another name");
+    }
+    if (!IntStream.range(
+            0,
+            Math.max(
+                calendar.countSessionsBefore(fixedTime), changed.countSessionsBefore(fixedTime)))
+        .allMatch(session -> keepsFixedBars(calendar, changed, session))) {
+      throw createError(
+          "The change from %s would alter windows that may be published: runs have used the calendar through %s. Change only later times, or add a calendar with another name"
+              .formatted(Times.format(from), Times.format(fixedTime)));
+    }
+  }
+
+  private boolean keepsFixedBars(Calendar calendar, Calendar changed, int session) {
+    return session < Math.min(calendar.getSessionCount(), changed.getSessionCount())
+        && calendar.opens()[session] == changed.opens()[session]
+        && (calendar.closes()[session] == changed.closes()[session]
+            || (Math.min(calendar.closes()[session], changed.closes()[session]) > fixedTime
+                && calendar.getDate(session).equals(changed.getDate(session))));
+  }
+
+  private static FencelineException createError(String message) {
+    return new FencelineException(ErrorCode.INVALID_STATE, message);
+  }
+}

@@ -1,0 +1,81 @@
+package io.fenceline.core.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.Times;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CalendarChangeTest {
+  private static final Calendar XNYS = BuiltInCalendars.find("XNYS").orElseThrow();
+
+  private static CalendarChange createClosure(String date, String fixedTime) {
+    long start = Times.parse(date);
+    return new CalendarChange(
+        start, start + Times.DAY, new long[0], new long[0], Times.parse(fixedTime));
+  }
+
+  /** The hash is that of the sessions in exchange_calendars 4.8. */
+  @Test
+  void historyFrom2000EndsWithTheSessionsOfXnys() {
+    Calendar whole = BuiltInCalendars.find("XNYS-2000").orElseThrow();
+
+    assertThat(whole.getId())
+        .hasToString("4c23b6a1169dce053ffc1500b2a6e6eedaa0e786a106a3176672755da3f3f8d9");
+    assertThat(Arrays.copyOfRange(whole.closes(), 3_773, whole.getSessionCount()))
+        .isEqualTo(XNYS.closes());
+    assertThat(BuiltInCalendars.getChangeKey(whole)).isEqualTo(XNYS.getId());
+  }
+
+  /** Friday 2024-05-31 is closed. Thursday ends the week and month unless it had begun. */
+  @ParameterizedTest
+  @CsvSource({
+    "2024-05-29T20:00Z, 2024-05-30T20:00Z, 2024-05-30T20:00Z, 0",
+    "2024-05-30T20:00Z, 2024-06-07T20:00Z, 2024-06-28T20:00Z, 1"
+  })
+  void begunSessionsKeepTheirOutlook(
+      String fixedTime, String weekEnd, String monthEnd, int thursdaysCount) {
+    Calendar changed = XNYS.applyChanges(List.of(createClosure("2024-05-31", fixedTime)));
+    var days = new Schedule(changed, Times.DAY, Times.DAY, 0);
+    long wednesday = days.findBar(Times.parse("2024-05-29"));
+
+    assertThat(changed.getId()).isEqualTo(XNYS.getId());
+    assertThat(findNextEnd(changed, Period.WEEK)).isEqualTo(Times.parse(weekEnd));
+    assertThat(findNextEnd(changed, Period.MONTH)).isEqualTo(Times.parse(monthEnd));
+    assertThat(DateField.SESSIONS_LEFT_IN_MONTH.computeValue(days, wednesday)).isEqualTo(2);
+    assertThat(DateField.SESSIONS_LEFT_IN_MONTH.computeValue(days, wednesday + 1))
+        .isEqualTo(thursdaysCount);
+  }
+
+  private static long findNextEnd(Calendar calendar, Period period) {
+    var schedule = new Schedule(calendar, Times.DAY, period.getDuration(), 0);
+    return schedule.getWindowEnd(schedule.findWindowAtOrBefore(Times.parse("2024-05-29")) + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2024-05-31, 2024-05-31T13:31Z, would alter windows",
+    "2015-01-02, 2014-01-01, first session",
+    "2027-12-31, 2024-01-01, last session"
+  })
+  void refusesClosure(String date, String fixedTime, String expectedText) {
+    assertThatThrownBy(() -> createClosure(date, fixedTime).checkApplicable(XNYS))
+        .hasMessageContaining(expectedText);
+  }
+
+  @Test
+  void findsTheLeastChange() {
+    var calendar = new Calendar(new long[] {0, 10, 20, 30}, new long[] {10, 20, 30, 40});
+    var target = new Calendar(new long[] {0, 12, 30}, new long[] {10, 15, 40});
+
+    CalendarChange change = CalendarChange.findChange(calendar, target, 10).orElseThrow();
+
+    assertThat(change.opens()).containsExactly(12);
+    assertThat(change.replaceSessions(calendar)).isEqualTo(target);
+    assertThat(CalendarChange.findChange(target, target, 10)).isEmpty();
+  }
+}

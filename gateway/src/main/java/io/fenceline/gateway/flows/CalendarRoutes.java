@@ -1,0 +1,178 @@
+package io.fenceline.gateway.flows;
+
+import io.fenceline.client.flows.CalendarApi;
+import io.fenceline.cluster.catalog.CalendarClient;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.BuiltInCalendars;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.CalendarChange;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.RouteGroup;
+import io.fenceline.gateway.http.Router;
+import io.fenceline.gateway.runs.RunMetadata;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunStatus;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Adds, changes and lists calendars. Thread-safe. */
+public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
+    implements RouteGroup {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,63}");
+  private static final int MAX_CHANGE_COUNT = 1_000;
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.add(
+        CalendarApi.ADD_CALENDAR,
+        (call, request) -> addCalendar(request.name(), readSessions(call)));
+    router.add(
+        CalendarApi.UPDATE_CALENDAR,
+        (call, request) -> {
+          Calendar sessions = readSessions(call);
+          var replacement =
+              new CalendarChange(
+                  sessions.opens()[0],
+                  sessions.getLastClose(),
+                  sessions.opens(),
+                  sessions.closes(),
+                  0);
+          return changeCalendar(request.name(), replacement::replaceSessions);
+        });
+    router.add(
+        CalendarApi.CLOSE_SESSION,
+        (_, request) ->
+            changeCalendar(request.name(), calendar -> closeSession(calendar, request)));
+    router.add(CalendarApi.LIST_CALENDARS, (_, _) -> registry.listCalendars());
+  }
+
+  private static Calendar readSessions(HttpCall call) throws IOException {
+    return CalendarParser.parseCalendar(call.readRequestBody(CalendarApi.MAX_FILE_BYTES));
+  }
+
+  private CalendarApi.CalendarSummary addCalendar(String name, Calendar calendar) {
+    Arguments.checkArgument(
+        NAME.matcher(name).matches(), "Calendar name '%s' must match %s".formatted(name, NAME));
+    if (registry.findOriginal(name).isEmpty()) {
+      if (!cluster.calendars().readChanges(BuiltInCalendars.getChangeKey(calendar)).isEmpty()) {
+        throw new FencelineException(
+            ErrorCode.ALREADY_EXISTS,
+            "Another calendar was added with these sessions and has changed since, so this one would change with it. Use that calendar, or add or remove a session");
+      }
+      registry.addIfAbsent(name, calendar);
+    }
+    if (!registry.findOriginal(name).orElseThrow().getId().equals(calendar.getId())) {
+      throw new FencelineException(
+          ErrorCode.ALREADY_EXISTS,
+          "Calendar %s exists with other sessions. Change it with 'fenceline calendar update', or add this one under a new name"
+              .formatted(name));
+    }
+    return registry.describeCalendar(name);
+  }
+
+  /** A date without a session is no error, because the request may be a repeat. */
+  private static Calendar closeSession(Calendar calendar, CalendarApi.CloseRequest request) {
+    Arguments.checkArgument(
+        (request.date() == null) != (request.time() == null), "Give either date or time");
+    if (request.time() != null) {
+      long time = Times.toNanos(request.time());
+      int session = calendar.findSession(time);
+      Arguments.checkArgument(
+          calendar.isInSession(time) && calendar.opens()[session] < time,
+          "time=%s is not after the open of any session of %s and at or before its close. Give its offset, as in 13:00-05:00"
+              .formatted(request.time(), request.name()));
+      long[] closes = calendar.closes().clone();
+      closes[session] = time;
+      return new Calendar(calendar.opens(), closes);
+    }
+    LocalDate date =
+        LocalDate.ofEpochDay(
+            Math.floorDiv(Times.parse(Objects.requireNonNull(request.date())), Times.DAY));
+    Arguments.checkArgument(
+        !date.isBefore(calendar.getDate(0))
+            && !date.isAfter(calendar.getDate(calendar.getSessionCount() - 1)),
+        "date=%s is outside calendar %s".formatted(date, request.name()));
+    int[] kept =
+        IntStream.range(0, calendar.getSessionCount())
+            .filter(session -> !calendar.getDate(session).equals(date))
+            .toArray();
+    return new Calendar(
+        IntStream.of(kept).mapToLong(session -> calendar.opens()[session]).toArray(),
+        IntStream.of(kept).mapToLong(session -> calendar.closes()[session]).toArray());
+  }
+
+  private CalendarApi.CalendarSummary changeCalendar(String name, UnaryOperator<Calendar> edit) {
+    Calendar original =
+        registry
+            .findOriginal(name)
+            .orElseThrow(() ->
+                new FencelineException(
+                    ErrorCode.NOT_FOUND,
+                    "Unknown calendar '%s'; see 'fenceline calendar list'".formatted(name)));
+    ContentHash changeKey = BuiltInCalendars.getChangeKey(original);
+    long usedTime =
+        cluster.calendars().readChanges(changeKey).isEmpty()
+            ? findLastUsedTime(changeKey)
+            : Long.MIN_VALUE;
+    cluster
+        .calendars()
+        .appendChange(
+            changeKey,
+            state -> {
+              Calendar calendar = original.applyChanges(state.changes());
+              Optional<CalendarChange> change =
+                  CalendarChange.findChange(
+                      calendar, edit.apply(calendar), Math.max(usedTime, state.fixedTime()));
+              change.ifPresent(found ->
+                  found.checkApplicable(
+                      BuiltInCalendars.getChangeBase(original).applyChanges(state.changes())));
+              if (change.isPresent() && state.changes().size() == MAX_CHANGE_COUNT) {
+                throw new FencelineException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "Calendar %s has had %d changes, which is the limit"
+                        .formatted(name, MAX_CHANGE_COUNT));
+              }
+              return change;
+            });
+    // After the reply, no gateway has the earlier version.
+    Futures.sleep(CalendarClient.MAX_AGE);
+    return registry.describeCalendar(name);
+  }
+
+  /** Covers the runs of release 0.3.0 and earlier, which fixed no sessions. */
+  private long findLastUsedTime(ContentHash changeKey) {
+    return cluster
+        .gate()
+        .streamRuns(null, null)
+        .mapToLong(run -> findLastUsedTime(run, changeKey))
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  private long findLastUsedTime(RunStatus run, ContentHash changeKey) {
+    RunMetadata metadata = RunMetadata.decode(run.metadata());
+    long end =
+        run.mode() == RunMode.LIVE || run.windows().end() == WindowRange.UNBOUNDED_END
+            ? run.cursor()
+            : run.windows().end();
+    String name = metadata.calendarName();
+    if (name == null
+        || end <= run.windows().start()
+        || !registry.findChangeKey(name).orElseThrow().equals(changeKey)) {
+      return Long.MIN_VALUE;
+    }
+    return metadata.createSchedule(registry::findOriginal).getWindowEnd(end - 1);
+  }
+}

@@ -1,0 +1,33 @@
+# Changing a calendar under published windows
+
+## Problem
+
+A flow's id hashed its calendar's sessions, and XNYS ends with 2027. An extension or one unscheduled closure would have given every flow a new id, and so an empty history. Windows are numbered through the calendar, so a change must never move one that is published, or that a task is about to publish.
+
+## What may still change
+
+The options were compared on paper; only the last was built.
+
+| option | why not, or why |
+|---|---|
+| Anything after the wall time plus a margin | A run over an explicit future frontier publishes future windows. A gateway that pauses between its check and its write defeats any margin. It also forbids extending a calendar that ended last year |
+| Anything after the greatest frontier | One static dataset that is sealed to 2030 would freeze every calendar |
+| Stop the streams and submit them again | Run ids change, subscriptions end, and a concurrent submission or retry still has the old sessions |
+| **A fixed time in the calendar's own entry** | Chosen. Whoever is about to publish raises it by compare-and-set, and a change must lie after it. No clock is involved in safety, and a cached entry is valid through its fixed time for ever |
+
+A batch run fixes its range at submission, so that its window numbers keep their times. A stream cannot fix the window that it waits for, or a daily stream would always block tomorrow's closure. It fixes a window when it has computed it, and starts again from its checkpoint if the calendar has changed. To keep that write off the path of a window, it does so in the background from 10 seconds before.
+
+## Wrong guesses
+
+- Changes were first stored by name. Two names with equal sessions give one flow id, so changing one would have published two sets of windows under that id. They are stored by the id of the original sessions.
+- Fixing the past seemed enough. But `sessions_left_in_month()` and the ends of weeks and months look ahead, so a closure would have changed published values of the whole month. Each change records the fixed time, and sessions that had begun keep those three properties.
+- Fixing through the as-of time would have refused the extension of any calendar whose flows have a delay past the next open. Only window ends matter.
+- Embedding the changed calendar in each definition would add 59 KB to every XNYS run. A definition holds the list of edits.
+
+## Caches
+
+A block of bars or of a column reaches beyond the frontier, so its id, and a live feed's, include a hash of the changes. A change therefore empties those caches for one calendar. Hashing only the sessions that a block reaches would save one refill a year, and was left out.
+
+## XNYS from 2000
+
+Earlier sessions renumber the bars, which changes `bar_index()`, the order of floating-point merges, and the nulls at the start of 2015. So the history has its own name, and shares the list of changes.

@@ -1,0 +1,168 @@
+package io.fenceline.testing.pipeline;
+
+import static io.fenceline.testing.pipeline.Pipelines.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.testing.cluster.TestCluster;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Calendars that change under published windows, caches and running streams. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CalendarChangeIT {
+  @AutoClose private static TestCluster cluster;
+  private static Pipelines pipelines;
+  private static FencelineClient client;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).stores(1).gateways(2).start();
+    pipelines = new Pipelines(cluster);
+    client = cluster.getClient();
+  }
+
+  private static Run runThrough(String text, String date) {
+    return client.runFlow(
+        RunRequest.builder(text).setTo(Instant.parse(date + "T23:00:00Z")).build());
+  }
+
+  @Test
+  void closureKeepsIdsAndPublishedWindowsAndRefusesTheirPast() {
+    pipelines.importDays("days", 1, 20);
+    String text =
+        """
+        flow daily
+        input days
+        calendar XNYS
+        bar 1d
+        output x = ts_sum(sum(days.price), 2)
+        output left = sessions_left_in_month()
+        """;
+    Run first = runThrough(text, "2024-01-04");
+
+    assertThat(cluster.runCli("calendar", "close", "XNYS", "2024-01-04").stderr())
+        .contains("through 2024-01-04T21:00:00Z");
+    cluster.runCli("calendar", "close", "XNYS", "2024-01-05").requireOutput();
+    cluster.runCli("calendar", "close", "XNYS-2000", "2024-01-09T13:00-05:00").requireOutput();
+    Run second = runThrough(text, "2024-01-09");
+
+    assertThat(second.flowId()).isEqualTo(first.flowId());
+    assertThat(second.computedWindowCount()).isEqualTo(2);
+    assertThat(second.publishedThrough()).isEqualTo("2024-01-09T18:00:00Z");
+    assertThat(pipelines.readRows("daily@1"))
+        .containsExactly("A,6.0,19.0", "A,7.0,18.0", "A,30.0,16.0", "A,35.0,15.0");
+    cluster.runCli("results", "verify", first.runId()).requireOutput();
+    cluster.runCli("results", "verify", second.runId()).requireOutput();
+    assertThat(
+            pipelines.readRows(
+                runThrough(text.replace("XNYS", "\"XNYS-2000\""), "2024-01-09").runId()))
+        .endsWith("A,30.0,16.0", "A,35.0,15.0");
+  }
+
+  private static byte[] formatSessions(Instant start, int sessionCount, int seconds) {
+    return IntStream.range(0, sessionCount)
+        .mapToObj(index ->
+            start.plusSeconds((long) index * seconds)
+                + ","
+                + start.plusSeconds((index + 1L) * seconds))
+        .collect(joining("\n", "open,close\n", "\n"))
+        .getBytes(UTF_8);
+  }
+
+  @Test
+  void onSealRunContinuesOnAnExtension() {
+    pipelines.importDays("later", 1, 6);
+    Instant start = Instant.parse("2024-01-01T00:00:00Z");
+    client.addCalendar("SHORT", formatSessions(start, 2, 86_400));
+    Run run =
+        client.runFlow(
+            RunRequest.builder(
+                    "input later\ncalendar SHORT\nbar 1d\ndelay 1d\noutput x = last(later.price)")
+                .setOnSeal(true)
+                .build());
+    waitUntil(() -> client.getRun(run.runId()).windowCount() == 2);
+
+    assertThat(client.updateCalendar("SHORT", formatSessions(start, 4, 86_400)).sessionCount())
+        .isEqualTo(4);
+
+    waitUntil(() -> client.getRun(run.runId()).checkNotFailed().windowCount() == 4);
+    assertThat(pipelines.readRows(run.runId())).containsExactly("A,2.0", "A,3.0", "A,4.0", "A,5.0");
+    assertThatThrownBy(() -> client.addCalendar("COPY", formatSessions(start, 2, 86_400)))
+        .hasMessageContaining("has changed since");
+    client.cancelRun(run.runId());
+  }
+
+  /** The streams wait for a close tomorrow, which moves to the present and is followed by more. */
+  @Test
+  void runningChainFollowsAChange() {
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).minusSeconds(61);
+    cluster
+        .runCli(
+            "feed",
+            "send",
+            "trades",
+            cluster.writeFile(
+                "feed.csv", "symbol,event_time,price\nA,%s,3\n".formatted(Instant.now())),
+            "--repeats",
+            "records")
+        .requireOutput();
+    Instant open = start.plusSeconds(60);
+    client.addCalendar(
+        "LIVE",
+        "open,close\n%s,%s\n%s,%s\n"
+            .formatted(start, open, open, open.plusSeconds(36_000))
+            .getBytes(UTF_8));
+    Run upstream =
+        pipelines.startStream(
+            """
+            flow total
+            input trades
+            calendar LIVE
+            bar 1d
+            start %s
+            state total = coalesce(prior(total), 0) + latest(trades.price, 1d)
+            output total = total
+            """
+                .formatted(open),
+            open);
+
+    Run follower =
+        pipelines.startStream(
+            "input \"total@1\" as up\ncalendar LIVE\nbar 1d\noutput x = -last(up.total)", open);
+    waitUntil(() -> !client.listAttempts(follower.runId()).isEmpty());
+
+    Instant close = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(2);
+    client.updateCalendar(
+        "LIVE",
+        "open,close\n%s,%s\n%s,%s\n%s,%s\n"
+            .formatted(
+                open,
+                close,
+                close,
+                close.plusSeconds(1),
+                close.plusSeconds(1),
+                close.plusSeconds(36_000))
+            .getBytes(UTF_8));
+
+    waitUntil(() -> client.getRun(follower.runId()).checkNotFailed().windowCount() == 2);
+    assertThat(client.readHashes(upstream.runId()).keySet())
+        .containsExactly(close, close.plusSeconds(1));
+    assertThat(pipelines.readRows(follower.runId())).containsExactly("A,-3.0", "A,-6.0");
+    for (Run run : List.of(follower, upstream)) {
+      client.stopStream(run.runId());
+      cluster.runCli("results", "verify", run.runId()).requireOutput();
+    }
+  }
+}

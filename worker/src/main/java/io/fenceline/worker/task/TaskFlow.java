@@ -1,0 +1,129 @@
+package io.fenceline.worker.task;
+
+import io.fenceline.cluster.catalog.CalendarClient;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.CompiledFlow;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.session.TaskAttempt;
+import java.util.Map;
+
+/**
+ * An attempt's flow under one version of its calendars, which it fixes before each window is
+ * published. Confined to the task's thread.
+ */
+public final class TaskFlow {
+  /** A stream fixes its calendars this far ahead, so that no window waits for the catalog. */
+  private static final long LEAD_NANOS = 10 * Times.SECOND;
+
+  /** Tells that the attempt must continue with a reloaded flow. */
+  public static final class CalendarChangedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final TaskAttempt attempt;
+  private final PlanCache plans;
+  private final CalendarClient calendars;
+  private RunSpec run;
+  private Plan plan;
+  private Map<ContentHash, Integer> changeCounts;
+  private long fixedTime = Long.MIN_VALUE;
+
+  public TaskFlow(TaskAttempt attempt, PlanCache plans, CalendarClient calendars) {
+    this.attempt = attempt;
+    this.plans = plans;
+    this.calendars = calendars;
+    run = attempt.getAssignment().run();
+    CompiledFlow stored = plans.getFlow(run.flow());
+    plan = stored.plan();
+    changeCounts = stored.definition().countCalendarChanges();
+    if (run.mode() == RunMode.LIVE ? !calendars.isCurrent(changeCounts) : !fixLastWindow()) {
+      reload();
+    }
+  }
+
+  RunSpec getRun() {
+    return run;
+  }
+
+  Plan getPlan() {
+    return plan;
+  }
+
+  /** Tells whether {@link #pollCalendars} can find a change that matters. */
+  boolean needsPolling() {
+    return run.mode() == RunMode.LIVE && !changeCounts.isEmpty();
+  }
+
+  /** Moves to the newest version of the calendars. */
+  void reload() {
+    FlowDefinition definition =
+        plans.getFlow(run.flow()).definition().withCalendarChanges(calendars::readChanges);
+    run = run.withFlow(run.flow().withDefinition(definition.encode()));
+    plan = plans.getPlan(run.flow());
+    changeCounts = definition.countCalendarChanges();
+    fixedTime = Long.MIN_VALUE;
+    if (run.mode() != RunMode.LIVE && !fixLastWindow() && !calendars.isCurrent(changeCounts)) {
+      reload();
+    }
+  }
+
+  private boolean fixLastWindow() {
+    long lastWindow = attempt.getAssignment().windows().end() - 1;
+    return changeCounts.isEmpty()
+        || (lastWindow <= plan.getSchedule().getLastWindow()
+            && fixCalendars(plan.getSchedule().getWindowEnd(lastWindow)));
+  }
+
+  /** Throws {@link CalendarChangedException} unless a window that ends then may be published. */
+  void requireFixed(long windowEnd) {
+    if (windowEnd <= fixedTime || changeCounts.isEmpty()) {
+      return;
+    }
+    boolean isFixed =
+        changeCounts.keySet().stream()
+            .allMatch(key -> calendars.getCachedState(key).fixedTime() >= windowEnd);
+    if (!fixCalendars(isFixed ? windowEnd : findLeadTime(windowEnd))) {
+      throw new CalendarChangedException();
+    }
+  }
+
+  /** Throws {@link CalendarChangedException} soon after a change, and never blocks. */
+  void pollCalendars(long nextWindow) {
+    Schedule schedule = plan.getSchedule();
+    long nextEnd = schedule.getWindowEnd(Math.min(nextWindow, schedule.getLastWindow()));
+    boolean isDue = nextEnd - LEAD_NANOS < TimeSource.SYSTEM.getWallNanos();
+    changeCounts.forEach((key, count) -> {
+      CalendarClient.State state = calendars.getCachedState(key);
+      if (state.changes().size() != count) {
+        throw new CalendarChangedException();
+      }
+      calendars.startRefresh(
+          key,
+          count,
+          isDue && state.fixedTime() < nextEnd + LEAD_NANOS / 2
+              ? findLeadTime(nextEnd)
+              : Long.MIN_VALUE);
+    });
+  }
+
+  /** It stays within the calendar, which can then still be extended. */
+  private long findLeadTime(long windowEnd) {
+    Calendar calendar = plan.getSchedule().getCalendar();
+    long leadTime = Math.max(windowEnd, TimeSource.SYSTEM.getWallNanos()) + LEAD_NANOS;
+    return calendar == null ? leadTime : Math.min(leadTime, calendar.getLastClose());
+  }
+
+  private boolean fixCalendars(long time) {
+    boolean isFixed = calendars.fixSessions(changeCounts, time);
+    fixedTime = isFixed ? time : fixedTime;
+    return isFixed;
+  }
+}
