@@ -9,7 +9,8 @@ list_jars() {
   client_jars=()
   for jar in "$1"/*.jar; do
     case ${jar##*/} in
-      fenceline-* | picocli-* | jackson-annotations-* | jackson-*-3.* | jspecify-* | fastutil-*)
+      fenceline-* | picocli-* | jackson-annotations-* | jackson-*-3.* | jspecify-* | fastutil-* | \
+        arrow-format-* | flatbuffers-*)
         client_jars+=("$jar")
         ;;
       *) other_jars+=("$jar") ;;

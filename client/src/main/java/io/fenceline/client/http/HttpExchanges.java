@@ -3,6 +3,8 @@ package io.fenceline.client.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.ClientConfig;
+import io.fenceline.client.results.PackedArrowStream;
+import io.fenceline.client.results.PackedWindowWriter;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -87,6 +89,7 @@ final class HttpExchanges {
     connection.setReadTimeout(Math.toIntExact(endpoint.readTimeout().toMillis()));
     connection.setInstanceFollowRedirects(false);
     connection.setRequestProperty("Authorization", "Bearer " + token);
+    connection.setRequestProperty("Accept-Encoding", PackedWindowWriter.CONTENT_CODING);
     if (endpoint.method().equals("POST")) {
       connection.setDoOutput(true);
       connection.setRequestProperty(
@@ -99,7 +102,10 @@ final class HttpExchanges {
   private static InputStream readResponse(HttpURLConnection connection) throws IOException {
     int status = connection.getResponseCode();
     if (status == HttpURLConnection.HTTP_OK) {
-      return connection.getInputStream();
+      InputStream body = connection.getInputStream();
+      return PackedWindowWriter.CONTENT_CODING.equals(connection.getContentEncoding())
+          ? new PackedArrowStream(body)
+          : body;
     }
     try (InputStream body = connection.getErrorStream()) {
       if (body != null) {

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +25,8 @@ public final class KeyTable {
 
   /** Most texts are this short, and two word copies cost less than a call. */
   private static final int SHORT_BYTE_COUNT = 2 * Long.BYTES;
+
+  private static final int TILE_KEY_COUNT = 256;
 
   private final Object origin;
 
@@ -140,38 +143,55 @@ public final class KeyTable {
 
   /** Returns the concatenated texts of {@code codes}. */
   ByteBuffer gatherTexts(int[] codes) {
-    return gatherBytes(codes, 0, new int[codes.length]);
+    byte[] bytes = new byte[computeCapacity(codes)];
+    return ByteBuffer.wrap(bytes, 0, gatherBytes(codes, 0, bytes, new int[codes.length]));
+  }
+
+  /** Hashes the concatenated texts of {@code codes} from a copy that stays in the cache. */
+  void hashTexts(int[] codes, MessageDigest digest) {
+    int[] endOffsets = new int[Math.min(codes.length, TILE_KEY_COUNT)];
+    byte[] bytes = {};
+    for (int start = 0; start < codes.length; start += TILE_KEY_COUNT) {
+      int[] tile = Arrays.copyOfRange(codes, start, Math.min(codes.length, start + TILE_KEY_COUNT));
+      bytes = ByteArrays.grow(bytes, computeCapacity(tile), 0);
+      digest.update(bytes, 0, gatherBytes(tile, 0, bytes, endOffsets));
+    }
+  }
+
+  /** Returns the length of an array in which {@link #gatherBytes} has room for {@code codes}. */
+  int computeCapacity(int[] codes) {
+    if (maxTextByteCount <= SHORT_BYTE_COUNT) {
+      return SHORT_BYTE_COUNT + codes.length * maxTextByteCount;
+    }
+    int capacity = SHORT_BYTE_COUNT;
+    for (int code : codes) {
+      capacity += offsets[code + 1] - offsets[code];
+    }
+    return capacity;
   }
 
   /**
-   * Concatenates the texts of {@code codes}, each without its first {@code skippedByteCount} bytes,
-   * and stores each one's end in {@code endOffsets}.
+   * Concatenates in {@code bytes} the texts of {@code codes}, each without its first {@code
+   * skippedByteCount} bytes. Stores each one's end in {@code endOffsets}, and returns the last.
    */
-  ByteBuffer gatherBytes(int[] codes, int skippedByteCount, int[] endOffsets) {
-    boolean areShort = maxTextByteCount - skippedByteCount <= SHORT_BYTE_COUNT;
-    int capacity = SHORT_BYTE_COUNT;
-    if (areShort) {
-      capacity += codes.length * (maxTextByteCount - skippedByteCount);
-    } else {
-      for (int code : codes) {
-        capacity += offsets[code + 1] - offsets[code];
-      }
-    }
-    byte[] bytes = new byte[capacity];
+  int gatherBytes(int[] codes, int skippedByteCount, byte[] bytes, int[] endOffsets) {
+    byte[] source = texts;
+    int[] starts = offsets;
     int offset = 0;
     for (int row = 0; row < codes.length; row++) {
-      int start = offsets[codes[row]] + skippedByteCount;
-      int length = offsets[codes[row] + 1] - start;
-      if (areShort || length <= SHORT_BYTE_COUNT) {
+      int code = codes[row];
+      int start = starts[code] + skippedByteCount;
+      int length = starts[code + 1] - start;
+      if (length <= SHORT_BYTE_COUNT) {
         // The next keys overwrite the excess bytes.
-        WORDS.set(bytes, offset, (long) WORDS.get(texts, start));
-        WORDS.set(bytes, offset + Long.BYTES, (long) WORDS.get(texts, start + Long.BYTES));
+        WORDS.set(bytes, offset, (long) WORDS.get(source, start));
+        WORDS.set(bytes, offset + Long.BYTES, (long) WORDS.get(source, start + Long.BYTES));
       } else {
-        System.arraycopy(texts, start, bytes, offset, length);
+        System.arraycopy(source, start, bytes, offset, length);
       }
       offset += length;
       endOffsets[row] = offset;
     }
-    return ByteBuffer.wrap(bytes, 0, offset);
+    return offset;
   }
 }

@@ -28,7 +28,7 @@ public final class ResultKeys {
   }
 
   /** Returns all keys of {@code table}. */
-  static ResultKeys of(KeyTable table) {
+  public static ResultKeys of(KeyTable table) {
     int[] codes = new int[table.getKeyCount()];
     Arrays.setAll(codes, code -> code);
     return new ResultKeys(table, codes);
@@ -61,7 +61,7 @@ public final class ResultKeys {
     ContentHash result = hash;
     if (result == null) {
       MessageDigest digest = ContentHash.createDigest();
-      digest.update(table.gatherTexts(codes));
+      table.hashTexts(codes, digest);
       result = ContentHash.fromDigest(digest);
       hash = result;
     }

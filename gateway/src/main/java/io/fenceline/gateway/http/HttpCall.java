@@ -9,8 +9,10 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +110,17 @@ public final class HttpCall {
         ServletContextRequest.getServletContextRequest(context.req()).getHttpOutput());
   }
 
+  /** Declares {@code coding} as the response's content coding, if the request lists it. */
+  public boolean selectContentCoding(String coding) {
+    String accepted = Objects.requireNonNullElse(context.header("Accept-Encoding"), "");
+    boolean isAccepted =
+        Arrays.stream(accepted.split(",")).map(String::strip).anyMatch(coding::equalsIgnoreCase);
+    if (isAccepted) {
+      context.header("Content-Encoding", coding);
+    }
+    return isAccepted;
+  }
+
   void setJsonResponse(Record response) {
     jsonResponse = response;
   }
@@ -135,6 +148,7 @@ public final class HttpCall {
     try {
       context.res().resetBuffer();
       context.res().setHeader("Transfer-Encoding", null);
+      context.res().setHeader("Content-Encoding", null);
       context.status(getHttpStatus(failure.getErrorCode()));
       if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
         context.header("WWW-Authenticate", "Bearer");

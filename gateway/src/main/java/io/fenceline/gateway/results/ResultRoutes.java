@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.Explanation;
+import io.fenceline.client.results.PackedWindowWriter;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
@@ -23,7 +24,6 @@ import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.table.ArrowWindowWriter;
-import io.fenceline.gateway.table.TableColumn;
 import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.protocol.gate.Publication;
 import java.io.IOException;
@@ -159,25 +159,34 @@ public final class ResultRoutes implements RouteGroup {
             version ->
                 version.selectLatestWindows(
                     request.from(), request.to(), request.latestWindowCount()))) {
-      writeRows(call, request, scan, ResultTable.listColumns(versions.getFirst().columns()));
+      writeRows(call, request, scan, versions.getFirst().columns());
     }
   }
 
   private static void writeRows(
-      HttpCall call, ResultApi.DownloadRequest request, WindowScan scan, List<TableColumn> columns)
+      HttpCall call, ResultApi.DownloadRequest request, WindowScan scan, List<String> outputNames)
       throws IOException {
     RequestMemory memory = call.getMemory();
     memory.reserveBytes(
         TableWriter.getBufferByteCount(request.format()), MemoryBudget.Priority.DOWNLOAD);
     RowSelection selection = RowSelection.ofKeys(request.key());
-    if (request.format() == TableFormat.ARROW) {
+    if (request.format() == TableFormat.ARROW
+        && call.selectContentCoding(PackedWindowWriter.CONTENT_CODING)) {
+      var writer =
+          new PackedWindowWriter(
+              outputNames, call.openResponseBody(TableFormat.ARROW.getMediaType()));
+      scan.readWindows(selection, selectKeys(request.key(), memory, writer::addWindow));
+      writer.finishTable();
+    } else if (request.format() == TableFormat.ARROW) {
       try (var writer =
-          new ArrowWindowWriter(columns, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
+          new ArrowWindowWriter(
+              outputNames, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
         scan.readWindows(selection, selectKeys(request.key(), memory, writer::addWindow));
         writer.finishTable();
       }
     } else {
-      try (TableWriter writer = TableWriter.openResponse(call, request.format(), columns)) {
+      try (TableWriter writer =
+          TableWriter.openResponse(call, request.format(), ResultTable.listColumns(outputNames))) {
         var table = new ResultTable(writer);
         scan.readWindows(selection, selectKeys(request.key(), memory, table::addWindow));
         table.flushWindows();

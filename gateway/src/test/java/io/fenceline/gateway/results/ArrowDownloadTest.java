@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.TableFormat;
+import io.fenceline.client.results.PackedArrowStream;
+import io.fenceline.client.results.PackedWindowWriter;
+import io.fenceline.core.result.KeyTable;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.gateway.table.ArrowWindowWriter;
@@ -11,6 +14,7 @@ import io.fenceline.gateway.table.TableColumn;
 import io.fenceline.gateway.table.TableWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
@@ -36,7 +40,7 @@ class ArrowDownloadTest {
     var actual = new ByteArrayOutputStream();
 
     try (var tableWriter = TableWriter.create(TableFormat.ARROW, COLUMNS, expected);
-        var windowWriter = new ArrowWindowWriter(COLUMNS, Channels.newChannel(actual))) {
+        var windowWriter = new ArrowWindowWriter(OUTPUTS, Channels.newChannel(actual))) {
       var table = new ResultTable(tableWriter);
       for (WindowResult window : generateWindows(windowCount)) {
         table.addWindow(window);
@@ -50,10 +54,38 @@ class ArrowDownloadTest {
     assertThat(readRows(actual)).isEqualTo(readRows(expected));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 7, 100})
+  void packedWindowsDecodeToTheSameBytes(int windowCount) throws IOException {
+    List<WindowResult> windows = generateWindows(windowCount);
+    var expected = new ByteArrayOutputStream();
+    try (var writer = new ArrowWindowWriter(OUTPUTS, Channels.newChannel(expected))) {
+      for (WindowResult window : windows) {
+        writer.addWindow(window);
+      }
+      writer.finishTable();
+    }
+
+    var decoded = new PackedArrowStream(new ByteArrayInputStream(packWindows(windows)));
+
+    assertThat(decoded.readAllBytes()).isEqualTo(expected.toByteArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 5, 1_000})
+  void truncatedPackedWindowsFail(int missingByteCount) throws IOException {
+    byte[] packed = packWindows(generateWindows(100));
+    var decoded =
+        new PackedArrowStream(
+            new ByteArrayInputStream(packed, 0, packed.length - missingByteCount));
+
+    assertThatThrownBy(decoded::readAllBytes).isInstanceOf(EOFException.class);
+  }
+
   @Test
   void throwsTheFailureOfAWriteInTheBackground() throws IOException {
     WritableByteChannel channel = Channels.newChannel(new ByteArrayOutputStream());
-    try (var writer = new ArrowWindowWriter(COLUMNS, channel)) {
+    try (var writer = new ArrowWindowWriter(OUTPUTS, channel)) {
       channel.close();
 
       assertThatThrownBy(
@@ -67,7 +99,17 @@ class ArrowDownloadTest {
     }
   }
 
-  /** Windows have no to thousands of rows, and half of them keep the previous keys. */
+  private static byte[] packWindows(List<WindowResult> windows) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var writer = new PackedWindowWriter(OUTPUTS, Channels.newChannel(bytes));
+    for (WindowResult window : windows) {
+      writer.addWindow(window);
+    }
+    writer.finishTable();
+    return bytes.toByteArray();
+  }
+
+  /** Windows have no to thousands of rows. They keep the previous keys, their table, or neither. */
   private static List<WindowResult> generateWindows(int windowCount) {
     var random = new SplittableRandom(windowCount);
     List<WindowResult> windows = new ArrayList<>();
@@ -75,20 +117,32 @@ class ArrowDownloadTest {
     for (long window = 0; window < windowCount; window++) {
       double[][] columns = new double[OUTPUTS.size()][];
       for (int index = 0; index < columns.length; index++) {
+        double nullFraction = random.nextInt(3) == 0 ? 0.2 : 0;
         columns[index] =
             random
                 .doubles(keys.getCount())
-                .map(value -> value < 0.2 ? Double.NaN : value)
+                .map(value -> value < nullFraction ? Double.NaN : value)
                 .toArray();
       }
       windows.add(new WindowResult(window, 60 * window, 60 * window + 1, OUTPUTS, keys, columns));
       if (random.nextBoolean()) {
-        String prefix = "é".repeat(random.nextInt(9));
+        KeyTable table = keys.getTable();
+        if (random.nextBoolean()) {
+          String prefix = "é".repeat(random.nextInt(9));
+          int keyCount = random.nextInt(1 << random.nextInt(16));
+          table =
+              KeyTable.of(IntStream.range(0, keyCount).mapToObj(index -> prefix + index).toList());
+        }
         keys =
-            ResultKeys.of(
-                IntStream.range(0, random.nextInt(1 << random.nextInt(16)))
-                    .mapToObj(index -> prefix + index)
-                    .toList());
+            new ResultKeys(
+                table,
+                IntStream.range(0, table.getKeyCount())
+                    .filter(_ -> random.nextInt(4) > 0)
+                    .toArray());
+      }
+      if (window == 50) {
+        var table = KeyTable.of(IntStream.range(0, 70_000).mapToObj(Integer::toString).toList());
+        keys = new ResultKeys(table, new int[] {1, 65_536, 69_999});
       }
     }
     return windows;

@@ -1,0 +1,114 @@
+package io.fenceline.client.results;
+
+import io.fenceline.core.result.KeyTable;
+import io.fenceline.core.result.ResultKeys;
+import io.fenceline.core.result.WindowResult;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.WritableByteChannel;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Writes the content coding of an Arrow download that omits what rows repeat. docs/http.md
+ * specifies it, and {@link PackedArrowStream} decodes it. Not thread-safe.
+ */
+public final class PackedWindowWriter {
+  public static final String CONTENT_CODING = "packed-windows";
+
+  /** In place of a count, keeps the previous window's key table or codes. */
+  static final int UNCHANGED = -1;
+
+  static final int MAX_SHORT_CODE_KEY_COUNT = 1 << Character.SIZE;
+  private static final int MIN_FRAME_BYTE_COUNT = 256 << 10;
+  private static final int WINDOW_HEADER_BYTE_COUNT = 2 * Long.BYTES + 2 * Integer.BYTES;
+
+  private final WritableByteChannel output;
+  private ByteBuffer frame = allocateFrame(Integer.BYTES).putInt(0);
+  private ResultKeys lastKeys = PackedRows.INITIAL_KEYS;
+  private char[] codeScratch = {};
+
+  public PackedWindowWriter(List<String> outputNames, WritableByteChannel output) {
+    this.output = output;
+    byte[] texts = KeyTable.of(outputNames).copyTexts();
+    reserveBytes(Integer.BYTES + texts.length).putInt(outputNames.size()).put(texts);
+  }
+
+  public void addWindow(WindowResult window) throws IOException {
+    int rowCount = window.getRowCount();
+    if (rowCount == 0) {
+      return;
+    }
+    KeyTable table = window.keys().getTable();
+    boolean isNewTable = !table.hasSameKeys(lastKeys.getTable());
+    byte[] texts = isNewTable ? table.copyTexts() : new byte[0];
+    int rowByteCount = Integer.BYTES + window.columns().length * Double.BYTES;
+    reserveBytes(
+            WINDOW_HEADER_BYTE_COUNT + texts.length + Math.multiplyExact(rowCount, rowByteCount))
+        .putLong(window.windowEnd())
+        .putLong(window.asOfTime())
+        .putInt(isNewTable ? table.getKeyCount() : UNCHANGED)
+        .put(texts);
+    if (Arrays.equals(window.keys().getCodes(), lastKeys.getCodes())) {
+      frame.putInt(UNCHANGED);
+    } else {
+      addCodes(window.keys());
+    }
+    lastKeys = window.keys();
+    for (double[] column : window.columns()) {
+      frame.asDoubleBuffer().put(column);
+      frame.position(frame.position() + rowCount * Double.BYTES);
+    }
+    if (frame.position() >= MIN_FRAME_BYTE_COUNT) {
+      writeFrame();
+    }
+  }
+
+  /** Writes the remaining windows, and the empty frame that ends the stream. */
+  public void finishTable() throws IOException {
+    if (frame.position() > Integer.BYTES) {
+      writeFrame();
+    }
+    writeFrame();
+  }
+
+  private void addCodes(ResultKeys keys) {
+    int[] codes = keys.getCodes();
+    frame.putInt(codes.length);
+    if (keys.getTable().getKeyCount() > MAX_SHORT_CODE_KEY_COUNT) {
+      frame.asIntBuffer().put(codes);
+      frame.position(frame.position() + codes.length * Integer.BYTES);
+      return;
+    }
+    if (codeScratch.length < codes.length) {
+      codeScratch = new char[codes.length];
+    }
+    narrowCodes(codes, codeScratch);
+    frame.asCharBuffer().put(codeScratch, 0, codes.length);
+    frame.position(frame.position() + codes.length * Character.BYTES);
+  }
+
+  private static void narrowCodes(int[] codes, char[] result) {
+    for (int row = 0; row < codes.length; row++) {
+      result[row] = (char) codes[row];
+    }
+  }
+
+  private ByteBuffer reserveBytes(int byteCount) {
+    if (frame.remaining() < byteCount) {
+      int capacity = Math.max(2 * frame.capacity(), Math.addExact(frame.position(), byteCount));
+      frame = allocateFrame(capacity).put(frame.flip());
+    }
+    return frame;
+  }
+
+  private void writeFrame() throws IOException {
+    output.write(frame.putInt(0, frame.position() - Integer.BYTES).flip());
+    frame.clear().putInt(0);
+  }
+
+  private static ByteBuffer allocateFrame(int capacity) {
+    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}
