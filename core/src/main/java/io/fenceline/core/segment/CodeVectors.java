@@ -19,6 +19,10 @@ final class CodeVectors {
       DoubleVector.SPECIES_PREFERRED.length() > SegmentColumn.MAX_OVERRUN + 1
           ? DoubleVector.SPECIES_512
           : DoubleVector.SPECIES_PREFERRED;
+
+  /** The JIT may lack the conversions for narrower vectors. */
+  static final boolean IS_WIDE = DOUBLES.length() >= 4;
+
   private static final VectorSpecies<Short> SHORTS =
       VectorShape.forBitSize(Math.max(Long.SIZE, DOUBLES.length() * Short.SIZE))
           .withLanes(short.class);

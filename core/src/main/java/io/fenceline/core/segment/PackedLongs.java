@@ -91,9 +91,11 @@ public final class PackedLongs {
     return BinarySearch.findFirst(fromRow, toRow, row -> get(row) > value);
   }
 
-  /** Returns null unless the codes are aligned, and all values are exact doubles. */
+  /** Returns null unless vectors are wide, the codes aligned, and all values exact doubles. */
   @Nullable CodeVectors createVectors(double divisor) {
-    return hasSmallValues && (bitWidth == Short.SIZE || bitWidth == Integer.SIZE)
+    return hasSmallValues
+            && CodeVectors.IS_WIDE
+            && (bitWidth == Short.SIZE || bitWidth == Integer.SIZE)
         ? new CodeVectors(codes, bitWidth, base, multiplier, divisor)
         : null;
   }

@@ -18,6 +18,12 @@ public final class Lanes {
           ? DoubleVector.SPECIES_512
           : DoubleVector.SPECIES_PREFERRED;
 
+  /**
+   * Whether a vector has at least 256 bits. Otherwise the JIT may lack instructions for masks and
+   * conversions, and then emulates them twenty times slower than a scalar loop.
+   */
+  public static final boolean IS_WIDE = SPECIES.length() >= 4;
+
   private Lanes() {}
 
   public static int padLength(int length) {

@@ -56,6 +56,16 @@ final class BarBlockBuilder implements CellSink {
   }
 
   @Override
+  public void addTableCells(
+      int firstSlot, int[] slotOffsets, int[] bars, double[] values, int cellCount) {
+    if (isCumulative || sourceStrings != null) {
+      CellSink.super.addTableCells(firstSlot, slotOffsets, bars, values, cellCount);
+    } else {
+      rows.addCells(firstSlot, slotOffsets, bars, values, cellCount);
+    }
+  }
+
+  @Override
   public void addRevision(int slot, int bar, int step, double value) {
     revisions.addRevision(slot, bar, step, encodeValue(value));
   }

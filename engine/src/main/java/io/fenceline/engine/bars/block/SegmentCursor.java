@@ -6,6 +6,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.RevisionIndex;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordTable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,14 @@ final class SegmentCursor {
 
   /** With fewer rows a bar, looking up each row's bar costs less than a search for each bar. */
   private static final int MIN_SEARCHED_ROWS_PER_BAR = 3;
+
+  /** Holds the rows of any run that is too short for a search. A reader's cursors share one. */
+  record RowBuffers(long[] eventTimes, long[] knownTimes, int[] bars) {
+    static RowBuffers create(BarRange range) {
+      int rowCount = MIN_SEARCHED_ROWS_PER_BAR * (range.getBarCount() + 1);
+      return new RowBuffers(new long[rowCount], new long[rowCount], new int[rowCount]);
+    }
+  }
 
   final Segment segment;
 
@@ -89,29 +98,52 @@ final class SegmentCursor {
   }
 
   /** Adds the cells and irregular rows of a run that no other run overlaps. */
-  void describeRun(Run run, RecordTable table) {
+  void describeRun(Run run, RecordTable table, RowBuffers buffers) {
     int rowShift = run.offset() - run.fromRow();
     if (revisions.getRow(nextEntry) < run.fromRow()
         || (nextEntry > 0 && revisions.getRow(nextEntry - 1) >= run.fromRow())) {
       nextEntry = revisions.findEntry(run.fromRow(), nextEntry);
     }
     if (run.toRow() - run.fromRow() < MIN_SEARCHED_ROWS_PER_BAR * (barCount - 1)) {
-      addSparseCells(run.fromRow(), run.toRow(), rowShift, table);
+      addSparseCells(run.fromRow(), run.toRow(), rowShift, table, buffers);
     } else {
       addDenseCells(run.fromRow(), run.toRow(), rowShift, table);
     }
     addIndexedRows(run.toRow(), rowShift, table);
   }
 
-  private void addSparseCells(int fromRow, int toRow, int rowShift, RecordTable table) {
-    for (int row = fromRow; row < toRow; row++) {
-      long time = eventTimes.get(row);
-      int bar = range.findBar(time);
-      table.extendCell(bar, row + rowShift);
-      if (time > getOnTimeLimit(bar)) {
-        addRowIfLate(row, bar, rowShift, table);
+  /** Each loop does one thing for all rows, which keeps it short and free of calls. */
+  private void addSparseCells(
+      int fromRow, int toRow, int rowShift, RecordTable table, RowBuffers buffers) {
+    int count = toRow - fromRow;
+    long[] times = buffers.eventTimes();
+    int[] bars = buffers.bars();
+    eventTimes.read(fromRow, toRow, times, 0);
+    boolean canBeLate = false;
+    for (int index = 0; index < count; index++) {
+      int bar = range.findBar(times[index]);
+      bars[index] = bar;
+      canBeLate |= times[index] > getOnTimeLimit(bar);
+    }
+    table.extendCells(bars, fromRow + rowShift, count);
+    if (canBeLate) {
+      long[] knownTimes = buffers.knownTimes();
+      segment.readKnownTimes(fromRow, toRow, times, knownTimes, 0);
+      for (int index = findLateRow(buffers, 0, count);
+          index < count;
+          index = findLateRow(buffers, index + 1, count)) {
+        addRowIfLate(fromRow + index, bars[index], rowShift, table);
       }
     }
+  }
+
+  private int findLateRow(RowBuffers buffers, int firstIndex, int count) {
+    int index = firstIndex;
+    while (index < count
+        && buffers.knownTimes()[index] <= range.getReleaseTime(buffers.bars()[index])) {
+      index++;
+    }
+    return index;
   }
 
   private void addDenseCells(int fromRow, int toRow, int rowShift, RecordTable table) {
@@ -149,11 +181,7 @@ final class SegmentCursor {
 
   /** An unindexed row with at most this event time is known at the first release of {@code bar}. */
   private long getOnTimeLimit(int bar) {
-    return Schedule.subtractSaturating(getReleaseTime(bar), segment.getMaxUnindexedDelay());
-  }
-
-  private long getReleaseTime(int bar) {
-    return range.bars.getAsOfTime(Math.max(0, bar));
+    return Schedule.subtractSaturating(range.getReleaseTime(bar), segment.getMaxUnindexedDelay());
   }
 
   private void addRowIfLate(int row, int bar, int rowShift, RecordTable table) {
@@ -164,7 +192,7 @@ final class SegmentCursor {
       }
     }
     long knownTime = segment.getKnownTime(row);
-    if (knownTime > getReleaseTime(bar)) {
+    if (knownTime > range.getReleaseTime(bar)) {
       table.setVisibility(row + rowShift, range.findStep(knownTime), NEVER);
     }
   }

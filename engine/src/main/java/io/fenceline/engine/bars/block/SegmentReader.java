@@ -33,6 +33,7 @@ final class SegmentReader extends RecordReader {
   private final List<Run> runs = new ArrayList<>();
   private final IntArrayList runCursorIndexes = new IntArrayList();
   private final RunMerger merger;
+  private final SegmentCursor.RowBuffers rowBuffers;
   private final Map<String, ColumnDecoder[]> decodersByColumn = new HashMap<>();
   private int rowCount;
   private long[] eventTimes = {};
@@ -51,6 +52,7 @@ final class SegmentReader extends RecordReader {
         Comparator.comparingLong(cursor -> cursor.segment.getStatistics().maxEventTime()));
     cursorSlots = Arrays.stream(this.cursors).mapToInt(each -> each.advanceToSlot(0)).toArray();
     merger = new RunMerger(range);
+    rowBuffers = SegmentCursor.RowBuffers.create(range.bars);
   }
 
   @Override
@@ -131,7 +133,7 @@ final class SegmentReader extends RecordReader {
       return;
     }
     for (int index = firstRun; index < runs.size(); index++) {
-      runs.get(index).cursor().describeRun(runs.get(index), getTable());
+      runs.get(index).cursor().describeRun(runs.get(index), getTable(), rowBuffers);
     }
   }
 

@@ -3,6 +3,7 @@ package io.fenceline.engine.bars.fold;
 import static io.fenceline.core.result.WindowResult.canonicalizeValue;
 import static io.fenceline.engine.bars.fold.Aggregator.isSameValue;
 
+import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 import io.fenceline.flow.kernel.aggregate.MergeableFold;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
@@ -60,12 +61,9 @@ final class CellAggregator implements Aggregator {
 
   private void emitFirstReleases(int firstSlot) {
     for (int cell = 0; cell < table.cellCount; cell++) {
-      double value = canonicalizeValue(results[cell]);
-      results[cell] = value;
-      if (!Double.isNaN(value)) {
-        sink.addCell(firstSlot + table.cellSlotOffsets[cell], table.cellBars[cell], value);
-      }
+      results[cell] = Nulls.toFiniteOrNull(results[cell]);
     }
+    sink.addTableCells(firstSlot, table.cellSlotOffsets, table.cellBars, results, table.cellCount);
   }
 
   /** Emits the revisions that change a cell, whose first result tracks its last value. */
@@ -73,7 +71,7 @@ final class CellAggregator implements Aggregator {
     for (int revision = 0; revision < changes.cells.resultCount - table.cellCount; revision++) {
       int cell = changes.revisionCells[revision];
       double value = canonicalizeValue(results[table.cellCount + revision]);
-      if (!isSameValue(value, results[cell])) {
+      if (!isSameValue(value, canonicalizeValue(results[cell]))) {
         results[cell] = value;
         sink.addRevision(
             firstSlot + table.cellSlotOffsets[cell],

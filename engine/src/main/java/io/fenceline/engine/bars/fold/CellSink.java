@@ -12,6 +12,19 @@ public interface CellSink {
     }
   }
 
+  /**
+   * Receives the first releases of {@code cellCount} cells, whose slots are {@code firstSlot} plus
+   * their offsets. A value is NaN if its cell is null, and otherwise canonical.
+   */
+  default void addTableCells(
+      int firstSlot, int[] slotOffsets, int[] bars, double[] values, int cellCount) {
+    for (int cell = 0; cell < cellCount; cell++) {
+      if (!Double.isNaN(values[cell])) {
+        addCell(firstSlot + slotOffsets[cell], bars[cell], values[cell]);
+      }
+    }
+  }
+
   /** Receives a value, NaN for null, that differs from the cell's value at the step before. */
   void addRevision(int slot, int bar, int step, double value);
 }

@@ -127,6 +127,23 @@ public final class RecordTable {
     lastBar = bar;
   }
 
+  /** As {@link #extendCell} for {@code count} rows from {@code firstRow} on, with their bars. */
+  public void extendCells(int[] bars, int firstRow, int count) {
+    int cell = cellCount;
+    int previousBar = lastBar;
+    for (int index = 0; index < count; index++) {
+      int bar = bars[index];
+      cellBars[cell] = bar;
+      cellStarts[cell] = firstRow + index;
+      cell += (previousBar - bar) >>> 31;
+      previousBar = bar;
+    }
+    Arrays.fill(cellSlotOffsets, cellCount, cell, lastSlotOffset);
+    cellStarts[cell] = rowCount;
+    cellCount = cell;
+    lastBar = previousBar;
+  }
+
   int findFirstRowAfter(int fromRow, long time) {
     int row = fromRow;
     while (row + SEARCH_STRIDE <= rowCount && eventTimes[row + SEARCH_STRIDE - 1] <= time) {

@@ -20,8 +20,10 @@ public enum EdgeFold implements MergeableFold {
   public void foldCells(double[] values, VersionedCells cells, double[] results) {
     int[] starts = cells.cellStarts;
     cells.maskHiddenRows(values);
+    int edgeIndex = this == FIRST ? 0 : 1;
     for (int cell = 0; cell < cells.cellCount; cell++) {
-      results[cell] = fold(values, starts[cell], starts[cell + 1]);
+      double value = values[starts[cell + edgeIndex] - edgeIndex];
+      results[cell] = Double.isNaN(value) ? fold(values, starts[cell], starts[cell + 1]) : value;
     }
     for (int change = cells.hiddenRowCount; change < cells.changeCount; change++) {
       int cell = cells.changeCells[change];

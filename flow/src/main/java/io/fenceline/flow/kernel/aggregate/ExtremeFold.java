@@ -30,7 +30,7 @@ public final class ExtremeFold extends IncrementalFold {
   @Override
   public double fold(double[] values, int from, int to) {
     signedMaximum =
-        to - from < SPECIES.length()
+        !Lanes.IS_WIDE || to - from < SPECIES.length()
             ? findMaximum(values, from, to)
             : findVectorMaximum(values, from, to);
     isExtremeRemoved = false;
@@ -38,6 +38,9 @@ public final class ExtremeFold extends IncrementalFold {
   }
 
   private double findMaximum(double[] values, int from, int to) {
+    if (to - from == 1) {
+      return Double.isNaN(values[from]) ? Double.NEGATIVE_INFINITY : sign * values[from];
+    }
     double maximum = Double.NEGATIVE_INFINITY;
     for (int index = from; index < to; index++) {
       // Prices often reach a new extreme, so a comparison with a branch would be mispredicted.

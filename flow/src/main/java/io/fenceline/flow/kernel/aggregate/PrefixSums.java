@@ -15,26 +15,27 @@ import jdk.incubator.vector.VectorSpecies;
  *
  * <p>Each value is split into a high part on a coarse binary grid and a low part on a fine one. The
  * grids leave enough headroom that no addition of high parts, or of low parts, rounds. Values whose
- * * magnitudes span more than about 35 bits do not fit, and the caller must sum them otherwise.
+ * magnitudes span more than about 35 bits do not fit, and the caller must sum them otherwise.
  *
- * <p>Rows are added in {@link #LANE_COUNT} interleaved lanes. The prefix before row r of a strip is
- * the sum of the elements [r, r + LANE_COUNT) of a lane array. Not thread-safe.
+ * <p>Rows are added in interleaved lanes: those of a vector, or one. The prefix before row r of a
+ * strip is the sum of the elements [r, r + laneCount) of a lane array. Not thread-safe.
  */
 final class PrefixSums {
   private static final VectorSpecies<Double> SPECIES = Lanes.SPECIES;
-  private static final int LANE_COUNT = SPECIES.length();
+
   private static final int STRIP_LENGTH = 512;
   private static final int MAX_LIMIT_EXPONENT = 800;
 
   /** A batch that does not fit is usually followed by others. */
   private static final int SKIPPED_BATCH_COUNT = 8;
 
-  private final double[] highLanes = new double[STRIP_LENGTH + LANE_COUNT];
-  private final double[] lowLanes = new double[STRIP_LENGTH + LANE_COUNT];
-  private final double[] countLanes = new double[STRIP_LENGTH + LANE_COUNT];
+  private final int laneCount;
+  private final double[] highLanes = new double[STRIP_LENGTH + Lanes.MAX_COUNT];
+  private final double[] lowLanes = new double[highLanes.length];
+  private final double[] countLanes = new double[highLanes.length];
 
   /** The last rows, padded to a whole vector. */
-  private final double[] tail = new double[LANE_COUNT];
+  private final double[] tail = new double[Lanes.MAX_COUNT];
 
   private double[] cellHighs = {};
   private double[] cellLows = {};
@@ -46,6 +47,11 @@ final class PrefixSums {
   private double coarseBias;
 
   private int remainingSkipCount;
+
+  /** Vectors cost less for each row, and more for each cell. */
+  PrefixSums(boolean usesVectors) {
+    laneCount = usesVectors ? SPECIES.length() : 1;
+  }
 
   /** As {@link AggregateKernel.Fold#foldCells}, but returns false if the values do not fit. */
   boolean trySumCells(double[] values, VersionedCells cells, boolean isMean, double[] results) {
@@ -109,21 +115,21 @@ final class PrefixSums {
     // a difference of two prefixes, each of a strip's low parts and one for each lane, plus
     // changes.
     coarseBias = limit * 0x1.8p2;
-    int maxTermCount = 2 * (STRIP_LENGTH + LANE_COUNT) + cells.changeCount;
+    int maxTermCount = 2 * (STRIP_LENGTH + laneCount) + cells.changeCount;
     // A value of at least this magnitude has no bit below the fine grid.
     double minMagnitude = limit * Integer.highestOneBit(maxTermCount) * 0x1p-51;
-    Arrays.fill(highLanes, 0, LANE_COUNT, 0);
-    Arrays.fill(lowLanes, 0, LANE_COUNT, 0);
-    Arrays.fill(countLanes, 0, LANE_COUNT, 0);
+    Arrays.fill(highLanes, 0, laneCount, 0);
+    Arrays.fill(lowLanes, 0, laneCount, 0);
+    Arrays.fill(countLanes, 0, laneCount, 0);
     int endRow = cells.cellStarts[cells.cellCount];
     int cell = 0;
     double magnitude = 0;
     for (int start = cells.cellStarts[0]; start < endRow; ) {
-      int length = Math.min(STRIP_LENGTH, SPECIES.loopBound(endRow - start));
+      int length = Math.min(STRIP_LENGTH, (endRow - start) & -laneCount);
       if (length > 0) {
         magnitude += addStrip(values, start, length, minMagnitude);
       } else {
-        length = LANE_COUNT;
+        length = laneCount;
         Arrays.fill(tail, 0);
         System.arraycopy(values, start, tail, 0, endRow - start);
         magnitude += addStrip(tail, 0, length, minMagnitude);
@@ -138,6 +144,37 @@ final class PrefixSums {
 
   /** Returns the sum of the magnitudes, or infinity if one other than 0 is too small. */
   private double addStrip(double[] values, int start, int length, double minMagnitude) {
+    return laneCount == 1
+        ? addStripSingly(values, start, length, minMagnitude)
+        : addVectorStrip(values, start, length, minMagnitude);
+  }
+
+  private double addStripSingly(double[] values, int start, int length, double minMagnitude) {
+    double bias = coarseBias;
+    double highSum = highLanes[0];
+    double lowSum = lowLanes[0];
+    double count = countLanes[0];
+    double magnitudeSum = 0;
+    for (int index = 0; index < length; index++) {
+      double value = values[start + index];
+      double magnitude = Math.abs(value);
+      if (magnitude >= minMagnitude || magnitude == 0) {
+        double high = (value + bias) - bias;
+        highSum += high;
+        lowSum += value - high;
+        count++;
+        magnitudeSum += magnitude;
+      } else if (!Double.isNaN(value)) {
+        return Double.POSITIVE_INFINITY;
+      }
+      highLanes[index + 1] = highSum;
+      lowLanes[index + 1] = lowSum;
+      countLanes[index + 1] = count;
+    }
+    return magnitudeSum;
+  }
+
+  private double addVectorStrip(double[] values, int start, int length, double minMagnitude) {
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector bias = DoubleVector.broadcast(SPECIES, coarseBias);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1);
@@ -146,7 +183,7 @@ final class PrefixSums {
     DoubleVector counts = DoubleVector.fromArray(SPECIES, countLanes, 0);
     DoubleVector magnitudes = zero;
     LongVector minBits = zero.viewAsIntegralLanes().add(Long.MAX_VALUE);
-    for (int index = 0; index < length; index += LANE_COUNT) {
+    for (int index = 0; index < length; index += SPECIES.length()) {
       DoubleVector stored = DoubleVector.fromArray(SPECIES, values, start + index);
       VectorMask<Double> isPresent = stored.eq(stored);
       DoubleVector value = zero.blend(stored, isPresent);
@@ -158,9 +195,9 @@ final class PrefixSums {
       magnitudes = magnitudes.add(magnitude);
       // The subtraction moves 0 above all other magnitudes.
       minBits = minBits.min(magnitude.viewAsIntegralLanes().sub(1).and(Long.MAX_VALUE));
-      highs.intoArray(highLanes, index + LANE_COUNT);
-      lows.intoArray(lowLanes, index + LANE_COUNT);
-      counts.intoArray(countLanes, index + LANE_COUNT);
+      highs.intoArray(highLanes, index + SPECIES.length());
+      lows.intoArray(lowLanes, index + SPECIES.length());
+      counts.intoArray(countLanes, index + SPECIES.length());
     }
     boolean isOnGrid =
         minBits.reduceLanes(VectorOperators.MIN) >= Double.doubleToRawLongBits(minMagnitude);
@@ -169,11 +206,12 @@ final class PrefixSums {
 
   /** Starts the next strip's lanes, and moves what the coarse grid holds of each low sum. */
   private void carryLanes(int length) {
-    DoubleVector lows = DoubleVector.fromArray(SPECIES, lowLanes, length);
-    DoubleVector carry = lows.add(coarseBias).sub(coarseBias);
-    DoubleVector.fromArray(SPECIES, highLanes, length).add(carry).intoArray(highLanes, 0);
-    lows.sub(carry).intoArray(lowLanes, 0);
-    DoubleVector.fromArray(SPECIES, countLanes, length).intoArray(countLanes, 0);
+    for (int lane = 0; lane < laneCount; lane++) {
+      double carry = (lowLanes[length + lane] + coarseBias) - coarseBias;
+      highLanes[lane] = highLanes[length + lane] + carry;
+      lowLanes[lane] = lowLanes[length + lane] - carry;
+      countLanes[lane] = countLanes[length + lane];
+    }
   }
 
   /** Copies the prefixes of the cells that end in the strip, and returns the next cell. */
@@ -198,11 +236,13 @@ final class PrefixSums {
   }
 
   /** The sum is exact, so it has no order. */
-  private static double sumLanes(double[] lanes, int start) {
-    double sum = 0;
-    for (int lane = 0; lane < LANE_COUNT; lane++) {
-      sum += lanes[start + lane];
+  private double sumLanes(double[] lanes, int start) {
+    if (laneCount == 1) {
+      return lanes[start];
     }
-    return sum;
+    double first = lanes[start] + lanes[start + 1] + (lanes[start + 2] + lanes[start + 3]);
+    return SPECIES.length() == 4
+        ? first
+        : first + (lanes[start + 4] + lanes[start + 5] + (lanes[start + 6] + lanes[start + 7]));
   }
 }

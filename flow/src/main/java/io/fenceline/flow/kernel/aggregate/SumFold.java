@@ -1,5 +1,6 @@
 package io.fenceline.flow.kernel.aggregate;
 
+import io.fenceline.flow.kernel.Lanes;
 import java.math.BigDecimal;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,11 @@ public final class SumFold extends IncrementalFold {
   /** Fewer rows do not repay the fixed cost of {@link PrefixSums}. */
   private static final int MIN_PREFIX_ROW_COUNT = 256;
 
+  private static final int MIN_VECTOR_ROWS_PER_CELL = 4;
+
   private final boolean isMean;
-  private @Nullable PrefixSums prefixSums;
+  private @Nullable PrefixSums scalarSums;
+  private @Nullable PrefixSums vectorSums;
 
   /** A power of two that is expected to exceed every magnitude. It never affects a result. */
   private double limit = 1;
@@ -54,15 +58,20 @@ public final class SumFold extends IncrementalFold {
   @Override
   public void foldCells(double[] values, VersionedCells cells, double[] results) {
     int rowCount = cells.cellStarts[cells.cellCount] - cells.cellStarts[0];
-    if (cells.cellCount > 1 && rowCount >= MIN_PREFIX_ROW_COUNT) {
-      if (prefixSums == null) {
-        prefixSums = new PrefixSums();
-      }
-      if (prefixSums.trySumCells(values, cells, isMean, results)) {
-        return;
-      }
+    if (cells.cellCount <= 1
+        || rowCount < MIN_PREFIX_ROW_COUNT
+        || !getPrefixSums(rowCount / cells.cellCount).trySumCells(values, cells, isMean, results)) {
+      super.foldCells(values, cells, results);
     }
-    super.foldCells(values, cells, results);
+  }
+
+  private PrefixSums getPrefixSums(int rowsPerCell) {
+    if (Lanes.IS_WIDE && rowsPerCell >= MIN_VECTOR_ROWS_PER_CELL) {
+      vectorSums = vectorSums == null ? new PrefixSums(true) : vectorSums;
+      return vectorSums;
+    }
+    scalarSums = scalarSums == null ? new PrefixSums(false) : scalarSums;
+    return scalarSums;
   }
 
   @Override
