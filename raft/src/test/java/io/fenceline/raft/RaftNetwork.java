@@ -6,11 +6,13 @@ import io.fenceline.core.Times;
 import io.fenceline.transport.Address;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -30,6 +32,9 @@ final class RaftNetwork {
 
   /** Each member's running process. */
   final Map<Address, SimulatedMember> processes = new LinkedHashMap<>();
+
+  /** The members that cannot reach the others. */
+  final Set<Address> partitionedMembers = new HashSet<>();
 
   /** The share of messages and disk writes that take up to a second. */
   double slowFraction;
@@ -115,7 +120,8 @@ final class RaftNetwork {
                   }
                 });
     SimulatedMember callee = processes.get(address);
-    if (callee == null) {
+    if (callee == null
+        || partitionedMembers.contains(address) != partitionedMembers.contains(caller.address)) {
       replier.accept(null, callFailure);
     } else {
       schedule(

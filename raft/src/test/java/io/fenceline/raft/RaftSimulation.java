@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  * seed determines the whole execution, including how frequent each kind of fault is.
  */
 final class RaftSimulation {
-  private static final int FAULT_COUNT = 80;
+  private static final int FAULT_COUNT = 150;
   private static final long MAX_OUTAGE_MILLIS = 8_000;
   private static final int RECOVERY_TIMEOUT_SECONDS = 60;
 
@@ -69,7 +69,7 @@ final class RaftSimulation {
 
   static Report runSeed(long seed) {
     var simulation = new RaftSimulation(seed);
-    simulation.injectFaults();
+    simulation.runFaultPhase();
     simulation.awaitRecovery();
     RaftInvariants invariants = simulation.invariants;
     return new Report(
@@ -79,11 +79,11 @@ final class RaftSimulation {
         invariants.getSituationCounts());
   }
 
-  private void injectFaults() {
+  private void runFaultPhase() {
     while (remainingFaultCount > 0) {
-      network.runEvents(drawDurationMillis() / 2);
+      network.runEvents(drawDurationMillis());
       disks.forEach((member, disk) -> backups.get(member).add(disk.createCopy()));
-      injectFault(chooseMember());
+      injectFaults(chooseMember());
     }
   }
 
@@ -93,8 +93,15 @@ final class RaftSimulation {
         triggerProbabilities.computeIfAbsent(
             situation, _ -> random.nextBoolean() ? 0 : Math.pow(random.nextDouble(), 3));
     if (random.nextDouble() < probability) {
-      network.schedule(null, random.nextLong(5), () -> injectFault(process.address));
+      network.schedule(null, random.nextLong(5), () -> injectFaults(process.address));
     }
+  }
+
+  /** A member often has several faults at once. */
+  private void injectFaults(Address member) {
+    do {
+      injectFault(member);
+    } while (random.nextBoolean());
   }
 
   private void injectFault(Address member) {
@@ -117,17 +124,15 @@ final class RaftSimulation {
           network.members.forEach(peer -> network.cutLink(member, peer, drawDurationMillis()));
       case CUT_RECEIVING ->
           network.members.forEach(peer -> network.cutLink(peer, member, drawDurationMillis()));
-      case PARTITION -> partitionMembers(List.of(member, chooseMember()), durationMillis);
+      case PARTITION -> moveAcrossPartition(member);
       case ELECTION_TIMEOUT ->
           process.ifPresent(each -> each.execute(each.node::handleElectionTimeout));
     }
   }
 
-  private void partitionMembers(List<Address> side, long durationMillis) {
-    for (Address sender : network.members) {
-      network.members.stream()
-          .filter(receiver -> side.contains(sender) != side.contains(receiver))
-          .forEach(receiver -> network.cutLink(sender, receiver, durationMillis));
+  private void moveAcrossPartition(Address member) {
+    if (!network.partitionedMembers.remove(member)) {
+      network.partitionedMembers.add(member);
     }
   }
 
@@ -181,6 +186,7 @@ final class RaftSimulation {
   }
 
   private void awaitRecovery() {
+    network.partitionedMembers.clear();
     network.slowFraction = 0;
     network.runEvents(MAX_OUTAGE_MILLIS);
     // A group with a quorum of empty disks waits for a forced recovery.
