@@ -35,7 +35,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [The feed path and compaction](feed-path.md)
 - [Recovery from a burst](feed-bursts.md)
 - [Continuity of a Kafka source](kafka-continuity.md)
-- [The live folder](live-folder.md). *Partly superseded by [live-partitions](live-partitions.md).*
+- [The live aggregator](live-aggregator.md). *Partly superseded by [live-partitions](live-partitions.md).*
 - [Joining and taking over a live stream](live-streams.md). *Partly superseded by [live-partitions](live-partitions.md).*
 
 ## Language

@@ -46,7 +46,7 @@ full run's, so this does not measure the change's own gain.
 
 One fault a minute touches more than 1% of the runs unless it is over in under a second, so p99 is set by
 detection and by what a restarted worker does. The runs below used `--trades 50000000` for 80 to 170 s. Each
-also contains others' gains in stage 2, the live folder and the transport, so no row isolates one change.
+also contains others' gains in stage 2, the live aggregator and the transport, so no row isolates one change.
 
 | commit | machine | per-instrument runs | interactive p50, p99 | sweeps | lag p99 |
 |---|---|---|---|---|---|

@@ -2,14 +2,14 @@
 
 ## Problem
 
-The property tests passed, but their cases have about 80 bars, small values and one flow for each live folder. Most of the tuned code starts at a size threshold, or needs a particular encoding, that those cases never reach.
+The property tests passed, but their cases have about 80 bars, small values and one flow for each live aggregator. Most of the tuned code starts at a size threshold, or needs a particular encoding, that those cases never reach.
 
 ## Methods
 
 | method | amount | found |
 |---|---|---|
-| reading stage 1, stage 2, the kernels, the segment format and the compiler against the specification | | defects 1 and 2 |
-| random flows that join and leave one live folder, compared with batch tasks and, for sampled windows, the oracle. Data was dense, wide, before 1970, known early, in feed batches, or of extreme magnitude | 940 seeds, 200,000 windows | defect 3 in 1 seed. Defect 1 in 4 of 117 seeds of a run before its fix |
+| reading stage 1, stage 2, the kernels, the segment format and the compiler against the language reference | | defects 1 and 2 |
+| random flows that join and leave one live aggregator, compared with batch tasks and, for sampled windows, the oracle. Data was dense, wide, before 1970, known early, in feed batches, or of extreme magnitude | 940 seeds, 200,000 windows | defect 3 in 1 seed. Defect 1 in 4 of 117 seeds of a run before its fix |
 | the same, on a copy of the source with 17 thresholds reduced (4 rows a page, summaries from 3 rows, 150 rows a block, a horizon of 1) | 3,141 seeds, 358,000 windows | defect 3 in 2 seeds |
 | real macroeconomic vintages and daily prices through the command line, compared with pandas | 11 outputs | nothing |
 

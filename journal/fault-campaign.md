@@ -79,7 +79,7 @@ No run showed a wrong value, a lost or repeated input, a changed result or an ac
 5. **A replay of 12,708 windows missed the client's 4-minute timeout** (seed 5). It had finished 41% of
    them and was still advancing, at a load average of up to 300. The same shape without faults (100 ms
    bars over one imported segment of 54,000 rows, the campaign's JVM options) cost release 0.1.0 7.8 to
-   13.8 CPU seconds in four replays, and 0.35 in a warm batch run. At each step the live folder scanned
+   13.8 CPU seconds in four replays, and 0.35 in a warm batch run. At each step the live aggregator scanned
    all of a segment's rows that were not known yet, which is 600 million visits here. A task runs at nice
    5, so among 25 runnable threads a core it gets about 3 CPU seconds in 4 minutes. That accounts for the
    41%, and `PendingSegment` was at fault, not the recovery. It now splits its rows by known time.
@@ -289,4 +289,4 @@ membership. Its feeds are slow, so a partition host is never short of memory.
 | `RaftDamageTest`, `RaftRecoveryTest`, `CoordinatorDiskIT` | As strict: they wait for the snapshot that they damage |
 | The cases removed from `RevocationTest` | `HedgeTest` and `StandbyTest` have their counterparts, or the rule is gone, as the rate limit is. One had none: a worker that reports but never receives its assignment. It is restored, but the task now moves when its lease expires, after 10 s instead of 3.5 |
 | `refusesAFlowThatFitsNoWorkerWithTheFigure` | As strict. Its old flow is now split and fits, so it uses one that cannot be split |
-| The live folder's tests | `LiveAggregatorTest`, `SharedAggregatorTest` and `ViewMemoryTest` replace most, and mapped views are gone. Nothing replaced `FolderLimitTest`'s rule that a limit fails only the stream that exceeds it; `SharedSeriesFailureIT` now does. No test fails a load beside running streams |
+| The live aggregator's tests | `LiveAggregatorTest`, `SharedAggregatorTest` and `ViewMemoryTest` replace most, and mapped views are gone. Nothing replaced `FolderLimitTest`'s rule that a limit fails only the stream that exceeds it; `SharedSeriesFailureIT` now does. No test fails a load beside running streams |

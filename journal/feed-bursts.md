@@ -10,8 +10,8 @@ A producer has one batch in flight, so its throughput is the batch size over the
 
 67a234e fills a batch across those boundaries. It also lets a batch grow to the limit of an append, about 300,000 rows here, if that would take under a second at the previous batch's rate. Without that condition, a slow connection could lose its lease during every upload.
 
-## The live folder
-Once appends lag by a bar, every row arrives after its bar's as-of time, and is a revision. The folder kept a hash set of each key's changed event times, which took 23% of its thread. At 500,000 changes it gave up and folded each changed key's whole lookback, 41 bars.
+## The live aggregator
+Once appends lag by a bar, every row arrives after its bar's as-of time, and is a revision. The aggregator kept a hash set of each key's changed event times, which took 23% of its thread. At 500,000 changes it gave up and folded each changed key's whole lookback, 41 bars.
 
 Only the last changed time of each bar decides which cells are reached. 1fc2c46 keeps just that. Single times are kept only for a cell that has a summary, and at most 256 of them.
 
@@ -22,7 +22,7 @@ Only the last changed time of each bar decides which cells are reached. 1fc2c46 
 |---|---|---|---|
 | 9491b04 | 2.0, 5.8 | 1.9, 5.4 | 0.95, 1.06 |
 | The producer's change | 0.1, 0.3 | 0.72, 0.72 | 0.60, 0.42 |
-| The folder's change | 0.4, 0.3 | 0.54, 0.57 | 0.82, 0.53 |
+| The aggregator's change | 0.4, 0.3 | 0.54, 0.57 | 0.82, 0.53 |
 
 On an idle machine, both 9491b04 and 1fc2c46 recovered at once in three runs. With twice the rate, a burst of 3 million events/s, 9491b04 needed 9.7, 5.4 and 6.1 s, and 1fc2c46 0.6, 1.2 and 1.3 s.
 
@@ -33,4 +33,4 @@ On an idle machine, both 9491b04 and 1fc2c46 recovered at once in three runs. Wi
 | Mapping key codes once for each source batch when the producer joins batches | 9.3% of the client's CPU time became 8.7%. Batches of 2 ms repeat few keys |
 
 ## What is left
-The generator's thread and the folder's thread each take 40 to 60% of a core at 1.5 million events/s on a busy machine, so about 3 million is the limit of one folder. Datasets could be applied in parallel beyond that.
+The generator's thread and the aggregator's thread each take 40 to 60% of a core at 1.5 million events/s on a busy machine, so about 3 million is the limit of one aggregator. Datasets could be applied in parallel beyond that.

@@ -34,7 +34,7 @@ A source is an ordinary producer whose batches carry its offsets as a checkpoint
 ## Where a window's lag goes
 Median milliseconds after the as-of time, from temporary timestamps in `LiveBenchmark` (150,000 events/s, 8,000 keys, the whole cluster on 8 vCPUs of a busy host, 40 to 80 s after its start):
 
-| Step | One folder thread | Four shards |
+| Step | One aggregator thread | Four shards |
 |---|---|---|
 | The frontier reaches the worker | 7 | 11 |
 | The step is folded | 73 | 73 |

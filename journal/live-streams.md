@@ -2,33 +2,33 @@
 
 ## First design: the lookback from bar blocks
 
-Streams share a folder, whose time only moves forward, so a new stream cannot rewind it. A stream
-subscribes at the folder's current time, and copies all earlier steps of its lookback from bar blocks.
+Streams share an aggregator, whose time only moves forward, so a new stream cannot rewind it. A stream
+subscribes at the aggregator's current time, and copies all earlier steps of its lookback from bar blocks.
 Catch-up from the past, recovery after falling behind and a cold takeover are then one code path:
 batch until near the present, subscribe, copy the history.
 
-A private folder that replays until it reaches the present was not built. It would need its own
+A private aggregator that replays until it reaches the present was not built. It would need its own
 handover, and folding a record costs about 500 ns there against 17 ns in a block.
 
 The seam test (`WorkerIT`) failed at its first run, with a window of 5 bars and a lookback of 80. I
 suspected the seam. A brute-force check showed that the batch part was wrong too: stage 2 lost
 revisions when a flow had `first_release` and a window longer than its bar. a9678a5 fixed it.
 
-## Second design: the lookback from the folder
+## Second design: the lookback from the aggregator
 
 Bar blocks are keyed by a stream's keys, so 25 streams that moved after a fault each merged the same 4,000
 feed batches. The desk's lag p99 was 21 s. The first design's last commit is c918ec4.
 
-Since e2e5b39 the folder keeps every version instead of the newest, for about 1% more rows. That is enough
+Since e2e5b39 the aggregator keeps every version instead of the newest, for about 1% more rows. That is enough
 to compute any earlier step, first releases included: 15 to 30 ms for 300 keys, and 200 to 300 ms for 8,000.
 Rejected on estimates:
 
 - Keeping each scan's recent steps helps only a stream whose aggregates and keys were already computed.
-- Starting a folder one lookback early helps only its first stream.
+- Starting an aggregator one lookback early helps only its first stream.
 
 A bug that failed every new stream showed what happens under repeated joins. Each stream was a second
 further behind than the last, and reloaded the whole view. So the view keeps 5 s more than it needs, and
-nothing expires for 5 s after a reload. Subscriptions take turns with advances, and a folder outlives its
+nothing expires for 5 s after a reload. Subscriptions take turns with advances, and an aggregator outlives its
 last stream, because a paused worker gets standbys soon after it has lost its streams.
 
 ## From the as-of time to the subscriber
@@ -72,7 +72,7 @@ one that only a live subscription needs. f3f8d02 removed the second, and the cos
 the first. One thread folds 12x real time, so 8 reach 50x only if a recording is longer than about 9
 lookbacks.
 
-With the second folder, a task loads its lookback and folds it once, instead of stepping through it. An
+With the second aggregator, a task loads its lookback and folds it once, instead of stepping through it. An
 estimate of 100 ns a record for that setup gives 8 tasks instead of 6. With the gathering loops (f70c773),
 that took 111 windows from 24x to 26x, and a repeat from 36x to 43x, on a busier machine than the next figures.
 
@@ -93,17 +93,17 @@ Three runs of `--phases burst --warm-up 35 --replays 0` at c1a9883, with nothing
 afterwards a small commit took 11 ms on that machine against 3 ms on another, so its disk or host may have been
 slow. [Recovery from a burst](feed-bursts.md) has the cause.
 
-## Joining beside the folder's thread
+## Joining beside the aggregator's thread
 
-A join ran on the folder's thread. Three parts of it stopped the other streams: reloading the view for a
+A join ran on the aggregator's thread. Three parts of it stopped the other streams: reloading the view for a
 new column or a longer lookback (1 to 4 s), computing the past steps (0.4 s for 8,000 keys and 30 bars),
 and searching the view for the changes since the last step. All three grow with the lookback.
 
 | Option | Outcome |
 |---|---|
-| A second folder for the new stream | Not built. Folders would multiply, or the old streams would each pause to move over |
-| Load in time slices on the folder's thread, and write new rows to both views | Not built. A download would still block, and every old row would take the slow path of an insertion |
-| Load ahead of the folder from a newer manifest | Not built. With short bars the loader never gets ahead |
+| A second aggregator for the new stream | Not built. Aggregators would multiply, or the old streams would each pause to move over |
+| Load in time slices on the aggregator's thread, and write new rows to both views | Not built. A download would still block, and every old row would take the slow path of an insertion |
+| Load ahead of the aggregator from a newer manifest | Not built. With short bars the loader never gets ahead |
 | Load on the joining thread, and then apply a bounded backlog; do the other two parts in slices of 64 keys under a fair lock | Chosen: 610c07d |
 
 Slices are correct because a past step ignores versions that became known after it, and a join keeps its

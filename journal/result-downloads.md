@@ -27,7 +27,7 @@ Arrow buffers straight from the blob would remove both, at the price of a second
 
 ## Into a Python frame
 
-`benchmarks/python_download.py` downloads 4 million rows, 228 MB of Arrow. I expected Python's HTTP
+A script, since removed, downloaded 4 million rows, 228 MB of Arrow. I expected Python's HTTP
 stack to be the limit, but it used 0.23 s of CPU and curl was hardly faster. In a profile of the
 gateway's sending thread, about half the samples were in gathering and encoding keys. Since 7345050,
 windows with the same keys share dictionary entries, and each is encoded once a batch.

@@ -15,8 +15,8 @@ up to 1.5x, so smaller differences below are not established.
 - **Exact sums.** The language needs a sum that does not depend on invisible versions. Rescanning a bar
   at each step that changes it does that, but the busiest key has 12,800 rows a minute, revised at about
   100 steps: five times the whole input for one key. An exact sum, rounded once, has no order, so a
-  revision subtracts and adds. This departs from the starting design's ban on such accumulators, whose
-  reason was rounding. Minimum and maximum rescan only when the extreme is removed; only `product` always
+  revision subtracts and adds. Such accumulators had been ruled out because of rounding, which an
+  exact sum does not have. Minimum and maximum rescan only when the extreme is removed; only `product` always
   rescans. A rescanning sum was not built.
 - **Joins expand rows.** A row whose `asof` or `previous` value changes becomes several rows with disjoint
   steps, so folds and nested joins have no special case.

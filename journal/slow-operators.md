@@ -62,7 +62,7 @@ A profile put 80% of the encoder in SHA-256, so I first left it alone. Timing th
 
 ## Checking
 
-Reading every kernel and node state against the specification found no wrong result. `KernelRangeTest` compares
+Reading every kernel and node state against the operator reference found no wrong result. `KernelRangeTest` compares
 every operator with the reference on ties, signed zeros, non-finite inputs and overflowing differences, in rows
 that are long enough for the vectorized paths. It found none either.
 

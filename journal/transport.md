@@ -1,15 +1,15 @@
 # Internal transport and message encoding
 
-**Problem.** The starting design names Netty and protobuf. A thousand workers must idle cheaply, a
+**Problem.** The first plan was Netty and protobuf. A thousand workers must idle cheaply, a
 run moves 225 MB to the stores in a fraction of a second, and a paused peer must never block a sender.
 
 | option | evidence | outcome |
 |---|---|---|
-| grpc-java | the dependency study: 42 MiB and 3.1 to 3.5% of a core for an idle worker | rejected |
-| Netty | the same study: 27 MiB, 1.0 to 1.5%, p50 349 us | not built |
-| JDK sockets on virtual threads | the same study: 18 MiB, 0.5 to 1.0%, p50 112 us | chosen |
+| grpc-java |  42 MiB and 3.1 to 3.5% of a core for an idle worker | rejected |
+| Netty |  27 MiB, 1.0 to 1.5%, p50 349 us | not built |
+| JDK sockets on virtual threads |  18 MiB, 0.5 to 1.0%, p50 112 us | chosen |
 
-Those are the study's figures; we did not repeat the comparison.
+The figures come from prototypes that predate this repository, and were not measured again.
 
 **Records instead of protobuf.** The state machines want sealed records for exhaustive switches.
 With protobuf each message would exist twice, with a mapping between. Jackson encodes the one record

@@ -11,7 +11,7 @@ node has also forgotten its term and its vote, so it can acknowledge a deposed l
 
 | Option | Outcome |
 |---|---|
-| Refuse votes in JRaft's meta storage, and open on a successful `readIndex` (the earlier study) | Not built. It leaves the forgotten term open, depends on return-value checks of one JRaft version, and `readIndex` misses an entry that the node acknowledged before its restart and that commits afterwards |
+| Refuse votes in JRaft's meta storage, and open on a successful `readIndex` | Not built. It leaves the forgotten term open, depends on return-value checks of one JRaft version, and `readIndex` misses an entry that the node acknowledged before its restart and that commits afterwards |
 | Remove and re-add the member at every start | Not built. It needs a leader, so it cannot restart a whole cluster |
 | Filter messages in our own transport, against a bound learned from the peers | Chosen |
 

@@ -9,7 +9,7 @@ import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.engine.bars.fold.CellFolder;
+import io.fenceline.engine.bars.fold.RecordAggregator;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.engine.bars.live.BarUpdate;
@@ -70,7 +70,7 @@ public final class LiveSessionBenchmark implements Runnable {
   private int segmentSeconds = 6;
 
   @Option(names = "--part-rows", description = "The fewest rows of a part of a large cell.")
-  private int partRowCount = CellFolder.DEFAULT_PART_ROW_COUNT;
+  private int partRowCount = RecordAggregator.DEFAULT_PART_ROW_COUNT;
 
   private final Map<SegmentRef, byte[]> contents = new ConcurrentHashMap<>();
   private final SegmentLoader loader =

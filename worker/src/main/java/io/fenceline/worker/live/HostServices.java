@@ -2,7 +2,7 @@ package io.fenceline.worker.live;
 
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
-import io.fenceline.engine.bars.fold.CellFolder;
+import io.fenceline.engine.bars.fold.RecordAggregator;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.worker.input.InputServices;
@@ -49,7 +49,7 @@ record HostServices(
         tasks -> runTasks(tasks, pool),
         SHARD_COUNT,
         REVISION_RETENTION,
-        CellFolder.DEFAULT_PART_ROW_COUNT);
+        RecordAggregator.DEFAULT_PART_ROW_COUNT);
   }
 
   /** Runs the first task on the calling thread. Even after a failure it waits for all. */

@@ -2,7 +2,7 @@ package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentLoader;
-import io.fenceline.engine.bars.fold.CellFolder;
+import io.fenceline.engine.bars.fold.RecordAggregator;
 import java.lang.foreign.SegmentAllocator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,6 +39,6 @@ public record AggregatorContext(
         tasks -> tasks.forEach(Runnable::run),
         1,
         DEFAULT_REVISION_RETENTION,
-        CellFolder.DEFAULT_PART_ROW_COUNT);
+        RecordAggregator.DEFAULT_PART_ROW_COUNT);
   }
 }

@@ -2,9 +2,9 @@ package io.fenceline.engine.bars.live;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.engine.bars.fold.CellFolder;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.KeyAggregator;
+import io.fenceline.engine.bars.fold.RecordAggregator;
 import io.fenceline.flow.plan.Input;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -59,8 +59,8 @@ record AggregatorViews(
   }
 
   /** Compiles series of one scan, to fold the newest versions. */
-  CellFolder createFolder(List<Series> group, BitSet batchSlots) {
-    return new CellFolder(
+  RecordAggregator createAggregator(List<Series> group, BitSet batchSlots) {
+    return new RecordAggregator(
         group.stream().map(Series::aggregate).toList(),
         group.getFirst().schedule(),
         strings::internString,

@@ -2,8 +2,8 @@ package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
-import io.fenceline.engine.bars.fold.CellFolder;
 import io.fenceline.engine.bars.fold.CellParts;
+import io.fenceline.engine.bars.fold.RecordAggregator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -22,7 +22,7 @@ final class CellReviser {
 
   private final Schedule schedule;
   private final int aggregateCount;
-  private final CellFolder folder;
+  private final RecordAggregator aggregator;
   private final PartCache partCache = new PartCache();
 
   private final Int2ObjectOpenHashMap<LongArrayList> changedTimesBySlot =
@@ -47,7 +47,7 @@ final class CellReviser {
   CellReviser(List<Series> group, AggregatorViews views) {
     schedule = group.getFirst().schedule();
     aggregateCount = group.size();
-    folder = views.createFolder(group, new BitSet());
+    aggregator = views.createAggregator(group, new BitSet());
   }
 
   /** Sets the bars to revise: [firstBar, endBar). */
@@ -105,7 +105,7 @@ final class CellReviser {
   }
 
   private long getExpiryTime() {
-    return Schedule.subtractSaturating(lookbackStart, folder.getMaxReach());
+    return Schedule.subtractSaturating(lookbackStart, aggregator.getMaxReach());
   }
 
   private void reviseKey(int slot, long[] changedTimes) {
@@ -151,13 +151,13 @@ final class CellReviser {
         index++) {
       parts.markChanged(changedTimes[index]);
     }
-    parts = folder.foldCell(slot, range, parts);
+    parts = aggregator.foldCell(slot, range, parts);
     if (parts != null) {
       partCache.addParts(slot, bar, parts);
     }
     double[] values = new double[aggregateCount];
-    Arrays.setAll(values, index -> folder.takeValue(index, slot));
+    Arrays.setAll(values, index -> aggregator.takeValue(index, slot));
     revisions.put(new Cell(slot, bar), values);
-    return folder.findDependencyBound();
+    return aggregator.findDependencyBound();
   }
 }

@@ -1,8 +1,8 @@
 package io.fenceline.engine.bars.live;
 
 import io.fenceline.engine.bars.fold.BarRange;
-import io.fenceline.engine.bars.fold.CellFolder;
 import io.fenceline.engine.bars.fold.CellParts;
+import io.fenceline.engine.bars.fold.RecordAggregator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * time costs only the small cells and the parts that have changed. Not thread-safe.
  */
 final class OpenBar {
-  private final CellFolder folder;
+  private final RecordAggregator aggregator;
 
-  /** The slots of the folder's current batch. */
+  /** The slots of the aggregator's current batch. */
   private final BitSet batchSlots = new BitSet();
 
   private final BitSet foldedSlots = new BitSet();
@@ -27,7 +27,7 @@ final class OpenBar {
   private final BitSet largeSlots = new BitSet();
 
   OpenBar(List<Series> group, AggregatorViews views) {
-    folder = views.createFolder(group, batchSlots);
+    aggregator = views.createAggregator(group, batchSlots);
   }
 
   boolean hasFoldedCells() {
@@ -67,13 +67,13 @@ final class OpenBar {
     batchSlots.andNot(largeSlots);
     singleSlots.stream()
         .forEach(slot -> {
-          CellParts parts = folder.foldCell(slot, bar, partsBySlot.remove(slot));
+          CellParts parts = aggregator.foldCell(slot, bar, partsBySlot.remove(slot));
           largeSlots.clear(slot);
           if (parts != null) {
             addLargeCell(parts, slot);
           }
         });
-    folder.foldCells(batchSlots, bar, this::addLargeCell);
+    aggregator.foldCells(batchSlots, bar, this::addLargeCell);
   }
 
   /** Moves the cells to the update of each aggregate, and their parts to {@code reviser}. */
@@ -83,7 +83,7 @@ final class OpenBar {
       for (int slot = foldedSlots.nextSetBit(0);
           slot >= 0;
           slot = foldedSlots.nextSetBit(slot + 1)) {
-        update.addCell(slot, folder.takeValue(index, slot));
+        update.addCell(slot, aggregator.takeValue(index, slot));
       }
     }
     partsBySlot.forEach((slot, parts) -> reviser.addParts(slot, updates.getFirst().step, parts));

@@ -4,8 +4,8 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
-import io.fenceline.engine.bars.fold.CellFolder;
 import io.fenceline.engine.bars.fold.InputUsage;
+import io.fenceline.engine.bars.fold.RecordAggregator;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
@@ -52,7 +52,7 @@ public record Series(Node.Aggregate aggregate, Schedule schedule, @Nullable Cont
           new ScanKey(
               series.getSteps(),
               reaches,
-              CellFolder.isMergeable(series.aggregate),
+              RecordAggregator.isMergeable(series.aggregate),
               demand.keys(),
               series.owner);
       groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(series);

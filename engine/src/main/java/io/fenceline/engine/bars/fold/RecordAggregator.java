@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * It divides a large cell into {@link CellParts}, and later folds only the parts that changes
  * reach. Not thread-safe.
  */
-public final class CellFolder {
+public final class RecordAggregator {
   /** Chosen by measurement: journal/live-revisions.md. */
   public static final int DEFAULT_PART_ROW_COUNT = 96;
 
@@ -38,7 +38,7 @@ public final class CellFolder {
   private OptionalLong dependencyBound = OptionalLong.empty();
 
   /** A cell is divided if it has twice {@code minPartRowCount} rows. */
-  public CellFolder(
+  public RecordAggregator(
       List<Node.Aggregate> aggregates,
       Schedule schedule,
       ToIntFunction<String> interner,
@@ -47,8 +47,8 @@ public final class CellFolder {
     this.minPartRowCount = minPartRowCount;
     rows = aggregates.stream().map(_ -> new CellRow()).toList();
     aggregator = new KeyAggregator(aggregates, rows, schedule, interner, readerFactory);
-    kernels = aggregates.stream().map(CellFolder::createKernel).toList();
-    isMergeable = aggregates.stream().allMatch(CellFolder::isMergeable);
+    kernels = aggregates.stream().map(RecordAggregator::createKernel).toList();
+    isMergeable = aggregates.stream().allMatch(RecordAggregator::isMergeable);
     widths =
         kernels.stream()
             .mapToInt(kernel -> kernel instanceof MergeableFold fold ? fold.getPartialWidth() : 1)

@@ -1,4 +1,4 @@
-# The live folder
+# The live aggregator
 
 ## Problem
 
@@ -7,7 +7,7 @@ memory.
 
 ## Design
 
-Only a revision inside a lookback can change a result. So the folder keeps the versions with those
+Only a revision inside a lookback can change a result. So the aggregator keeps the versions with those
 event times, in per-key pages outside the heap, and folds cells with the batch code. Rejected on
 estimates, not built:
 
@@ -81,7 +81,7 @@ Wrong guesses:
 ## Roofline and what is left
 
 A row is written once and read once, about 100 bytes: 1.5 ms for each second of feed at 10 GB/s. The
-folder takes about 45 ms alone and 100 ms in a busy cluster, bound by memory latency; no part has over a
+aggregator takes about 45 ms alone and 100 ms in a busy cluster, bound by memory latency; no part has over a
 fifth of it. One block for each second, sorted by key, would make most accesses sequential. I estimate
 2.2x from it, or 0.05 cores a worker. It was not built, because late rows and sparse datasets would still
 need the pages, and every read would merge both.
