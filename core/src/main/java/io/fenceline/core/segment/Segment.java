@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import java.lang.foreign.MemorySegment;
@@ -62,7 +61,7 @@ public final class Segment {
               .formatted(header[0], statistics.rowCount()));
     }
     ordinalOffset = statistics.minOrdinal() - header[1];
-    schema = decodeSchema(new StringTable(section.apply(1)));
+    schema = SegmentIndex.decodeSchema(new StringTable(section.apply(1)));
     keys = new StringTable(section.apply(2));
     keyStarts = section.apply(3);
     eventTimes = new PackedLongs(section.apply(4));
@@ -266,35 +265,7 @@ public final class Segment {
 
   /** Decodes the rows [fromRow, toRow), at least one, in segment order. */
   public RecordBatch readBatch(int fromRow, int toRow) {
-    int rowCount = toRow - fromRow;
-    int[] keyCodes = new int[rowCount];
-    List<String> batchKeys = new ArrayList<>();
-    int keyIndex = findKeyIndex(fromRow, 0);
-    for (int row = fromRow; row < toRow; keyIndex++) {
-      int end = Math.min(toRow, getKeyStart(keyIndex + 1));
-      Arrays.fill(keyCodes, row - fromRow, end - fromRow, batchKeys.size());
-      batchKeys.add(keys.getString(keyIndex));
-      row = end;
-    }
-    var batch =
-        new RecordBatch(
-            schema,
-            rowCount,
-            batchKeys.toArray(String[]::new),
-            keyCodes,
-            new long[rowCount],
-            new long[rowCount],
-            new long[rowCount],
-            new long[rowCount],
-            deletedRows.toArray(fromRow, toRow),
-            columns.stream()
-                .map(column -> requirePart(column).readValues(fromRow, toRow))
-                .toList());
-    eventTimes.read(fromRow, toRow, batch.eventTimes(), 0);
-    getRecordIds().read(fromRow, toRow, batch.recordIds(), 0);
-    readKnownTimes(fromRow, toRow, batch.eventTimes(), batch.knownTimes(), 0);
-    readOrdinals(fromRow, toRow, batch.ordinals(), 0);
-    return batch;
+    return SegmentRows.decodeBatch(this, fromRow, toRow);
   }
 
   private static long findMaxUnindexedDelay(
@@ -311,14 +282,5 @@ public final class Segment {
 
   private static <T> T requirePart(@Nullable T part) {
     return Objects.requireNonNull(part, "This part of the segment was not loaded");
-  }
-
-  static Schema decodeSchema(StringTable namesAndTypes) {
-    List<Schema.Column> columns = new ArrayList<>();
-    for (int index = 0; index < namesAndTypes.size(); index += 2) {
-      ColumnType type = ColumnType.valueOf(namesAndTypes.getString(index + 1));
-      columns.add(new Schema.Column(namesAndTypes.getString(index), type));
-    }
-    return new Schema(columns);
   }
 }

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ public final class SegmentIndex {
     List<MemorySegment> sections = FORMAT.splitSections(MemorySegment.ofArray(bytes));
     lengths = sections.get(0).toArray(JAVA_INT_UNALIGNED);
     checksums = sections.get(1).toArray(JAVA_INT_UNALIGNED);
-    schema = Segment.decodeSchema(new StringTable(sections.get(2)));
+    schema = decodeSchema(new StringTable(sections.get(2)));
     offsets =
         SectionFormat.computeOffsets(
             IntStream.concat(IntStream.of(lengths), IntStream.of(bytes.length))
@@ -150,5 +151,14 @@ public final class SegmentIndex {
       crc.update(new byte[(int) (SectionFormat.align(section.byteSize()) - section.byteSize())]);
     }
     return (int) crc.getValue();
+  }
+
+  static Schema decodeSchema(StringTable namesAndTypes) {
+    List<Schema.Column> columns = new ArrayList<>();
+    for (int index = 0; index < namesAndTypes.size(); index += 2) {
+      ColumnType type = ColumnType.valueOf(namesAndTypes.getString(index + 1));
+      columns.add(new Schema.Column(namesAndTypes.getString(index), type));
+    }
+    return new Schema(columns);
   }
 }
