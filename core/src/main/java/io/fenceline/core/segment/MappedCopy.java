@@ -50,12 +50,19 @@ public final class MappedCopy {
 
   /** As {@link #verifyContent}, but always computes the checksum. */
   public void verifyChecksum() {
-    if (isDamaged || computeChecksum(memory) != checksum) {
-      isDamaged = true;
+    if (!isIntact()) {
       throw new FencelineException(
           ErrorCode.BLOB_UNAVAILABLE,
           "The node's disk has damaged a temporary copy of %d bytes".formatted(memory.byteSize()));
     }
+  }
+
+  /** Computes the checksum, and returns whether it has always matched. */
+  public boolean isIntact() {
+    if (!isDamaged && computeChecksum(memory) != checksum) {
+      isDamaged = true;
+    }
+    return !isDamaged;
   }
 
   public static long computeChecksum(MemorySegment bytes) {

@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * which closing deletes. Thread-safe; no block may be read during or after {@link #close}.
  */
 public final class ScratchSpace implements AutoCloseable {
-  private static final long MAX_HEAP_BYTE_COUNT = 8 << 20;
+  static final long MAX_HEAP_BYTE_COUNT = 8 << 20;
   private static final long FILE_BYTE_COUNT = 128 << 20;
 
   /** The JDK copies each write to a native buffer, which at this size stays in the CPU's cache. */
@@ -73,17 +73,13 @@ public final class ScratchSpace implements AutoCloseable {
   public void verifyBlocks() {
     // Appending to an evicted page reads it from the disk without a page fault.
     // A stream that throws does not wait for its other threads, whose reads would fail close().
-    Queue<FencelineException> failures = new ConcurrentLinkedQueue<>();
-    List.copyOf(copies).parallelStream()
-        .forEach(copy -> {
-          try {
-            copy.verifyChecksum();
-          } catch (FencelineException e) {
-            failures.add(e);
-          }
-        });
-    if (!failures.isEmpty()) {
-      throw failures.element();
+    long damagedCount =
+        List.copyOf(copies).parallelStream().filter(copy -> !copy.isIntact()).count();
+    if (damagedCount > 0) {
+      throw new FencelineException(
+          ErrorCode.BLOB_UNAVAILABLE,
+          "The gateway's disk has damaged %d of the %d temporary blocks in %s"
+              .formatted(damagedCount, copies.size(), directory));
     }
   }
 
