@@ -69,9 +69,16 @@ final class RaftSimulation {
 
   static Report runSeed(long seed) {
     var simulation = new RaftSimulation(seed);
-    simulation.runFaultPhase();
-    simulation.awaitRecovery();
     RaftInvariants invariants = simulation.invariants;
+    try {
+      simulation.runFaultPhase();
+      simulation.awaitRecovery();
+    } catch (RuntimeException e) {
+      // The model assumes the invariants, so it can fail after a violation.
+      if (invariants.getViolation().isEmpty()) {
+        throw new AssertionError("The simulation failed with seed " + seed, e);
+      }
+    }
     return new Report(
         seed,
         invariants.getViolation(),

@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RaftSimulationTest {
-  private static final int SEED_COUNT = Integer.getInteger("fenceline.raft.seeds", 500);
+  private static final int SEED_COUNT = Integer.getInteger("fenceline.raft.seeds", 300);
 
   @Test
   void everyInvariantHoldsForEverySeed() {

@@ -1,6 +1,7 @@
 package io.fenceline.worker.task;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.protocol.gate.Assignment;
@@ -15,9 +16,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
-/** An attempt without a cluster, which records its windows and its failure. */
-final class RecordingAttempt implements TaskAttempt {
-  final CompletableFuture<Void> revocation = new CompletableFuture<>();
+/** An attempt without a cluster, which records its calls, its windows and its failure. */
+public final class RecordingAttempt implements TaskAttempt {
+  public final List<String> calls = new ArrayList<>();
+  public final CompletableFuture<Void> revocation = new CompletableFuture<>();
   final List<Long> stagedWindows = new ArrayList<>();
   List<Long> committedWindows = List.of();
   RuntimeException commitFailure;
@@ -25,6 +27,12 @@ final class RecordingAttempt implements TaskAttempt {
   private final WindowRange windows;
 
   private final RunSpec run;
+
+  /** An attempt of no particular run. */
+  public RecordingAttempt(WindowRange windows) {
+    this.windows = windows;
+    run = null;
+  }
 
   RecordingAttempt(CompiledFlow flow, long start, long end) {
     windows = new WindowRange(start, end);
@@ -53,6 +61,7 @@ final class RecordingAttempt implements TaskAttempt {
 
   @Override
   public void stagePart(WindowRange part, byte[] resultBlob) {
+    calls.add(part + " in " + ResultBlob.open(resultBlob).getWindowCount() + " windows");
     LongStream.range(part.start(), part.end()).forEach(stagedWindows::add);
   }
 
@@ -66,11 +75,14 @@ final class RecordingAttempt implements TaskAttempt {
     if (commitFailure != null) {
       throw commitFailure;
     }
+    calls.add("commit");
     committedWindows = List.copyOf(stagedWindows);
   }
 
   @Override
-  public void reportCaughtUp(long nextAsOfTime) {}
+  public void reportCaughtUp(long nextAsOfTime) {
+    calls.add("caught up until " + nextAsOfTime);
+  }
 
   @Override
   public void addProgress(long workUnitCount) {}
@@ -87,6 +99,7 @@ final class RecordingAttempt implements TaskAttempt {
 
   @Override
   public void reportFailure(Throwable cause) {
+    calls.add("failure");
     reportedFailure = cause;
   }
 }
