@@ -9,7 +9,7 @@ import fenceline
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     with start_cluster(
-        tmp_path_factory.mktemp("cluster"), "--gateways=2", "--workers=2"
+        tmp_path_factory.mktemp("cluster"), "--gateways=2", "--workers=2", uses_tls=True
     ) as started:
         yield started
 

@@ -39,10 +39,14 @@ class LocalCluster:
 
 
 @contextmanager
-def start_cluster(directory, *options, executable=ROOT / "bin/fenceline"):
+def start_cluster(directory, *options, executable=ROOT / "bin/fenceline", uses_tls=False):
     cluster = LocalCluster(directory, executable)
     try:
         cluster.start_nodes(*options)
+        if uses_tls:
+            cluster.run_cli("cluster", "down", "--dir", directory)
+            cluster.run_cli("cluster", "certificates", "--dir", directory)
+            cluster.start_nodes()
         yield cluster
     finally:
         cluster.run_cli("cluster", "down", "--dir", directory)

@@ -174,6 +174,7 @@ def test_marks_data_stale_while_its_gateway_is_paused(cluster, browser, open_pag
         assert get_texts(browser, ".stale")
         browser.switch_to.new_window()
         sign_in(browser, get_console_url(cluster.config_file, gateway_index=1))("cluster")
+        assert browser.current_url.startswith("https://")
         wait_for_text(browser, "h3", "gateways: 1 of 2 up")
         browser.close()
     finally:
@@ -198,12 +199,9 @@ def test_shows_storage_and_quota(cluster, browser, open_page, price_frame, snaps
     wait_until(lambda: get_texts(browser, "td") == ["storer", size, "0 B", size, " 5 GB"])
 
 
-def test_charts_over_tls(browser, price_frame, flow, tmp_path):
+def test_charts_without_tls(browser, price_frame, flow, tmp_path):
     options = ["--coordinators=1", "--gate-shards=1", "--workers=1"]
     with start_cluster(tmp_path / "cluster", *options) as cluster:
-        cluster.run_cli("cluster", "down", "--dir", cluster.directory)
-        cluster.run_cli("cluster", "certificates", "--dir", cluster.directory)
-        cluster.start_nodes()
         client = fenceline.connect(cluster.config_file)
         client.import_frame("prices", price_frame)
         run = client.run_flow(flow, snapshot=client.seal_snapshot(frontier="2024-01-04"))
@@ -211,5 +209,5 @@ def test_charts_over_tls(browser, price_frame, flow, tmp_path):
         sign_in(browser, cluster.run_cli("console").strip())(f"runs/{run.run_id}")
 
         wait_for_text(browser, RESULTS, "2024-01-04T00:00:00Z: 31")
-        assert browser.current_url.startswith("https://")
+        assert browser.current_url.startswith("http://")
         assert get_texts(browser, "line-chart canvas")
