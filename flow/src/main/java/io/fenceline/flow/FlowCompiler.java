@@ -6,6 +6,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.flow.check.FlowChecker;
+import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.plan.Plan;
 import java.util.Collection;
@@ -37,7 +38,11 @@ public final class FlowCompiler {
         FlowChecker.checkFlow(
             source,
             parameters,
-            new RecordingEnvironment(environment, environment::listCalendarChanges, definition),
+            new RecordingEnvironment(
+                environment,
+                environment::listCalendarChanges,
+                environment.getTreeScorers(),
+                definition),
             LanguageVersion.CURRENT));
   }
 
@@ -51,7 +56,9 @@ public final class FlowCompiler {
 
   /** Compiles a stored flow with other changes of its calendars, and records those. */
   public static CompiledFlow compile(
-      FlowDefinition stored, Function<ContentHash, List<CalendarChange>> calendarChanges) {
+      FlowDefinition stored,
+      Function<ContentHash, List<CalendarChange>> calendarChanges,
+      TreeScorers scorers) {
     var definition =
         new FlowDefinition(
             stored.formatVersion(),
@@ -66,7 +73,7 @@ public final class FlowCompiler {
         FlowChecker.checkFlow(
             stored.source(),
             stored.parameters(),
-            new RecordingEnvironment(stored, calendarChanges, definition),
+            new RecordingEnvironment(stored, calendarChanges, scorers, definition),
             LanguageVersion.of(stored.formatVersion())));
   }
 
@@ -74,6 +81,7 @@ public final class FlowCompiler {
   private record RecordingEnvironment(
       FlowEnvironment catalog,
       Function<ContentHash, List<CalendarChange>> calendarChanges,
+      TreeScorers scorers,
       FlowDefinition definition)
       implements FlowEnvironment {
     @Override
@@ -95,6 +103,11 @@ public final class FlowCompiler {
     @Override
     public Optional<byte[]> findPlugin(String name) {
       return recordAnswer(definition.plugins(), name, catalog.findPlugin(name));
+    }
+
+    @Override
+    public TreeScorers getTreeScorers() {
+      return scorers;
     }
 
     @Override

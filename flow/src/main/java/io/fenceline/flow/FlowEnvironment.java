@@ -4,6 +4,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.CalendarChange;
+import io.fenceline.flow.model.TreeScorers;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,11 @@ public interface FlowEnvironment {
   /** Lists the feature names of each version of a model. Called only to check their order. */
   default Set<List<String>> listFeatureNames(String model) {
     return Set.of();
+  }
+
+  /** Returns what the plan's {@code predict} calls load their models with. */
+  default TreeScorers getTreeScorers() {
+    return TreeScorers.WITHOUT_STORE;
   }
 
   /** Lists the datasets. Called only to suggest a name in an error message. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
@@ -88,6 +89,16 @@ public final class StagingSession implements AutoCloseable {
             context
                 .catalog()
                 .call(createCommit.apply(blobs.stream().map(this::toSegment).toList())));
+  }
+
+  /** Stages and commits {@code parts} as the attachment {@code contentHash}. */
+  public void commitAttachment(ContentHash contentHash, String owner, List<byte[]> parts) {
+    writer.commitBlobs(
+        parts.stream().map(writer::stageBlob).toList(),
+        blobs ->
+            context
+                .catalog()
+                .call(new CatalogCommand.CommitAttachment(lease, contentHash, owner, blobs)));
   }
 
   @Override

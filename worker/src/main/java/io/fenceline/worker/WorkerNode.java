@@ -2,11 +2,13 @@ package io.fenceline.worker;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.AttachmentReader;
 import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.segment.ScratchMemory;
+import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.WorkerCapacity;
@@ -57,7 +59,11 @@ public final class WorkerNode implements AutoCloseable {
 
   private WorkerNode(NodeContext context, WorkerOptions options) {
     warmUp = new WorkerWarmUp(new ScratchMemory(context.getDataDirectory()));
-    var plans = new PlanCache();
+    var plans =
+        new PlanCache(
+            new TreeScorers(
+                new AttachmentReader(new CatalogClient(context), new BlobClient(context))
+                    ::readBlobs));
 
     memory = new WorkerMemory(context, options);
     memory.getDiskCache().adjustLimit();

@@ -1,5 +1,6 @@
 package io.fenceline.benchmarks.language;
 
+import io.fenceline.core.Codec;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
@@ -167,7 +168,8 @@ public final class LanguageBenchmark {
             .limit(TREE_COUNT)
             .toList();
     String model =
-        new TreeModel(
+        Codec.toJson(
+            new TreeModel(
                 TreeModel.FORMAT_VERSION,
                 TreeModel.Library.LIGHTGBM,
                 3,
@@ -175,8 +177,8 @@ public final class LanguageBenchmark {
                 1,
                 TreeModel.Link.IDENTITY,
                 trees,
-                List.of())
-            .encode();
+                List.of(),
+                null));
     return new TestDataset(
         "model",
         ModelDataset.SCHEMA,

@@ -29,6 +29,8 @@ final class CatalogKeys {
   static final Key LAST_REVERTS = Key.of(45);
   static final Key REVERT_RESULTS = Key.of(46);
 
+  static final Key ATTACHMENTS = Key.of(90);
+
   private CatalogKeys() {}
 
   /** Refuses text that cannot be a key component. */

@@ -68,6 +68,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final FileTable files;
   private final AccessTable access;
   private final AuditTable audit;
+  private final AttachmentTable attachments;
   private final Reverts reverts;
   private final RepeatRuleTable repeatRules;
   private final ProducerTable producers;
@@ -85,6 +86,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     datasets = new DatasetTable(records, files);
     access = new AccessTable(records, datasets);
     audit = new AuditTable(records);
+    attachments = new AttachmentTable(records, blobs);
     repeatRules = new RepeatRuleTable(records);
     commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules, files);
     producers = new ProducerTable(records, datasets, leases, blobs, repeatRules);
@@ -158,7 +160,9 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               .orElse(List.of());
       case GetAccess request -> access.getAccess(request.datasetName());
       case ListAccess request -> access.listAccess(request.onlyPrivate());
-      case CatalogQuery.CountBytesByOwner _ -> access.countBytesByOwner();
+      case CatalogQuery.CountBytesByOwner _ ->
+          attachments.addByteCounts(access.countBytesByOwner());
+      case CatalogQuery.GetAttachment request -> attachments.getAttachment(request.contentHash());
       case CatalogQuery.FindRevert request ->
           reverts.findResult(request.datasetName(), request.idempotencyKey()).stream().toList();
       case GetRevertTarget request ->
@@ -215,6 +219,9 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case RevertDataset request ->
           commits.commitOnce(
               request.lease(), time, Snapshot.class, () -> reverts.applyRevert(request, time));
+      case CatalogCommand.CommitAttachment request ->
+          commits.commitOnce(
+              request.lease(), time, Ack.class, () -> attachments.addAttachment(request, time));
       case ChangeAccess request -> access.changeAccess(request);
       case StartAuditEntry request -> audit.startEntry(request, time);
       case FinishAuditEntry request -> audit.finishEntry(request);

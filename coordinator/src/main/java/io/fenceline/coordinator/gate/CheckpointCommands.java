@@ -26,7 +26,13 @@ record CheckpointCommands(GateState state, TaskTransitions transitions) {
     Key key = createKey(flowId, commit.window());
     if (state.records.find(key, StoredCheckpoint.class).isEmpty()) {
       state.blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
-      state.records.put(key, new StoredCheckpoint(commit.window(), commit.blob().toBlobRef()));
+      var checkpoint =
+          new StoredCheckpoint(
+              commit.window(),
+              commit.blob().toBlobRef(),
+              commit.countsBytes() ? run.spec.owner() : null);
+      state.records.put(key, checkpoint);
+      countBytes(checkpoint, 1);
       List<StoredCheckpoint> checkpoints = listCheckpoints(state, flowId);
       if (checkpoints.size() > Math.max(2, commit.maxCount())) {
         deleteDensestCheckpoint(flowId, checkpoints, commit.window());
@@ -54,7 +60,15 @@ record CheckpointCommands(GateState state, TaskTransitions transitions) {
         .ifPresent(checkpoint -> {
           state.records.delete(createKey(flowId, checkpoint.window()));
           state.blobs.retireBlob(checkpoint.blob().blobId());
+          countBytes(checkpoint, -1);
         });
+  }
+
+  private void countBytes(StoredCheckpoint checkpoint, long sign) {
+    if (checkpoint.owner() != null) {
+      state.counters.resultBytesByOwner.merge(
+          checkpoint.owner(), sign * checkpoint.blob().byteCount(), Long::sum);
+    }
   }
 
   private static Key createKey(ContentHash flowId, long window) {

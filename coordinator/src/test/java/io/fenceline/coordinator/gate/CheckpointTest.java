@@ -26,7 +26,7 @@ class CheckpointTest {
 
   private CommitCheckpoint createCommit(long part, long window) {
     return new CommitCheckpoint(
-        lease, window, GateFixture.stageBlob(lease.getBlobId(part), "states " + window), 4);
+        lease, window, GateFixture.stageBlob(lease.getBlobId(part), "states " + window), 4, true);
   }
 
   private List<StoredCheckpoint> listCheckpoints() {
@@ -42,7 +42,7 @@ class CheckpointTest {
     gate.call(createCommit(1, 7));
 
     assertThat(listCheckpoints())
-        .containsExactly(new StoredCheckpoint(7, first.blob().toBlobRef()));
+        .containsExactly(new StoredCheckpoint(7, first.blob().toBlobRef(), "alice"));
   }
 
   @Test
@@ -56,6 +56,9 @@ class CheckpointTest {
     assertThat(listCheckpoints())
         .extracting(StoredCheckpoint::window)
         .containsExactly(0L, 40L, 42L, 90L);
+    assertThat(
+            gate.call(new GateQuery.GetGateStatistics(GateFixture.GROUP_ID)).resultBytesByOwner())
+        .containsEntry("alice", (long) "states 0states 40states 42states 90".length());
     assertThat(gate.getVerdict(lease.getBlobId(2)))
         .isNotEqualTo(gate.getVerdict(lease.getBlobId(1)));
   }
@@ -84,7 +87,8 @@ class CheckpointTest {
     Lease retry = gate.grantWaitingTask(GateFixture.WORKER_B);
 
     gate.call(
-        new CommitCheckpoint(retry, 7, GateFixture.stageBlob(retry.getBlobId(0), "states"), 4));
+        new CommitCheckpoint(
+            retry, 7, GateFixture.stageBlob(retry.getBlobId(0), "states"), 4, true));
     gate.advanceTime(Duration.ofSeconds(6));
 
     assertThat(gate.getRun(spec.runId()).state()).isEqualTo(expectedState);

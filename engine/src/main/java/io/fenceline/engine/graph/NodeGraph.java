@@ -6,6 +6,7 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.state.Checkpoint;
 import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.ElementwiseKernel;
+import io.fenceline.flow.kernel.GroupPairKernel;
 import io.fenceline.flow.kernel.RankKernel;
 import io.fenceline.flow.kernel.TopKernel;
 import io.fenceline.flow.kernel.panel.PanelKernel;
@@ -46,6 +47,9 @@ public final class NodeGraph {
   /** The number of steps before a window's own whose values a release keeps. */
   private int releaseHistory;
 
+  private final List<GroupPairKernel> pairKernels = new ArrayList<>();
+  private final int lookbackBars;
+
   private long lastStep = Long.MIN_VALUE;
 
   /** Creates the graph of a plan without states. */
@@ -57,6 +61,7 @@ public final class NodeGraph {
   public NodeGraph(Plan original, BarSource source, @Nullable Checkpoint checkpoint) {
     var separation = ReleaseSeparation.of(original);
     Plan plan = separation.plan();
+    lookbackBars = plan.getLookbackBars();
     context = new GraphContext(plan.getSchedule(), source);
     windowStates = new NodeState[original.getNodes().size()];
     int[] sourceIndexes = indexLeaves(original);
@@ -127,12 +132,18 @@ public final class NodeGraph {
       case Node.Elementwise call -> {
         ElementwiseKernel kernel =
             call.operator().createKernel(Options.NONE, ElementwiseKernel.class);
+        if (kernel instanceof GroupPairKernel pairKernel) {
+          pairKernels.add(pairKernel);
+        }
         yield storage == RowStorage.INLINED
             ? new InlinedState(spec, kernel)
             : new ElementwiseState(spec, kernel);
       }
-      case Node.Predict _ ->
-          new ElementwiseState(spec, new PredictionKernel(context.source::getString));
+      case Node.Predict call ->
+          new ElementwiseState(
+              spec,
+              new PredictionKernel(
+                  context.source::getString, call.scorers(), call.features().size()));
       case Node.TimeSeries call when storage == RowStorage.SHIFTED ->
           new LagState(spec, call.options().getInt("n"), call.options().getScope());
       case Node.TimeSeries call -> createTimeSeriesState(call, spec);
@@ -185,6 +196,9 @@ public final class NodeGraph {
       runStep(step == windowBar ? states : stepStates, step, windowBar);
     }
     lastStep = windowBar;
+    for (GroupPairKernel kernel : pairKernels) {
+      kernel.expireCodes(windowBar, lookbackBars);
+    }
   }
 
   /**

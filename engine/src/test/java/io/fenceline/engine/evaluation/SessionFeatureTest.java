@@ -15,6 +15,7 @@ import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.RecordVersion;
 import io.fenceline.reference.ReferenceEvaluator;
@@ -105,7 +106,8 @@ class SessionFeatureTest {
         continue;
       }
       changes.add(change);
-      Plan changed = FlowCompiler.compile(flow.definition(), _ -> changes).plan();
+      Plan changed =
+          FlowCompiler.compile(flow.definition(), _ -> changes, TreeScorers.WITHOUT_STORE).plan();
       long end = plan.getSchedule().findWindowAtOrBefore(fixedTime) + 1;
       var windows = new WindowRange(plan.getStartWindow(), end);
 

@@ -3,6 +3,7 @@ package io.fenceline.flow.check;
 import io.fenceline.core.schedule.DateField;
 import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.ModelDataset;
+import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
@@ -219,11 +220,12 @@ final class CallLowering {
     Argument modelArgument = call.findArgument("model").orElseThrow();
     Term model = lowerModel(modelArgument);
     checkFeatureOrder(call, ((Value.Dataset) modelArgument.value()).input().name());
+    TreeScorers scorers = declarations.getEnvironment().getTreeScorers();
     Term prediction =
         builder.createTerm(
             unbound,
             Stream.concat(Stream.of(model), features.stream()).toList(),
-            ids -> new Node.Predict(ids.getFirst(), ids.subList(1, ids.size())));
+            ids -> new Node.Predict(ids.getFirst(), ids.subList(1, ids.size()), scorers));
     return features.stream()
         .filter(feature -> feature.getTyping().keyBound())
         .reduce((left, right) -> createElementwise("coalesce", left, right))

@@ -32,13 +32,20 @@ record CategoricalSplit(
             bounds.add(start);
           }
           bounds.add(Math.nextDown(category + 1.0));
+          checkNodeCount(bounds.size());
         });
     TreeModel.requireSupported(!bounds.isEmpty(), "a categorical split without categories");
     return bounds;
   }
 
+  static void checkNodeCount(long nodeCount) {
+    ModelFile.checkLimit(nodeCount, PackedTree.MAX_NODE_COUNT, "nodes in one tree");
+  }
+
   /** Replaces the nodes whose indexes {@code splits} has, and renumbers all children. */
   static List<TreeNode> expandSplits(List<TreeNode> tree, Map<Integer, CategoricalSplit> splits) {
+    checkNodeCount(
+        tree.size() + splits.values().stream().mapToLong(split -> split.bounds.size() - 1).sum());
     int[] newIndexes = new int[tree.size()];
     for (int index = 1; index < newIndexes.length; index++) {
       CategoricalSplit split = splits.get(index - 1);

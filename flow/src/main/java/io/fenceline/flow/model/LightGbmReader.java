@@ -1,5 +1,10 @@
 package io.fenceline.flow.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -10,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
 
 /**
  * Reads LightGBM's text model format: a header and a section for each tree, of name=value lines.
@@ -21,21 +27,21 @@ final class LightGbmReader {
   private static final int MISSING_TYPE_SHIFT = 2;
   private static final int MISSING_NONE = 0;
   private static final int MISSING_ZERO = 1;
+  private static final Pattern SPACE = Pattern.compile(" ");
+  private static final int MAX_FIELD_COUNT = 1_000;
   private static final String BINARY_OBJECTIVE = "binary sigmoid:";
 
   private static final String HEADER_FIELDS =
       "|tree|version|num_(class|tree_per_iteration)|label_index|max_feature_idx|objective|average_output|feature_(names|infos)|monotone_constraints|tree_sizes";
-  // A tree's section starts with its number.
+
   private static final String TREE_FIELDS =
-      "\\d*|num_(leaves|cat)|split_(feature|gain)|cat_(boundaries|threshold)|threshold|decision_type|(left|right)_child|(leaf|internal)_(value|weight|count)|is_linear|shrinkage";
+      "|num_(leaves|cat)|split_(feature|gain)|cat_(boundaries|threshold)|threshold|decision_type|(left|right)_child|(leaf|internal)_(value|weight|count)|is_linear|shrinkage";
 
   private record Section(Map<String, String> fields) {
-    static Section parse(String text) {
-      Map<String, String> fields = new HashMap<>();
-      text.lines()
-          .map(line -> line.split("=", 2))
-          .forEach(parts -> fields.put(parts[0], parts[parts.length - 1].strip()));
-      return new Section(fields);
+    void addLine(String line) {
+      String[] parts = line.split("=", 2);
+      fields.put(parts[0], parts[parts.length - 1].strip());
+      ModelFile.checkLimit(fields.size(), MAX_FIELD_COUNT, "fields in a section");
     }
 
     String getText(String name) {
@@ -43,7 +49,8 @@ final class LightGbmReader {
     }
 
     double[] getNumbers(String name) {
-      return Arrays.stream(getText(name).split(" ", -1))
+      return SPACE
+          .splitAsStream(getText(name))
           .filter(word -> !word.isEmpty())
           .mapToDouble(word -> Double.parseDouble(word.replace("inf", "Infinity")))
           .toArray();
@@ -56,19 +63,24 @@ final class LightGbmReader {
 
   private LightGbmReader() {}
 
-  static TreeModel readModel(String text) {
-    int end = text.indexOf("\nend of trees");
-    if (end < 0) {
-      throw new IllegalArgumentException("the file ends before the line 'end of trees'");
-    }
-    List<Section> sections =
-        Arrays.stream(text.substring(0, end).split("\nTree=", -1)).map(Section::parse).toList();
-    Section header = sections.getFirst();
+  static TreeModel readModel(ModelFile file) throws IOException {
+    var lines = new BufferedReader(new InputStreamReader(file, UTF_8));
+    var header = new Section(new HashMap<>());
+    boolean hasTree = readSection(lines, header);
     TreeModel.requireSupported(
         header.getText("num_class").equals("1"), "a model with several outputs");
-    List<List<TreeNode>> trees = sections.stream().skip(1).map(LightGbmReader::readNodes).toList();
-    CategoricalSplit.requirePlainCodes(
-        !text.contains("\ncat_threshold=") || !text.contains("\npandas_categorical:[["));
+    boolean isCategorical = false;
+    while (hasTree) {
+      var tree = new Section(new HashMap<>());
+      hasTree = readSection(lines, tree);
+      isCategorical |= tree.fields().containsKey("cat_threshold");
+      file.addTree(readNodes(tree));
+    }
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      CategoricalSplit.requirePlainCodes(
+          !isCategorical || !line.startsWith("pandas_categorical:[["));
+    }
+    List<List<TreeNode>> trees = file.getTrees();
     TreeModel.requireKnownFields("the header", header.fields().keySet(), HEADER_FIELDS);
     String objective = header.getText("objective");
     boolean isBinary = objective.startsWith(BINARY_OBJECTIVE);
@@ -84,7 +96,19 @@ final class LightGbmReader {
         trees,
         header.fields().containsKey("feature_names")
             ? List.of(header.getText("feature_names").split(" ", -1))
-            : List.of());
+            : List.of(),
+        null);
+  }
+
+  /** Returns whether a tree follows the section. */
+  private static boolean readSection(BufferedReader lines, Section section) throws IOException {
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      if (line.startsWith("Tree=") || line.startsWith("end of trees")) {
+        return line.startsWith("Tree=");
+      }
+      section.addLine(line);
+    }
+    throw new IllegalArgumentException("the file ends before the line 'end of trees'");
   }
 
   private static TreeModel.Link findLink(String objective) {
@@ -108,6 +132,7 @@ final class LightGbmReader {
   private static List<TreeNode> readNodes(Section tree) {
     TreeModel.requireSupported(!"1".equals(tree.fields().get("is_linear")), "linear_tree");
     int[] features = tree.getIntegers("split_feature");
+    CategoricalSplit.checkNodeCount(features.length);
     double[] thresholds = tree.getNumbers("threshold");
     int[] decisionTypes = tree.getIntegers("decision_type");
     int[] leftChildren = tree.getIntegers("left_child");
@@ -116,6 +141,7 @@ final class LightGbmReader {
     IntUnaryOperator toIndex = child -> child < 0 ? features.length + ~child : child;
     List<TreeNode> nodes = new ArrayList<>();
     Map<Integer, CategoricalSplit> splits = new HashMap<>();
+    long boundCount = 0;
     for (int index = 0; index < features.length; index++) {
 
       int missingType = decisionTypes[index] >> MISSING_TYPE_SHIFT;
@@ -130,6 +156,8 @@ final class LightGbmReader {
         // LightGBM truncates a value, so category 0 starts above -1.
         List<Double> bounds =
             CategoricalSplit.listBounds(categorySets.get((int) thresholds[index]).stream(), -1);
+        boundCount += bounds.size();
+        CategoricalSplit.checkNodeCount(boundCount);
         splits.put(index, new CategoricalSplit(bounds, left, right, false));
       }
       nodes.add(
@@ -142,7 +170,9 @@ final class LightGbmReader {
               missingType == MISSING_ZERO));
     }
     TreeModel.requireKnownFields("a tree", tree.fields().keySet(), TREE_FIELDS);
-    Arrays.stream(tree.getNumbers("leaf_value")).mapToObj(TreeNode::createLeaf).forEach(nodes::add);
+    double[] leafValues = tree.getNumbers("leaf_value");
+    CategoricalSplit.checkNodeCount(leafValues.length);
+    Arrays.stream(leafValues).mapToObj(TreeNode::createLeaf).forEach(nodes::add);
     return CategoricalSplit.expandSplits(nodes, splits);
   }
 

@@ -8,10 +8,15 @@ import org.jspecify.annotations.Nullable;
 /** Scores features. The first argument is the string code of the model. Not thread-safe. */
 public final class PredictionKernel implements ElementwiseKernel {
   private final DoubleFunction<String> stringDecoder;
+  private final TreeScorers scorers;
+  private final TreeScorer.Block block;
   private double modelCode;
   private @Nullable TreeScorer scorer;
 
-  public PredictionKernel(DoubleFunction<String> stringDecoder) {
+  public PredictionKernel(
+      DoubleFunction<String> stringDecoder, TreeScorers scorers, int featureCount) {
+    this.scorers = scorers;
+    block = new TreeScorer.Block(featureCount);
     this.stringDecoder = stringDecoder;
   }
 
@@ -23,9 +28,9 @@ public final class PredictionKernel implements ElementwiseKernel {
       return;
     }
     if (scorer == null || code != modelCode) {
-      scorer = new TreeScorer(TreeModel.decode(stringDecoder.apply(code)));
+      scorer = scorers.getScorer(stringDecoder.apply(code));
       modelCode = code;
     }
-    scorer.scoreRows(Arrays.copyOfRange(arguments, 1, arguments.length), result, count);
+    scorer.scoreRows(Arrays.copyOfRange(arguments, 1, arguments.length), result, count, block);
   }
 }

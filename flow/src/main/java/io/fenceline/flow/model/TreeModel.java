@@ -1,18 +1,25 @@
 package io.fenceline.flow.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.flow.operator.Parameter;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.security.MessageDigest;
 import java.util.Collection;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.exc.JacksonIOException;
 
 /**
  * An ensemble of decision trees, whose prediction is link(scale * (bias + the trees' leaf values)).
@@ -20,6 +27,7 @@ import java.util.stream.IntStream;
  * <p>Invariant: each child's index is greater than its parent's, so scoring terminates. Immutable.
  *
  * @param featureNames empty if the model file has none
+ * @param treesHash null unless the trees are stored apart, in which case {@code trees} is empty
  */
 public record TreeModel(
     int formatVersion,
@@ -30,8 +38,21 @@ public record TreeModel(
     Link link,
     List<List<TreeNode>> trees,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> featureNames) {
+        List<String> featureNames,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ContentHash treesHash) {
   public static final int FORMAT_VERSION = 1;
+  public static final int MAX_FILE_BYTE_COUNT = 256 << 20;
+
+  /** That of a model with a {@code treesHash}. */
+  private static final int DETACHED_FORMAT_VERSION = 2;
+
+  /** A record's text is copied into each block of bars, so it stays below about 1 MiB. */
+  private static final int MAX_INLINE_NODE_COUNT = 25_000;
+
+  private static final int SIGNATURE_BYTE_COUNT = 4_096;
+
+  /** A model's record text, and the chunks of its trees unless the text has those. */
+  public record Encoded(String text, @Nullable ContentHash treesHash, List<byte[]> chunks) {}
 
   /** The library that trained the model, which decides how features are rounded. */
   public enum Library {
@@ -59,58 +80,85 @@ public record TreeModel(
     requireSupported(
         featureCount >= 1 && featureCount <= Parameter.MAX_LIST_LENGTH,
         "featureCount=" + featureCount);
-    for (List<TreeNode> tree : trees) {
-      Objects.checkIndex(0, tree.size());
-      for (int index = 0; index < tree.size(); index++) {
-        TreeNode node = tree.get(index);
-        IntSummaryStatistics children =
-            IntStream.of(node.left(), node.right(), node.missing()).summaryStatistics();
-        if (!node.isLeaf()
-            && (node.feature() >= featureCount
-                || children.getMin() <= index
-                || children.getMax() >= tree.size())) {
-          throw new IllegalArgumentException(
-              "node %s of a tree is invalid: %s".formatted(index, node));
-        }
+    trees.forEach(tree -> checkTree(tree, featureCount));
+  }
+
+  static void checkTree(List<TreeNode> tree, int featureCount) {
+    Objects.checkIndex(0, tree.size());
+    for (int index = 0; index < tree.size(); index++) {
+      TreeNode node = tree.get(index);
+      if (!node.isLeaf()
+          && (node.feature() >= featureCount
+              || Math.min(node.left(), node.right()) <= index
+              || Math.max(node.left(), node.right()) >= tree.size())) {
+        throw new IllegalArgumentException(
+            "node %s of a tree is invalid: %s".formatted(index, node));
       }
     }
   }
 
   /** Reads a file that XGBoost saved as JSON, or that LightGBM saved as text. */
-  public static TreeModel parseFile(String text) {
-    return readModel(() -> {
+  public static TreeModel parseFile(InputStream content) throws IOException {
+    byte[] signature = content.readNBytes(SIGNATURE_BYTE_COUNT);
+    String text = new String(signature, UTF_8);
+    var file = new ModelFile(new SequenceInputStream(new ByteArrayInputStream(signature), content));
+    try {
       if (text.startsWith("tree")) {
-        return LightGbmReader.readModel(text);
+        return LightGbmReader.readModel(file);
       }
       if (text.matches("(?s)\\s*\\{\\s*\".*")) {
-        return XgboostReader.readModel(text);
+        return XgboostReader.readModel(file);
       }
       throw new IllegalArgumentException(
           "unknown file format. Save it with save_model(\"model.json\") in XGBoost, or save_model(\"model.txt\") in LightGBM");
-    });
-  }
-
-  /** Inverts {@link #encode}. */
-  public static TreeModel decode(String text) {
-    return readModel(() -> {
-      int version = Codec.fromJson(text, Header.class).formatVersion();
-      requireSupported(version == FORMAT_VERSION, "formatVersion=" + version);
-      return Codec.fromJson(text, TreeModel.class);
-    });
-  }
-
-  /** Returns the text that a {@link ModelDataset} stores. */
-  public String encode() {
-    return Codec.toJson(this);
-  }
-
-  private static TreeModel readModel(Supplier<TreeModel> reader) {
-    try {
-      return reader.get();
+    } catch (JacksonIOException e) {
+      throw e.getCause();
     } catch (RuntimeException e) {
-      throw new FencelineException(
-          ErrorCode.INVALID_INPUT, "Cannot read the model: " + e.getMessage(), e);
+      throw toReadError(e);
     }
+  }
+
+  /** Reads the text of {@link #encode}. */
+  public static TreeModel decode(String text) {
+    try {
+      int version = Codec.fromJson(text, Header.class).formatVersion();
+      requireSupported(
+          version == FORMAT_VERSION || version == DETACHED_FORMAT_VERSION,
+          "formatVersion=" + version);
+      return Codec.fromJson(text, TreeModel.class);
+    } catch (RuntimeException e) {
+      throw toReadError(e);
+    }
+  }
+
+  public Encoded encode() {
+    if (trees.stream().mapToLong(List::size).sum() <= MAX_INLINE_NODE_COUNT) {
+      return new Encoded(Codec.toJson(this), null, List.of());
+    }
+    List<byte[]> chunks = PackedTree.encodeChunks(trees);
+    MessageDigest digest = ContentHash.createDigest();
+    chunks.forEach(digest::update);
+    ContentHash hash = ContentHash.fromDigest(digest);
+    var detached =
+        new TreeModel(
+            DETACHED_FORMAT_VERSION,
+            library,
+            featureCount,
+            bias,
+            scale,
+            link,
+            List.of(),
+            featureNames,
+            hash);
+    return new Encoded(Codec.toJson(detached), hash, chunks);
+  }
+
+  private static FencelineException toReadError(RuntimeException cause) {
+    return cause instanceof FencelineException known
+            && known.getErrorCode() == ErrorCode.LIMIT_EXCEEDED
+        ? known
+        : new FencelineException(
+            ErrorCode.INVALID_INPUT, "Cannot read the model: " + cause.getMessage(), cause);
   }
 
   /** A field that a later release of a library added could change the scores. */

@@ -5,10 +5,11 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.flow.kernel.Nulls;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Scores a {@link TreeModel}. A block of rows descends each tree one level at a time, without
- * branches, because the outcome of a split is unpredictable. Not thread-safe.
+ * branches, because the outcome of a split is unpredictable. Immutable.
  */
 final class TreeScorer {
   private static final int BLOCK_ROW_COUNT = 128;
@@ -24,14 +25,22 @@ final class TreeScorer {
 
   private final TreeModel model;
   private final List<FlatTree> trees;
-  private final double[] columns;
-  private final int[] nodes = new int[BLOCK_ROW_COUNT];
-  private final double[] sums = new double[BLOCK_ROW_COUNT];
 
-  TreeScorer(TreeModel model) {
+  /** The rows of one block. Each thread needs its own. */
+  static final class Block {
+    private final double[] columns;
+    private final int[] nodes = new int[BLOCK_ROW_COUNT];
+    private final double[] sums = new double[BLOCK_ROW_COUNT];
+
+    Block(int featureCount) {
+      columns = new double[featureCount * COLUMNS_PER_FEATURE * BLOCK_ROW_COUNT];
+    }
+  }
+
+  /** Takes {@code sourceTrees} one at a time, so that they need not all be in memory. */
+  TreeScorer(TreeModel model, Stream<List<TreeNode>> sourceTrees) {
     this.model = model;
-    trees = model.trees().stream().map(TreeScorer::flattenTree).toList();
-    columns = new double[model.featureCount() * COLUMNS_PER_FEATURE * BLOCK_ROW_COUNT];
+    trees = sourceTrees.map(TreeScorer::flattenTree).toList();
   }
 
   private static FlatTree flattenTree(List<TreeNode> tree) {
@@ -61,25 +70,26 @@ final class TreeScorer {
   }
 
   /** Scores the first {@code count} elements of {@code features}, an array for each feature. */
-  void scoreRows(double[][] features, double[] result, int count) {
+  void scoreRows(double[][] features, double[] result, int count, Block block) {
     if (features.length != model.featureCount()) {
       throw new FencelineException(
           ErrorCode.OPERATOR_FAILED,
           "predict was given %s features, but the model version has featureCount=%s"
               .formatted(features.length, model.featureCount()));
     }
+    double[] sums = block.sums;
     for (int start = 0; start < count; start += BLOCK_ROW_COUNT) {
       int rowCount = Math.min(BLOCK_ROW_COUNT, count - start);
-      loadColumns(features, start, rowCount);
+      loadColumns(features, start, rowCount, block.columns);
       Arrays.fill(sums, model.bias());
-      trees.forEach(tree -> addLeafValues(tree, rowCount));
+      trees.forEach(tree -> addLeafValues(tree, rowCount, block));
       for (int row = 0; row < rowCount; row++) {
         result[start + row] = Nulls.toFiniteOrNull(applyLink(model.scale() * sums[row]));
       }
     }
   }
 
-  private void loadColumns(double[][] features, int start, int rowCount) {
+  private void loadColumns(double[][] features, int start, int rowCount, double[] columns) {
     for (int column = 0; column < features.length * COLUMNS_PER_FEATURE; column++) {
       double[] feature = features[column / COLUMNS_PER_FEATURE];
       double missing =
@@ -92,7 +102,10 @@ final class TreeScorer {
     }
   }
 
-  private void addLeafValues(FlatTree tree, int rowCount) {
+  private static void addLeafValues(FlatTree tree, int rowCount, Block block) {
+    double[] columns = block.columns;
+    int[] nodes = block.nodes;
+    double[] sums = block.sums;
     int[] columnOffsets = tree.columnOffsets();
     double[] values = tree.values();
     int[] children = tree.children();

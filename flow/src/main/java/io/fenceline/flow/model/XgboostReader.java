@@ -8,8 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads XGBoost's JSON model format. */
 final class XgboostReader {
@@ -43,15 +46,30 @@ final class XgboostReader {
               "base_weights|categories(_nodes|_segments|_sizes)?|default_left|id|leaf_child_counts|(left|right)_children|loss_changes|parents|split_(conditions|indices|type)|sum_hessian|tree_param",
           "/tree_param", "num_(deleted|feature|nodes)|size_leaf_vector");
 
-  private XgboostReader() {}
+  private final ModelFile content;
+  private boolean hasTrees;
+  private boolean isCategorical;
 
-  static TreeModel readModel(String text) {
+  private XgboostReader(ModelFile content) {
+    this.content = content;
+  }
+
+  static TreeModel readModel(ModelFile content) {
+    return new XgboostReader(content).readFile();
+  }
+
+  private TreeModel readFile() {
+    JsonNode file;
     // A categorical split has the condition NaN.
-    JsonNode file =
+    try (JsonParser parser =
         Codec.getJsonMapper()
             .reader()
             .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .readTree(text);
+            .createParser(content)) {
+      parser.nextToken();
+      file = readObject(parser);
+      TreeModel.requireSupported(parser.nextToken() == null, "text after the model");
+    }
     JsonNode learner = file.required("learner");
     JsonNode parameters = learner.required("learner_model_param");
     TreeModel.requireSupported(
@@ -78,7 +96,37 @@ final class XgboostReader {
         1,
         link,
         readTrees(booster),
-        learner.path("feature_names").valueStream().map(JsonNode::asString).toList());
+        learner.path("feature_names").valueStream().map(JsonNode::asString).toList(),
+        null);
+  }
+
+  /** Passes the elements of the field {@code trees} to {@link #content}, and leaves it empty. */
+  private JsonNode readObject(JsonParser parser) {
+    ObjectNode object = Codec.getJsonMapper().createObjectNode();
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      JsonToken token = parser.nextToken();
+      if (token == JsonToken.START_ARRAY && name.equals("trees")) {
+        TreeModel.requireSupported(!hasTrees, "a second list of trees");
+        hasTrees = true;
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          addTree(parser.readValueAsTree());
+        }
+        object.putArray(name);
+      } else {
+        object.set(
+            name, token == JsonToken.START_OBJECT ? readObject(parser) : parser.readValueAsTree());
+      }
+    }
+    return object;
+  }
+
+  private void addTree(JsonNode tree) {
+    requireKnownFields("tree", tree, TREE_FIELDS);
+    TreeModel.requireSupported(
+        tree.at("/tree_param/size_leaf_vector").asInt(1) <= 1, "a model with several outputs");
+    isCategorical |= !tree.path("categories").isEmpty();
+    content.addTree(
+        readNodes(Codec.getJsonMapper().treeToValue(tree, Tree.class), readCategories(tree)));
   }
 
   private static void requireKnownFields(
@@ -105,7 +153,7 @@ final class XgboostReader {
     };
   }
 
-  private static List<List<TreeNode>> readTrees(JsonNode booster) {
+  private List<List<TreeNode>> readTrees(JsonNode booster) {
     String name = booster.required("name").asString();
     boolean isDart = name.equals("dart");
     TreeModel.requireSupported(isDart || name.equals("gbtree"), "booster=" + name);
@@ -116,21 +164,21 @@ final class XgboostReader {
         isDart || booster.has("weight_drop")
             ? booster.required("weight_drop")
             : ensemble.path("weight_drop");
-    int treeCount = ensemble.required("trees").size();
+    TreeModel.requireSupported(ensemble.required("trees").isArray(), "trees that are no list");
+    List<List<TreeNode>> trees = content.getTrees();
+    int treeCount = trees.size();
     TreeModel.requireSupported(
         weights.size() == treeCount || (weights.isEmpty() && !isDart),
         "weight_drop with %s weights for %s trees".formatted(weights.size(), treeCount));
-    List<List<TreeNode>> trees = new ArrayList<>();
-    for (JsonNode tree : ensemble.required("trees")) {
-      requireKnownFields("tree", tree, TREE_FIELDS);
-      TreeModel.requireSupported(
-          tree.at("/tree_param/size_leaf_vector").asInt(1) <= 1, "a model with several outputs");
-      CategoricalSplit.requirePlainCodes(
-          tree.path("categories").isEmpty() || ensemble.at("/cats/enc").isEmpty());
-      double weight = weights.isEmpty() ? 1 : weights.required(trees.size()).asDouble();
-      trees.add(
-          readNodes(
-              Codec.getJsonMapper().treeToValue(tree, Tree.class), readCategories(tree), weight));
+    CategoricalSplit.requirePlainCodes(!isCategorical || ensemble.at("/cats/enc").isEmpty());
+    for (int index = 0; index < weights.size(); index++) {
+      double weight = weights.required(index).asDouble();
+      trees.set(
+          index,
+          PackedTree.of(
+              trees.get(index).stream()
+                  .map(node -> node.isLeaf() ? TreeNode.createLeaf(weight * node.value()) : node)
+                  .toList()));
     }
     return trees;
   }
@@ -139,20 +187,22 @@ final class XgboostReader {
   private static Map<Integer, List<Double>> readCategories(JsonNode tree) {
     int[] categories = tree.path("categories").valueStream().mapToInt(JsonNode::asInt).toArray();
     Map<Integer, List<Double>> boundsByNode = new HashMap<>();
+    long boundCount = 0;
     for (int index = 0; index < tree.path("categories_nodes").size(); index++) {
       int start = tree.required("categories_segments").required(index).asInt();
       int end = start + tree.required("categories_sizes").required(index).asInt();
-      boundsByNode.put(
-          tree.required("categories_nodes").required(index).asInt(),
-          CategoricalSplit.listBounds(Arrays.stream(categories, start, end), Math.nextDown(0.0)));
+      List<Double> bounds =
+          CategoricalSplit.listBounds(Arrays.stream(categories, start, end), Math.nextDown(0.0));
+      boundCount += bounds.size();
+      CategoricalSplit.checkNodeCount(boundCount);
+      boundsByNode.put(tree.required("categories_nodes").required(index).asInt(), bounds);
     }
     TreeModel.requireSupported(
         categories.length == 0 || !boundsByNode.isEmpty(), "a categorical split without a node");
     return boundsByNode;
   }
 
-  private static List<TreeNode> readNodes(
-      Tree tree, Map<Integer, List<Double>> boundsByNode, double weight) {
+  private static List<TreeNode> readNodes(Tree tree, Map<Integer, List<Double>> boundsByNode) {
     Map<Integer, CategoricalSplit> splits = new HashMap<>();
     List<TreeNode> nodes = new ArrayList<>();
     for (int index = 0; index < tree.leftChildren().length; index++) {
@@ -170,7 +220,7 @@ final class XgboostReader {
       // XGBoost selects the left child for float32 values strictly below the condition.
       nodes.add(
           left < 0
-              ? TreeNode.createLeaf(weight * condition)
+              ? TreeNode.createLeaf(condition)
               : new TreeNode(
                   tree.splitIndices()[index],
                   Math.nextDown(condition),

@@ -2,6 +2,7 @@ package io.fenceline.flow.plan;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.DateField;
+import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
@@ -128,7 +129,7 @@ public sealed interface Node {
   record AdjustmentFactor(int argument) implements Unary {}
 
   /** Scores {@code features} with the model whose text is the global string node {@code model}. */
-  record Predict(int model, List<Integer> features) implements Node {
+  record Predict(int model, List<Integer> features, TreeScorers scorers) implements Node {
     @Override
     public List<Integer> arguments() {
       return Stream.concat(Stream.of(model), features.stream()).toList();

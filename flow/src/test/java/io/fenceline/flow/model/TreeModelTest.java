@@ -6,15 +6,22 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.fenceline.core.Codec;
 import io.fenceline.core.FencelineException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TreeModelTest {
   private static final Path DIRECTORY = Path.of("src/test/resources/models");
@@ -33,9 +40,8 @@ class TreeModelTest {
     assertThat(expected.predictions()).hasSize(modelCount);
 
     for (var entry : expected.predictions().entrySet()) {
-      TreeModel model = TreeModel.decode(TreeModel.parseFile(readFile(entry.getKey())).encode());
-      double[] actual = new double[columns[0].length];
-      new TreeScorer(model).scoreRows(columns, actual, actual.length);
+      TreeModel model = parseText(readFile(entry.getKey()));
+      double[] actual = scoreRows(model, columns);
 
       // XGBoost sums its trees in float32.
       double tolerance = model.library() == TreeModel.Library.XGBOOST ? 1e-6 : 1e-14;
@@ -69,7 +75,7 @@ class TreeModelTest {
       String fileName, String original, String replacement, String expected) throws IOException {
     String text = readFile(fileName).replace(original, replacement);
 
-    assertThatThrownBy(() -> TreeModel.parseFile(text))
+    assertThatThrownBy(() -> parseText(text))
         .isInstanceOf(FencelineException.class)
         .hasMessageContaining(expected);
   }
@@ -77,23 +83,80 @@ class TreeModelTest {
   @Test
   void storesFeatureNames() throws IOException {
     assertThat(
-            TreeModel.decode(TreeModel.parseFile(readFile("xgboost_weighted.json")).encode())
+            TreeModel.decode(parseText(readFile("xgboost_weighted.json")).encode().text())
                 .featureNames())
         .containsExactly("a", "b", "c");
-    assertThat(TreeModel.parseFile(readFile("lightgbm_regression.txt")).featureNames())
+    assertThat(parseText(readFile("lightgbm_regression.txt")).featureNames())
         .containsExactly("Column_0", "Column_1", "Column_2");
     assertThat(
-            TreeModel.decode(TreeModel.parseFile(readFile("xgboost_dart.json")).encode())
+            TreeModel.decode(parseText(readFile("xgboost_dart.json")).encode().text())
                 .featureNames())
         .isEmpty();
   }
 
   @Test
   void refusesWrongFeatureCount() throws IOException {
-    TreeModel model = TreeModel.parseFile(readFile("lightgbm_regression.txt"));
+    TreeModel model = parseText(readFile("lightgbm_regression.txt"));
 
-    assertThatThrownBy(() -> new TreeScorer(model).scoreRows(new double[2][1], new double[1], 1))
+    assertThatThrownBy(() -> scoreRows(model, new double[2][1]))
         .hasMessageContaining("featureCount=3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lightgbm_categorical.txt", "xgboost_regression.json"})
+  void storesTheTreesOfALargeModelApart(String fileName) throws IOException {
+    TreeModel small = parseText(readFile(fileName));
+    var large =
+        new TreeModel(
+            1,
+            small.library(),
+            3,
+            0,
+            1,
+            TreeModel.Link.IDENTITY,
+            Collections.nCopies(20_000, small.trees()).stream().flatMap(List::stream).toList(),
+            List.of(),
+            null);
+    double[][] columns = {{0, 1, 2, Double.NaN}, {3, -1, Double.NaN, 0.5}, {1, 0, 7, 4}};
+    double[] expected = new double[4];
+    new TreeScorer(large, large.trees().stream())
+        .scoreRows(columns, expected, 4, new TreeScorer.Block(3));
+
+    assertThat(large.encode().text()).hasSizeLessThan(1_000);
+    assertThat(large.encode().chunks()).hasSizeGreaterThan(1);
+    assertThat(scoreRows(large, columns)).isEqualTo(expected).doesNotContain(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tree\nversion=", "{\"learner\": "})
+  void refusesAnEndlessFile(String start) {
+    var spaces =
+        new InputStream() {
+          @Override
+          public int read() {
+            return ' ';
+          }
+        };
+
+    assertThatThrownBy(() -> TreeModel.parseFile(new SequenceInputStream(toStream(start), spaces)))
+        .hasMessageContaining("more than 33554432 bytes");
+  }
+
+  private static double[] scoreRows(TreeModel model, double[][] columns) {
+    TreeModel.Encoded encoded = model.encode();
+    double[] scores = new double[columns[0].length];
+    new TreeScorers(_ -> encoded.chunks().stream())
+        .getScorer(encoded.text())
+        .scoreRows(columns, scores, scores.length, new TreeScorer.Block(columns.length));
+    return scores;
+  }
+
+  private static TreeModel parseText(String text) throws IOException {
+    return TreeModel.parseFile(toStream(text));
+  }
+
+  private static InputStream toStream(String text) {
+    return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
   }
 
   private static String readFile(String name) throws IOException {

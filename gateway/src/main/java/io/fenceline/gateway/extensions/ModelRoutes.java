@@ -1,6 +1,5 @@
 package io.fenceline.gateway.extensions;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.extensions.ExtensionApi;
@@ -8,14 +7,18 @@ import io.fenceline.client.extensions.ExtensionApi.AddModelRequest;
 import io.fenceline.client.extensions.ExtensionApi.ModelVersion;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.model.TreeModel;
 import io.fenceline.gateway.access.DatasetGuard;
+import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
@@ -24,21 +27,31 @@ import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Validates a model file, and appends it to a {@link ModelDataset} as a new version. */
 public final class ModelRoutes implements RouteGroup {
-  private static final int MAX_FILE_BYTES = 16 << 20;
+  /** The text of a tree, and the packed trees twice, at their limits. */
+  private static final long MAX_MEMORY_BYTE_COUNT = 512 << 20;
+
+  private static final int SMALL_FILE_BYTE_COUNT = 1 << 20;
+  private static final int MEMORY_BYTES_PER_FILE_BYTE = 8;
 
   private final IngestContext context;
   private final DatasetGuard guard;
+  private final StorageUsage usage;
   private final ModelFeatures modelFeatures;
 
-  public ModelRoutes(IngestContext context, DatasetGuard guard) {
+  public ModelRoutes(IngestContext context, DatasetGuard guard, StorageUsage usage) {
+    this.usage = usage;
     this.guard = guard;
     this.context = context;
     modelFeatures = new ModelFeatures(context.catalog(), context.blobs());
@@ -53,7 +66,7 @@ public final class ModelRoutes implements RouteGroup {
     String name = request.name();
     guard.checkWriter(call, name);
     Author author = DatasetGuard.createAuthor(call, request.isPrivate());
-    byte[] file = call.readRequestBody(MAX_FILE_BYTES);
+
     var zone = TimeZoneRules.parseName(requireNonNullElse(request.timezone(), "UTC"));
     Instant knownTime =
         request.knownTime() == null ? null : zone.parseKnownTime(request.knownTime());
@@ -64,14 +77,56 @@ public final class ModelRoutes implements RouteGroup {
         context.findDataset(name).stream()
             .allMatch(dataset -> dataset.schema().equals(ModelDataset.SCHEMA)),
         "Dataset '%s' exists and is not a model".formatted(name));
-    TreeModel model = TreeModel.parseFile(new String(file, UTF_8));
+    TreeModel model = readModel(call);
     context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset));
+    TreeModel.Encoded encoded = model.encode();
+    attachTrees(call.getPrincipal(), name, encoded, knownTime);
     if (knownTime == null) {
-      knownTime = Times.toInstant(appendVersion(author, name, model.encode()));
+      knownTime = Times.toInstant(appendVersion(author, name, encoded.text()));
     } else {
-      importVersion(author, name, model.encode(), Times.toNanos(knownTime));
+      importVersion(author, name, encoded.text(), Times.toNanos(knownTime));
     }
     return new ModelVersion(name, knownTime, model.trees().size(), model.featureCount());
+  }
+
+  private static TreeModel readModel(HttpCall call) throws IOException {
+    var body = new BufferedInputStream(call.openRequestBody());
+    body.mark(SMALL_FILE_BYTE_COUNT);
+    int startByteCount = body.readNBytes(SMALL_FILE_BYTE_COUNT).length;
+    body.reset();
+    call.getMemory()
+        .reserveAtLeast(
+            startByteCount < SMALL_FILE_BYTE_COUNT
+                ? (long) MEMORY_BYTES_PER_FILE_BYTE * startByteCount
+                : MAX_MEMORY_BYTE_COUNT);
+    return TreeModel.parseFile(body);
+  }
+
+  /** An attachment is never deleted, so a version that will be refused gets none. */
+  private void attachTrees(
+      Principal user, String name, TreeModel.Encoded model, @Nullable Instant knownTime) {
+    ContentHash hash = model.treesHash();
+    if (hash == null || context.catalog().find(new CatalogQuery.GetAttachment(hash)).isPresent()) {
+      return;
+    }
+    long frontier =
+        context.findDataset(name).map(DatasetInfo::frontier).orElse(DatasetInfo.NO_FRONTIER);
+    if (knownTime != null && Times.toNanos(knownTime) <= frontier) {
+      throw new FencelineException(
+          ErrorCode.BEHIND_FRONTIER,
+          "known_time %s is at or before the frontier %s of model '%s'"
+              .formatted(knownTime, Times.format(frontier), name));
+    }
+    usage.checkImport(user, name, model.chunks().stream().mapToLong(chunk -> chunk.length).sum());
+    String owner =
+        context
+            .catalog()
+            .find(new CatalogQuery.GetAccess(name))
+            .map(DatasetAccess::owner)
+            .orElse(user.name());
+    try (var session = new StagingSession(context)) {
+      session.commitAttachment(hash, owner, model.chunks());
+    }
   }
 
   /** A flow passes one list of features to all versions. */

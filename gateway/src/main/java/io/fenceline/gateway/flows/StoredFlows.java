@@ -76,7 +76,9 @@ public final class StoredFlows {
   /** Compiles a run's flow with the recent changes of its calendars. */
   public static CompiledFlow compileFlow(ClusterClients cluster, RunSpec run) {
     return FlowCompiler.compile(
-        FlowDefinition.decode(run.flow().definition()), cluster.calendars()::listChanges);
+        FlowDefinition.decode(run.flow().definition()),
+        cluster.calendars()::listChanges,
+        cluster.scorers());
   }
 
   /** Resolves a reference to what the compiler needs, or fails with {@code NOT_FOUND}. */

@@ -41,7 +41,7 @@ public final class IngestRoutes implements RouteGroup {
         ImportApi.COMPACT,
         (_, request) -> new ImportApi.CompactResult(compactor.compactDataset(request.dataset())));
     new FeedRoutes(context).registerRoutes(router);
-    new ModelRoutes(context, guard).registerRoutes(router);
+    new ModelRoutes(context, guard, usage).registerRoutes(router);
     registerKafkaRoutes(router);
   }
 

@@ -283,4 +283,15 @@ public sealed interface CatalogCommand {
   @TypeTag(33)
   record ReleaseLive(String datasetName, long holdTime)
       implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /** Keeps {@code blobs} for good, unless the attachment exists, and ends the lease. */
+  @TypeTag(70)
+  record CommitAttachment(
+      Lease lease, ContentHash contentHash, String owner, List<StagedBlob> blobs)
+      implements CatalogCommand, CatalogRequest<Ack>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return blobs;
+    }
+  }
 }

@@ -35,6 +35,10 @@ public sealed interface CatalogQuery {
   record GetRepeatRule(String datasetName, @Nullable String producerId)
       implements CatalogQuery, CatalogRequest<RepeatRule> {}
 
+  /** Reads the attachment whose content has a hash, or fails with {@code NOT_FOUND}. */
+  record GetAttachment(ContentHash contentHash)
+      implements CatalogQuery, CatalogRequest<StoredAttachment> {}
+
   /** Reads who may use a dataset. */
   record GetAccess(String datasetName) implements CatalogQuery, CatalogRequest<DatasetAccess> {}
 

@@ -106,7 +106,8 @@ public sealed interface GateCommand {
    * @param maxCount the number of checkpoints that the flow keeps, at least 2
    */
   @TypeTag(60)
-  record CommitCheckpoint(Lease lease, long window, StagedBlob blob, int maxCount)
+  record CommitCheckpoint(
+      Lease lease, long window, StagedBlob blob, int maxCount, boolean countsBytes)
       implements GateCommand, AttemptRequest<Ack>, BlobCommit {
     @Override
     public List<StagedBlob> listBlobs() {

@@ -8,6 +8,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.FlowDescriptor;
 
@@ -17,6 +18,12 @@ public final class PlanCache {
 
   private final Cache<ContentHash, CompiledFlow> flows =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_PLAN_COUNT).build();
+
+  private final TreeScorers scorers;
+
+  public PlanCache(TreeScorers scorers) {
+    this.scorers = scorers;
+  }
 
   public Plan getPlan(FlowDescriptor flow) {
     return getFlow(flow).plan();
@@ -28,9 +35,10 @@ public final class PlanCache {
   }
 
   /** A worker of another release must not publish another plan's results under the flow's id. */
-  private static CompiledFlow compileFlow(FlowDescriptor flow) {
+  private CompiledFlow compileFlow(FlowDescriptor flow) {
     FlowDefinition definition = FlowDefinition.decode(flow.definition());
-    CompiledFlow compiled = FlowCompiler.compile(definition, definition::listCalendarChanges);
+    CompiledFlow compiled =
+        FlowCompiler.compile(definition, definition::listCalendarChanges, scorers);
     Plan plan = compiled.plan();
     if (!plan.getFlowId().equals(flow.flowId())) {
       throw new FencelineException(

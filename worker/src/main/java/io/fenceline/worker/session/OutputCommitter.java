@@ -103,7 +103,7 @@ final class OutputCommitter {
         blobs ->
             lease.callGate(
                 new GateCommand.CommitCheckpoint(
-                    assignment.lease(), window, blobs.getFirst(), MAX_CHECKPOINT_COUNT)));
+                    assignment.lease(), window, blobs.getFirst(), MAX_CHECKPOINT_COUNT, true)));
   }
 
   /** Starts staging those of the first {@code partCount} parts that it has not started. */

@@ -15,6 +15,7 @@ import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.memory.MemoryPool;
 import java.util.List;
@@ -42,7 +43,7 @@ class TaskContextTest {
   private final TaskContext task =
       new TaskContext(
           attempt,
-          new TaskFlow(attempt, new PlanCache(), new CalendarClient(null)),
+          new TaskFlow(attempt, new PlanCache(TreeScorers.WITHOUT_STORE), new CalendarClient(null)),
           new MemoryPool(1).openReservation(MemoryPool.Use.TASK, "The task"));
 
   @Test

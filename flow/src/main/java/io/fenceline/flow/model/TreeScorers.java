@@ -1,0 +1,58 @@
+package io.fenceline.flow.model;
+
+import io.fenceline.core.ContentHash;
+import java.lang.ref.SoftReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Decodes each model version once for all evaluators of a node, and keeps it while the heap has
+ * room. Thread-safe.
+ */
+public final class TreeScorers {
+  /** For a plan that is not evaluated, or whose models hold their trees. */
+  public static final TreeScorers WITHOUT_STORE =
+      new TreeScorers(hash -> {
+        throw new IllegalStateException("The plan has no reader for the trees " + hash);
+      });
+
+  private final Function<ContentHash, Stream<byte[]>> chunkReader;
+  private final Map<ContentHash, Entry> entries = new ConcurrentHashMap<>();
+
+  private final class Entry {
+    private SoftReference<TreeScorer> reference = new SoftReference<>(null);
+
+    synchronized TreeScorer getScorer(String text) {
+      TreeScorer scorer = reference.get();
+      if (scorer == null) {
+        TreeModel model = TreeModel.decode(text);
+        ContentHash hash = model.treesHash();
+        scorer =
+            new TreeScorer(
+                model,
+                hash == null
+                    ? model.trees().stream()
+                    : chunkReader
+                        .apply(hash)
+                        .flatMap(chunk -> PackedTree.decodeChunk(chunk).stream())
+                        .map(tree -> {
+                          TreeModel.checkTree(tree, model.featureCount());
+                          return tree;
+                        }));
+        reference = new SoftReference<>(scorer);
+      }
+      return scorer;
+    }
+  }
+
+  /** {@code chunkReader} lazily reads the chunks of {@link TreeModel.Encoded} by their hash. */
+  public TreeScorers(Function<ContentHash, Stream<byte[]>> chunkReader) {
+    this.chunkReader = chunkReader;
+  }
+
+  TreeScorer getScorer(String text) {
+    return entries.computeIfAbsent(ContentHash.of(text), _ -> new Entry()).getScorer(text);
+  }
+}

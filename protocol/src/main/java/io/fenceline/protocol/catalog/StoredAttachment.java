@@ -1,0 +1,12 @@
+package io.fenceline.protocol.catalog;
+
+import io.fenceline.core.BlobRef;
+import java.util.List;
+
+/**
+ * Content that is too large for a record, such as a model's trees.
+ *
+ * @param owner the user toward whose quota it counts
+ * @param blobs its consecutive parts
+ */
+public record StoredAttachment(String owner, List<BlobRef> blobs) {}
