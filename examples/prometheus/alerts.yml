@@ -48,3 +48,11 @@ groups:
         expr: fenceline_calendar_remaining_seconds > 0 < 90 * 86400
         labels: {severity: warning}
         annotations: {summary: "Calendar {{ $labels.calendar }} ends within 90 days"}
+      - alert: FencelineObjectStoreFailing
+        expr: fenceline_object_store_failing_seconds >= 60
+        labels: {severity: warning}
+        annotations: {summary: "A store cannot move blobs to the object store"}
+      - alert: FencelineObjectCorrupt
+        expr: fenceline_object_store_corrupt_blob_count > 0
+        labels: {severity: critical}
+        annotations: {summary: "A store has found an object missing or corrupt"}

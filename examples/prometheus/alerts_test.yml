@@ -149,3 +149,23 @@ tests:
       - {series: 'fenceline_calendar_remaining_seconds{calendar="XLON"}', values: -1x9}
     alert_rule_test:
       - {eval_time: 8m, alertname: FencelineCalendarEnding, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: fenceline_object_store_failing_seconds, values: 59x4 60x4}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: FencelineObjectStoreFailing, exp_alerts: []}
+      - eval_time: 8m
+        alertname: FencelineObjectStoreFailing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A store cannot move blobs to the object store"}
+  - interval: 1m
+    input_series:
+      - {series: fenceline_object_store_corrupt_blob_count, values: 0x4 1x4}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: FencelineObjectCorrupt, exp_alerts: []}
+      - eval_time: 8m
+        alertname: FencelineObjectCorrupt
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A store has found an object missing or corrupt"}

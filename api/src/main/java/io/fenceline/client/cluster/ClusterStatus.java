@@ -2,6 +2,7 @@ package io.fenceline.client.cluster;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's nodes and counters.
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param staleTokenRejectionCount the commits, staged blobs and renewals rejected for a stale token
  * @param hashMismatchCount the recomputations that disagreed with a published window: an alarm
  * @param warnings what could not be determined, or needs an operator's attention
+ * @param objectStore null if the cluster has none, or a group did not answer
  */
 public record ClusterStatus(
     List<Node> nodes,
@@ -19,7 +21,8 @@ public record ClusterStatus(
     long publishedWindowCount,
     long hashMismatchCount,
     long activeRunCount,
-    List<String> warnings) {
+    List<String> warnings,
+    @Nullable ObjectStore objectStore) {
   public ClusterStatus withWarnings(List<String> newWarnings) {
     return new ClusterStatus(
         nodes,
@@ -29,8 +32,16 @@ public record ClusterStatus(
         publishedWindowCount,
         hashMismatchCount,
         activeRunCount,
-        newWarnings);
+        newWarnings,
+        objectStore);
   }
+
+  /**
+   * What has moved to the bucket.
+   *
+   * @param blobBytes the part of {@code objectBytes} that is still referenced
+   */
+  public record ObjectStore(long objectCount, long objectBytes, long blobBytes) {}
 
   /**
    * A registered node.

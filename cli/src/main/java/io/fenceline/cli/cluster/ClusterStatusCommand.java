@@ -47,6 +47,13 @@ public final class ClusterStatusCommand extends ClientCommand {
             .addRow("published windows", status.publishedWindowCount())
             .addRow("staged", ByteSizes.format(status.stagedBytes()))
             .addRow("stale token rejections", status.staleTokenRejectionCount());
+    ClusterStatus.ObjectStore objectStore = status.objectStore();
+    if (objectStore != null) {
+      counters.addRow(
+          "in the object store",
+          "%s in %d objects"
+              .formatted(ByteSizes.format(objectStore.objectBytes()), objectStore.objectCount()));
+    }
     printLine(json.formatOutput(status, nodes + "\n\n" + counters));
     status.warnings().forEach(warning -> printStatus("warning: " + warning));
   }

@@ -5,6 +5,7 @@ import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.GateStatistics;
+import io.fenceline.protocol.tier.TierMetrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +32,7 @@ final class PrometheusText {
           formatLabel("priority", priority.name().toLowerCase(Locale.ROOT)),
           report.space().getUsableByteCount(priority));
     }
+    text.addObjectStore(report.status());
     if (report.live() != null) {
       text.addLive(report.live());
     }
@@ -52,6 +54,26 @@ final class PrometheusText {
     metrics.put("up", isUp ? 1L : 0L);
     metrics.put("leases", node.leaseCount());
     metrics.forEach((name, value) -> addSample("node_" + name, labels, value));
+  }
+
+  /** The metrics of the alerts exist without an object store too. */
+  private void addObjectStore(ClusterStatus status) {
+    for (String name : List.of(TierMetrics.FAILING_SECONDS, TierMetrics.CORRUPT_BLOB_COUNT)) {
+      addSample(
+          name,
+          "",
+          status.nodes().stream()
+              .filter(node -> node.state() != ClusterStatus.State.DOWN)
+              .mapToLong(node -> node.metrics().getOrDefault(name, 0L))
+              .max()
+              .orElse(0));
+    }
+    ClusterStatus.ObjectStore objectStore = status.objectStore();
+    if (objectStore != null) {
+      addSample("object_store_objects", "", objectStore.objectCount());
+      addSample("object_store_bytes", "", objectStore.objectBytes());
+      addSample("object_store_blob_bytes", "", objectStore.blobBytes());
+    }
   }
 
   private void addLive(LiveMonitor.Observation live) {

@@ -18,6 +18,9 @@ import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.GateStatistics;
+import io.fenceline.protocol.tier.TierMetrics;
+import io.fenceline.protocol.tier.TierQuery;
+import io.fenceline.protocol.tier.TierState;
 import io.fenceline.transport.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,6 +91,7 @@ final class StatusCollector {
       shardReplies.put(groupId, askGroup(new GateQuery.GetGateStatistics(groupId)));
     }
     List<NodeStatus> nodes = listNodes(warnings);
+    List<CompletableFuture<Optional<TierState>>> tierReplies = askTierStates(nodes);
     var gate = new GateStatistics(0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of());
     for (var reply : shardReplies.entrySet()) {
       Optional<GateStatistics> shard = Futures.await(reply.getValue());
@@ -114,12 +118,19 @@ final class StatusCollector {
     described.stream()
         .filter(node -> node.state() == ClusterStatus.State.UP)
         .forEach(node -> StoreSpace.findWarning(node).ifPresent(warnings::add));
+    if (!tierReplies.isEmpty()) {
+      warnings.addAll(TierStatus.listWarnings(described));
+    }
     boolean hasSpace =
         !space.isKnown()
             || space.getUsableByteCount(SpacePriority.FEED, context.getConfig().getMinCopyCount())
                 >= MIN_FEED_BYTE_COUNT;
     return new Report(
-        buildStatus(described, gate, warnings),
+        buildStatus(
+            described,
+            gate,
+            warnings,
+            TierStatus.sumStates(tierReplies.stream().map(Futures::await).toList())),
         completeStatistics,
         completeStatistics != null && hasEnoughStores && hasSpace,
         space,
@@ -133,7 +144,10 @@ final class StatusCollector {
   }
 
   private static ClusterStatus buildStatus(
-      List<ClusterStatus.Node> nodes, GateStatistics gate, List<String> warnings) {
+      List<ClusterStatus.Node> nodes,
+      GateStatistics gate,
+      List<String> warnings,
+      ClusterStatus.@Nullable ObjectStore objectStore) {
     long stagedBytes =
         nodes.stream()
             .filter(node ->
@@ -150,7 +164,17 @@ final class StatusCollector {
         gate.publishedWindowCount(),
         gate.hashMismatchCount(),
         activeRunCount,
-        warnings);
+        warnings,
+        objectStore);
+  }
+
+  /** Asks no group unless a store has a bucket. */
+  private List<CompletableFuture<Optional<TierState>>> askTierStates(List<NodeStatus> nodes) {
+    return nodes.stream().anyMatch(node -> TierMetrics.hasBucket(node.metrics()))
+        ? context.getConfig().listGroupIds().stream()
+            .map(groupId -> askGroup(new TierQuery.GetTierState(groupId)))
+            .toList()
+        : List.of();
   }
 
   private List<NodeStatus> listNodes(List<String> warnings) {

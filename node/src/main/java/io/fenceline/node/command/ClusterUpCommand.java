@@ -3,6 +3,7 @@ package io.fenceline.node.command;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.ClientConfig;
+import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.node.config.ClusterDirectory;
@@ -70,6 +71,12 @@ public final class ClusterUpCommand implements Callable<Integer> {
       description = "Heap per worker. Default: from the machine's memory, at least 950.")
   private @Nullable Integer workerHeapMegabytes;
 
+  @Option(
+      names = "--store-capacity",
+      paramLabel = "SIZE",
+      description = "The most that each store keeps on disk, such as 500GB. Default: no limit.")
+  private @Nullable String storeCapacity;
+
   @Option(names = "--host", description = "This machine's name in a topology of several hosts.")
   private @Nullable String host;
 
@@ -80,6 +87,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
     int shardCount = requireNonNullElse(gateShardCount, ClusterConfig.DEFAULT_GATE_SHARD_COUNT);
     Limits.checkRange("gate-shards", shardCount, 1, 256);
     Topology.checkWorkerSettings(slotCount, workerHeapMegabytes);
+    Long capacityByteCount = storeCapacity == null ? null : ByteSizes.parse(storeCapacity);
     if (!directory.isInitialized()) {
       checkNewCluster(directory, newClusterCounts);
     }
@@ -88,7 +96,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
       if (!directory.isInitialized()) {
         LocalCluster.initialize(directory, newClusterCounts, shardCount);
       }
-      updateTopology(directory);
+      updateTopology(directory, capacityByteCount);
       var cluster = new LocalCluster(directory, host, _ -> ExtraOptions.NONE);
       if (tier != null && !tier.equals(directory.readTierSettings())) {
         applyTierSettings(cluster, tier);
@@ -110,7 +118,8 @@ public final class ClusterUpCommand implements Callable<Integer> {
     Topology.checkRoles(counts::getCount);
   }
 
-  private void updateTopology(ClusterDirectory directory) throws IOException {
+  private void updateTopology(ClusterDirectory directory, @Nullable Long capacityByteCount)
+      throws IOException {
     Topology topology = directory.readTopology();
     checkUnchanged("--gate-shards", gateShardCount, directory.readConfig().gateShardCount());
     checkUnchanged(
@@ -118,7 +127,8 @@ public final class ClusterUpCommand implements Callable<Integer> {
     Topology updated =
         LocalCluster.growTopology(
                 topology, topology.selectHost(host), resolveCounts(new NodeCounts(0, 0, 0, 0)))
-            .withWorkerSettings(slotCount, workerHeapMegabytes);
+            .withWorkerSettings(slotCount, workerHeapMegabytes)
+            .withStoreCapacity(capacityByteCount);
     directory.writeTopology(updated);
   }
 

@@ -173,12 +173,7 @@ public final class NodeCommand implements Callable<Integer> {
       case COORDINATOR ->
           CoordinatorNode.start(context, new RaftSettings(snapshotEntryCount, trustsDisk));
       case WORKER -> WorkerNode.start(context, createWorkerOptions(spec));
-      case STORE ->
-          StoreNode.start(
-              context,
-              new StoreOptions(
-                  requireNonNullElse(capacityByteCount, Long.MAX_VALUE),
-                  directoryOption.getDirectory().readTierSettings()));
+      case STORE -> StoreNode.start(context, createStoreOptions());
       case GATEWAY ->
           GatewayNode.start(
               context,
@@ -186,6 +181,14 @@ public final class NodeCommand implements Callable<Integer> {
                   requireNonNull(spec.httpAddress()),
                   directoryOption.getDirectory().getAdminTokenFile()));
     };
+  }
+
+  private StoreOptions createStoreOptions() {
+    ClusterDirectory directory = directoryOption.getDirectory();
+    long defaultByteCount =
+        requireNonNullElse(directory.readTopology().storeCapacityBytes(), Long.MAX_VALUE);
+    return new StoreOptions(
+        requireNonNullElse(capacityByteCount, defaultByteCount), directory.readTierSettings());
   }
 
   private WorkerOptions createWorkerOptions(NodeSpec spec) {

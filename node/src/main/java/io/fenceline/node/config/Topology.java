@@ -20,6 +20,7 @@ public record Topology(
     int formatVersion,
     @Nullable Integer slotCount,
     @Nullable Integer workerHeapMegabytes,
+    @Nullable Long storeCapacityBytes,
     List<NodeSpec> nodes) {
   private static final int FORMAT_VERSION = 1;
 
@@ -31,6 +32,9 @@ public record Topology(
               .formatted(formatVersion, FORMAT_VERSION));
     }
     checkWorkerSettings(slotCount, workerHeapMegabytes);
+    if (storeCapacityBytes != null) {
+      Limits.checkRange("store_capacity_bytes", storeCapacityBytes, 1, Long.MAX_VALUE);
+    }
     nodes = List.copyOf(nodes);
   }
 
@@ -45,7 +49,7 @@ public record Topology(
   }
 
   public static Topology createEmpty() {
-    return new Topology(FORMAT_VERSION, null, null, List.of());
+    return new Topology(FORMAT_VERSION, null, null, null, List.of());
   }
 
   /** Replaces the workers' settings. A null argument keeps the current value. */
@@ -54,7 +58,15 @@ public record Topology(
         formatVersion,
         slots == null ? slotCount : slots,
         heapMegabytes == null ? workerHeapMegabytes : heapMegabytes,
+        storeCapacityBytes,
         nodes);
+  }
+
+  /** Limits the blob bytes of each store. A null argument keeps the current value. */
+  public Topology withStoreCapacity(@Nullable Long byteCount) {
+    return byteCount == null
+        ? this
+        : new Topology(formatVersion, slotCount, workerHeapMegabytes, byteCount, nodes);
   }
 
   /**
@@ -76,7 +88,8 @@ public record Topology(
               role == NodeRole.GATEWAY ? new Address(host, ports.getAsInt()) : null,
               Objects.requireNonNullElse(failureDomain, nodeId.name())));
     }
-    return new Topology(formatVersion, slotCount, workerHeapMegabytes, allNodes);
+    return new Topology(
+        formatVersion, slotCount, workerHeapMegabytes, storeCapacityBytes, allNodes);
   }
 
   public List<NodeSpec> listNodes(NodeRole role) {

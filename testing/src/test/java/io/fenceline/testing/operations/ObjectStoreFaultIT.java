@@ -49,7 +49,7 @@ class ObjectStoreFaultIT {
             .workers(1)
             .gateShards(1)
             .withFaultAgent(NodeConditions.HEALTHY);
-    tier = TieredCluster.start(builder, bucket, "faults", Duration.ofSeconds(1));
+    tier = TieredCluster.start(builder.create(), bucket, "faults", Duration.ofSeconds(1));
     cluster = tier.cluster();
   }
 
@@ -153,7 +153,9 @@ class ObjectStoreFaultIT {
     assertThat(tier.exportDataset("damaged").stderr()).contains("CORRUPT_DATA");
     await()
         .atMost(TieredCluster.TIMEOUT)
-        .until(() -> tier.sumStoreMetric(TierMetrics.CORRUPT_BLOB_COUNT) > 0);
+        .untilAsserted(() ->
+            assertThat(cluster.getClient().getClusterStatus().warnings())
+                .anyMatch(warning -> warning.contains("missing or corrupt")));
 
     bucket.deleteObject(key);
     assertThat(tier.exportDataset("damaged").stderr())

@@ -3,7 +3,7 @@ package io.fenceline.testing.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
+import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.tier.TierState;
@@ -35,7 +35,7 @@ class ObjectStoreIT {
   @Test
   void servesRunsReadsAndBackupsWithoutLocalCopies(@TempDir Path backup) throws IOException {
     Map<String, Long> originalObjects;
-    try (var tier = TieredCluster.start(createSmallCluster(), BUCKET, "shared", SOON)) {
+    try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "shared", SOON)) {
       TestCluster cluster = tier.cluster();
       history.publishNextDay(cluster);
       tier.importPrices("wide", 50_000);
@@ -46,7 +46,7 @@ class ObjectStoreIT {
               "flow wide\ninput wide\nbar 1m\noutput price = latest(wide.price, 1d) * bar_index()");
       String runId =
           cluster
-              .runCli("run", flow, "--to=2024-01-01T02:00Z", "--json")
+              .runCli("run", flow, "--to=2024-01-01T05:00Z", "--json")
               .requireJson()
               .get("run_id")
               .asString();
@@ -58,16 +58,13 @@ class ObjectStoreIT {
       cluster.killAllNodes();
       cluster.startAllNodes();
 
-      assertThat(
-              cluster.runCli("results", "get", runId, "--key=K7").requireOutput().lines().skip(1))
-          .isNotEmpty()
-          .containsExactlyElementsOf(
-              results.lines().filter(line -> line.contains(",K7,")).toList());
-      long oneKeyByteCount = tier.sumStoreMetric("object_store_read_bytes");
+      List<String> lastWindows = listRows(cluster, runId, "--from=2024-01-01T04:58Z");
+      assertThat(lastWindows).hasSize(2_000).allMatch(results::contains);
+      assertThat(tier.sumStoreMetric("object_store_read_bytes")).isBetween(16_000L, 100_000L);
+      assertThat(listRows(cluster, runId, "--key=K7")).hasSize(301).allMatch(results::contains);
       assertThat(cluster.runCli("results", "get", runId).requireOutput()).isEqualTo(results);
-      assertThat(oneKeyByteCount)
-          .isPositive()
-          .isLessThan(tier.sumStoreMetric("object_store_read_bytes") / 2);
+      assertThat(cluster.runCli("cluster", "status").requireOutput())
+          .containsPattern("in the object store +\\d.* MiB in \\d+ objects");
       cluster.runCli("results", "verify", runId).requireOutput();
       history.verifyAndExtend(cluster);
       tier.awaitAllMoved();
@@ -105,17 +102,10 @@ class ObjectStoreIT {
 
   @Test
   void takesSeveralTimesTheCapacityOfItsStores() throws IOException {
-    var builder =
-        createSmallCluster()
-            .stores(3)
-            .extraOptions(node ->
-                new ExtraOptions(
-                    List.of(),
-                    node.role() == NodeRole.STORE
-                        ? List.of("--capacity-bytes=8000000")
-                        : List.of()));
-    try (var tier = TieredCluster.start(builder, BUCKET, "pressure", Duration.ofDays(7))) {
-      TestCluster cluster = tier.cluster();
+    TestCluster cluster = createSmallCluster().stores(3).create();
+    ClusterDirectory directory = cluster.getDirectory();
+    directory.writeTopology(directory.readTopology().withStoreCapacity(8_000_000L));
+    try (var tier = TieredCluster.start(cluster, BUCKET, "pressure", Duration.ofDays(7))) {
       tier.importPrices("wide", 1_000);
 
       Path flow =
@@ -148,7 +138,8 @@ class ObjectStoreIT {
   @Test
   void recoversBlobsWhoseMoveAForcedRecoveryHasLost() throws IOException {
     try (var tier =
-        TieredCluster.start(createSmallCluster().coordinators(3), BUCKET, "recovery", SOON)) {
+        TieredCluster.start(
+            createSmallCluster().coordinators(3).create(), BUCKET, "recovery", SOON)) {
       TestCluster cluster = tier.cluster();
       history.publishNextDay(cluster);
       tier.awaitAllMoved();
@@ -225,6 +216,10 @@ class ObjectStoreIT {
       assertThat(cluster.getDirectory().readTierSettings())
           .isEqualTo(BUCKET.createSettings("first", SOON));
     }
+  }
+
+  private static List<String> listRows(TestCluster cluster, String runId, String option) {
+    return cluster.runCli("results", "get", runId, option).requireOutput().lines().skip(1).toList();
   }
 
   private static TestCluster.Builder createSmallCluster() {

@@ -23,10 +23,11 @@ record TieredCluster(TestCluster cluster, TestBucket bucket, String prefix)
     implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  /** Starts a cluster that has never run. */
   static TieredCluster start(
-      TestCluster.Builder builder, TestBucket bucket, String prefix, Duration moveAfter)
+      TestCluster cluster, TestBucket bucket, String prefix, Duration moveAfter)
       throws IOException {
-    TestCluster cluster = builder.create();
+
     cluster.getDirectory().writeTierSettings(bucket.createSettings(prefix, moveAfter));
     cluster.startAllNodes();
     return new TieredCluster(cluster, bucket, prefix);

@@ -4,6 +4,7 @@ import io.fenceline.client.ClientConfig;
 import io.fenceline.core.Futures;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.launcher.LocalCluster;
+import io.fenceline.testing.bucket.TestBucket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -35,15 +36,25 @@ public final class DeskCluster {
   @Option(names = "--cluster-options", description = "The options of its 'cluster up'.")
   private String clusterOptions = "--stores=4 --gateways=2";
 
+  @Option(
+      names = "--bucket",
+      description = "Give the temporary cluster an object store, in a local MinIO.")
+  private boolean hasBucket;
+
   /** Unless a cluster was named, starts one that is deleted when this process exits. */
   public ClientConfig connect() throws IOException {
     if (directory == null && configFile == null) {
       Path temporaryDirectory = Files.createTempDirectory("desk-cluster");
       directory = temporaryDirectory;
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteCluster(temporaryDirectory)));
+      TestBucket bucket = hasBucket ? TestBucket.start() : null;
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(() -> deleteCluster(temporaryDirectory, bucket)));
       List<String> command = new ArrayList<>(List.of(launcher.toString(), "cluster", "up"));
       command.add("--dir=" + directory);
       command.addAll(List.of(clusterOptions.strip().split("\\s+")));
+      if (bucket != null) {
+        command.addAll(bucket.listCliOptions("desk"));
+      }
       var builder = new ProcessBuilder(command).inheritIO();
       builder.environment().remove("FENCELINE_JAVA_OPTIONS");
       if (Futures.await(builder.start().onExit()).exitValue() != 0) {
@@ -64,11 +75,11 @@ public final class DeskCluster {
                 new ClusterDirectory(path), host, _ -> LocalCluster.ExtraOptions.NONE));
   }
 
-  private void deleteCluster(Path temporaryDirectory) {
+  private void deleteCluster(Path temporaryDirectory, @Nullable TestBucket bucket) {
     if (new ClusterDirectory(temporaryDirectory).isInitialized()) {
       findLocalNodes().orElseThrow().kill();
     }
-    try {
+    try (bucket) {
       PathUtils.deleteDirectory(temporaryDirectory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
