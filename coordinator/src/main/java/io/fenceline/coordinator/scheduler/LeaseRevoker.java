@@ -80,6 +80,7 @@ final class LeaseRevoker {
   private boolean canHandOver(Placement stream, long nowNanos) {
     return (stream.run.hasReadyStandby(nowNanos)
             || stream.worker.getDrainNanos(nowNanos) > STANDBY_WAIT_NANOS)
-        && workers.listWorkers().stream().anyMatch(other -> other.canRun(stream.run.spec.flow()));
+        && workers.listWorkers().stream()
+            .anyMatch(other -> other.canRunStream(stream.run.spec.flow()));
   }
 }

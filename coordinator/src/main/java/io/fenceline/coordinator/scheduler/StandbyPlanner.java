@@ -36,6 +36,7 @@ final class StandbyPlanner {
             attempt -> attempt.kind == TaskKind.STREAM && attempt.run.spec.mode() == RunMode.LIVE)
         .forEach(attempt -> uncoveredStreams.put(attempt.run.spec.runId(), attempt));
     for (WorkerState worker : workers.listWorkers()) {
+      worker.shedStandbys();
       for (RunId runId : worker.standbys.listPlannedRunIds()) {
         if (isRunning.test(runId) && worker.acceptsStandbys(nowNanos)) {
           uncoveredStreams.remove(runId);

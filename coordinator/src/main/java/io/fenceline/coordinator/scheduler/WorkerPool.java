@@ -34,7 +34,7 @@ final class WorkerPool {
 
   private static final double MAX_SHARED_INPUT_NANOS = 60e6;
 
-  /** The window time of streams and standbys above which a worker gets no further standby. */
+  /** The window time of streams and standbys above which a worker gets no standby that computes. */
   private static final double MAX_STANDBY_LOAD_NANOS = 200e6;
 
   private static final double STANDBY_EVICTION_PENALTY = 1e2;
@@ -178,7 +178,7 @@ final class WorkerPool {
   private @Nullable WorkerState chooseStreamWorker(FlowDescriptor flow, Task task) {
     double sharingNanos = computeSharingNanos(flow);
     return workers.values().stream()
-        .filter(worker -> worker.canRun(flow))
+        .filter(worker -> worker.canRunStream(flow))
         .min(
             Comparator.comparingDouble(worker ->
                 computeStreamCost(worker, flow, task.runId(), sharingNanos)
@@ -193,12 +193,13 @@ final class WorkerPool {
     double sharingNanos = computeSharingNanos(flow);
     return workers.values().stream()
         .filter(worker ->
-            worker.getStreamNanos() <= MAX_STANDBY_LOAD_NANOS
-                && worker.getFreeMemoryBytes() - flow.cost().memoryBytes()
+            (flow.cost().hasSmallState() || worker.getStreamNanos() <= MAX_STANDBY_LOAD_NANOS)
+                && worker.getFreeMemoryBytes() >= flow.cost().memoryBytes()
+                && worker.getIdleMemoryBytes() - flow.cost().memoryBytes()
                     >= worker.getCapacity().memoryBytes() / 4)
         .filter(worker ->
             worker.acceptsStandbys(nowNanos)
-                && worker.canRun(flow)
+                && worker.canRunKernel(flow)
                 && !worker.standbys.placedRunIds.containsKey(runId))
         .min(
             Comparator.comparingDouble(

@@ -15,6 +15,8 @@ import io.fenceline.protocol.gate.WorkerCapacity;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.transport.PeerHealth;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -170,8 +172,18 @@ final class WorkerState {
     return isRegistered && !isSlow && !isDraining;
   }
 
-  /** Returns whether the worker has a flow's kernel version and, without standbys, its memory. */
+  /**
+   * Returns whether the worker has a task's kernel version and memory. The memory of standbys
+   * counts only for a task that would not fit beside them on an idle worker.
+   */
   boolean canRun(FlowDescriptor flow) {
+    return flow.cost().memoryBytes() > getIdleMemoryBytes()
+        ? canRunStream(flow)
+        : canRunWithin(flow, getFreeMemoryBytes());
+  }
+
+  /** Returns whether the worker has a flow's kernel version and, without standbys, its memory. */
+  boolean canRunStream(FlowDescriptor flow) {
     return canRunWithin(flow, getUsableMemoryBytes());
   }
 
@@ -193,6 +205,11 @@ final class WorkerState {
     return capacity.memoryBytes() - usedMemoryBytes;
   }
 
+  /** Returns the memory that is free once the tasks in its slots have ended. */
+  long getIdleMemoryBytes() {
+    return getFreeMemoryBytes() + slotMemoryBytes;
+  }
+
   boolean acceptsStandbys(long nowNanos) {
     return isRegistered
         && !health.isDisconnected()
@@ -204,6 +221,21 @@ final class WorkerState {
   void addStandby(Assignment primary) {
     standbys.planned.put(primary.run().runId(), primary);
     addStandbyUsage(primary.run().flow(), 1);
+  }
+
+  /**
+   * Removes the largest standbys until an eighth of the memory is spare. The feed's steps and the
+   * streams' keys grow after they are placed.
+   */
+  void shedStandbys() {
+    while (standbyMemoryBytes > 0 && getIdleMemoryBytes() < capacity.memoryBytes() / 8) {
+      removeStandby(
+          Collections.max(
+                  standbys.planned.values(),
+                  Comparator.comparingLong(primary -> primary.run().flow().cost().memoryBytes()))
+              .run()
+              .runId());
+    }
   }
 
   void removeStandby(RunId runId) {
@@ -251,8 +283,11 @@ final class WorkerState {
   void addPlacement(Placement placement) {
     if (placement.kind == TaskKind.STREAM) {
       removeStandby(placement.run.spec.runId());
+      shedStandbys();
     }
-    if (getFreeMemoryBytes() < 0 && standbyMemoryBytes > 0) {
+    if (placement.usesSlot()
+        && placement.getMemoryBytes() > getIdleMemoryBytes()
+        && standbyMemoryBytes > 0) {
       standbys.listPlannedRunIds().forEach(this::removeStandby);
       standbysSuspendedUntilNanos = placement.startNanos + STANDBY_SUSPENSION_NANOS;
     }

@@ -45,7 +45,7 @@ final class SchedulerFixture {
   /** A worker that holds its assignments until the test finishes them. */
   static final class Worker {
     final NodeId workerId;
-    final WorkerCapacity capacity;
+    WorkerCapacity capacity;
     final Map<Lease, Assignment> assignments = new LinkedHashMap<>();
     final Set<RunId> standbyRunIds = new HashSet<>();
     long incarnation;

@@ -8,7 +8,9 @@ import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.GateCommand.StopStream;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.WorkerCapacity;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -156,6 +158,47 @@ class StandbyTest {
 
     assertThat(standby.assignments).hasSize(1);
     assertThat(listStandbyWorkers()).containsExactly(standby);
+  }
+
+  @Test
+  void tasksThatWouldFitInTurnWaitInsteadOfEvictingStandby() {
+    cluster.workers.forEach(worker -> worker.isDraining = true);
+    var capacity = new WorkerCapacity(4, SchedulerFixture.WORKER_MEMORY_BYTES, Set.of(1));
+    List<SchedulerFixture.Worker> workers =
+        List.of(cluster.addWorker(capacity), cluster.addWorker(capacity));
+    cluster.advanceMillis(15_000);
+
+    submitBatch(400);
+
+    assertThat(workers)
+        .filteredOn(worker -> worker.standbyRunIds.contains(runId))
+        .singleElement()
+        .satisfies(worker -> assertThat(worker.assignments).hasSize(1));
+  }
+
+  @Test
+  void everySmallStreamGetsStandbyWhateverTheLoad() {
+    for (int index = 0; index < 6; index++) {
+      cluster.submitRun(
+          "alice",
+          RunMode.LIVE,
+          WindowRange.startingAt(0),
+          "ticks",
+          new CostEstimate(0, Times.SECOND, 1));
+    }
+    cluster.advanceMillis(2_000);
+
+    assertThat(cluster.workers.stream().flatMap(worker -> worker.standbyRunIds.stream()))
+        .hasSize(7)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void workerWhoseMemoryShrinksLosesItsStandby() {
+    standby.capacity = new WorkerCapacity(1, 550, Set.of(1));
+    cluster.advanceMillis(1_000);
+
+    assertThat(listStandbyWorkers()).containsExactly(cluster.workers.get(2));
   }
 
   private void pauseHolder(long millis) {

@@ -93,9 +93,9 @@ public record BoundFlow(
             .mapToLong(dataset -> estimateRecordsPerWindow(dataset.statistics()))
             .sum();
     boolean isReplay = mode == RunMode.REPLAY;
-    // Flows that share columns have also left their bars in the caches.
+    // Flows that share columns have also left their bars in the caches, and streams share theirs.
     long scanNanos =
-        !fragment.findSharedHashes().isEmpty()
+        mode == RunMode.LIVE || !fragment.findSharedHashes().isEmpty()
             ? 0
             : recordCount * (isReplay ? REPLAY_NANOS_PER_RECORD : BATCH_NANOS_PER_RECORD);
     // Only a replay task scans its lookback by itself.

@@ -29,6 +29,9 @@ final class DelayChecker {
   /** The first records of a feed say little about those to come. */
   private static final int MIN_FEED_ROW_COUNT = 1_000;
 
+  /** For this long after its first record a feed is slow, by less than this. */
+  private static final long FEED_START_DURATION = 10 * Times.SECOND;
+
   private final BoundFlow flow;
   private final Schedule schedule;
   private final InputReads reads;
@@ -129,7 +132,9 @@ final class DelayChecker {
 
   /** Returns how long after its bar's end each sampled record became known. */
   private long[] measureLateness(Input input) {
-    List<Sample> samples = inputTimes.getTimes(flow.getDataset(input)).samples();
+    DatasetInfo dataset = flow.getDataset(input);
+    List<Sample> allSamples = inputTimes.getTimes(dataset).samples();
+    List<Sample> samples = dataset.isLive() ? omitFeedStart(allSamples) : allSamples;
     List<String> keys = input.keys();
     List<Sample> selected =
         keys == null
@@ -146,6 +151,16 @@ final class DelayChecker {
               }
             })
             .toArray();
+  }
+
+  /** Omits the records whose lateness a producer's or the cluster's warm-up can explain. */
+  static List<Sample> omitFeedStart(List<Sample> samples) {
+    long firstKnownTime = samples.stream().mapToLong(Sample::knownTime).min().orElse(0);
+    return samples.stream()
+        .filter(sample ->
+            (double) sample.knownTime() - Math.min(firstKnownTime, sample.eventTime())
+                >= FEED_START_DURATION)
+        .toList();
   }
 
   private static boolean hasDelayStatement(FlowSource source) {

@@ -21,8 +21,16 @@ public record CostEstimate(
     boolean isSequential,
     long bucketSetupNanos,
     long bucketWindowNanos) {
+  /** A worker rebuilds this much state from the live steps that it keeps in a few milliseconds. */
+  private static final long MAX_SMALL_STATE_BYTE_COUNT = 32 << 20;
+
   public CostEstimate(long setupNanos, long windowNanos, long memoryBytes) {
     this(setupNanos, windowNanos, memoryBytes, false, 0, 0);
+  }
+
+  /** Tells whether a stream's standby may compute nothing until it takes over. */
+  public boolean hasSmallState() {
+    return !isSequential && memoryBytes <= MAX_SMALL_STATE_BYTE_COUNT;
   }
 
   public double estimateTaskNanos(WindowRange windows) {

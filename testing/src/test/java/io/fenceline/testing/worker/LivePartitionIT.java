@@ -1,12 +1,8 @@
 package io.fenceline.testing.worker;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
-import io.fenceline.core.ContentHash;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
@@ -14,11 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(600)
 class LivePartitionIT {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
   private static final int KEY_COUNT = 1_500;
   private static final int ROW_COUNT = 450_000;
   private static final Duration PAST = Duration.ofMinutes(10);
@@ -92,9 +85,7 @@ class LivePartitionIT {
     cluster.startAllNodes();
     awaitProgress();
 
-    List<Run> streams = flowsByRunId.keySet().stream().map(client::stopStream).toList();
-    client.sealSnapshot(List.of(), null);
-    streams.forEach(this::assertEqualsBatch);
+    StreamChecks.assertStreamsEqualBatch(client, flowsByRunId);
   }
 
   private void startStream(String flow) {
@@ -102,31 +93,8 @@ class LivePartitionIT {
     flowsByRunId.put(run.runId(), flow);
   }
 
-  /** Waits until every stream has published a window that ends a second from now. */
   private void awaitProgress() {
-    Instant targetTime = Instant.now().plusSeconds(1);
-    for (String runId : flowsByRunId.keySet()) {
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () -> client.getRun(runId).checkNotFailed().publishedThrough(),
-              time -> time != null && time.isAfter(targetTime));
-    }
-  }
-
-  private void assertEqualsBatch(Run stream) {
-    NavigableMap<Instant, ContentHash> hashes = new TreeMap<>(client.readHashes(stream.runId()));
-    RunRequest request =
-        RunRequest.builder(flowsByRunId.get(stream.runId()))
-            .setRecompute(true)
-            .setFrom(hashes.firstKey().minusMillis(1))
-            .setTo(hashes.lastKey())
-            .build();
-
-    Run batch = client.runFlow(request).checkNotFailed();
-
-    assertThat(batch.computedWindowCount()).isEqualTo(hashes.size());
-    assertThat(client.readHashes(batch.runId())).isEqualTo(hashes);
+    StreamChecks.awaitProgress(client, flowsByRunId.keySet());
   }
 
   /** One tick in ten revises or cancels an earlier one, of any age. */

@@ -1,89 +1,81 @@
 package io.fenceline.testing.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
-import java.time.Duration;
 import java.time.Instant;
-import org.junit.jupiter.api.AutoClose;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Two streams share a series, and a key that only one of them reads exceeds a worker's limit. */
-@Timeout(600)
+/** A series that two streams share covers all keys, and one that neither reads makes it fail. */
+@Timeout(300)
 class SharedSeriesFailureIT {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final int HEAP_MEGABYTES = 160;
-  private static final int NOTE_LENGTH = 10_000;
-  private static final String FLOW =
-      """
-      input ticks KEYS
-      bar 1s
-      output total = ts_sum(sum(ticks.price, where = ticks.note != "skip"), 600, min_count = 1)
-      """;
+  private static final int JOIN_COUNT = 40;
 
-  @AutoClose
-  private final TestCluster cluster =
-      TestCluster.builder().coordinators(1).workers(2).workerHeapMegabytes(HEAP_MEGABYTES).start();
+  /** With that many joins, this many rows of one bar exceed half of the worker's heap. */
+  private static final int HUGE_ROW_COUNT = 200_000;
 
-  private final FencelineClient client = cluster.getClient();
+  private static final int HEAP_MEGABYTES = 512;
 
   @Test
-  void failsOnlyTheStreamThatReadsTheKey() {
-    sendRows("quiet", 1);
-    String oneKey = startStream("keys [\"quiet\"]");
-    String allKeys = startStream("");
-    awaitProgress(oneKey);
-    awaitProgress(allKeys);
+  void streamsContinueAloneAndEqualBatch() {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .coordinators(1)
+            .workers(1)
+            .workerHeapMegabytes(HEAP_MEGABYTES)
+            .start()) {
+      FencelineClient client = cluster.getClient();
+      cluster
+          .runCli("import", "ticks", cluster.writeFile("ticks.csv", formatTicks()))
+          .requireOutput();
+      client.openDataset("ticks");
 
-    // Distinct strings may take a quarter of the heap.
-    sendRows("busy", (HEAP_MEGABYTES << 20) / 3 / NOTE_LENGTH);
+      Map<String, String> flowsByRunId = new LinkedHashMap<>();
+      for (String key : List.of("A", "B")) {
+        String flow = formatFlow(key);
+        Run run = client.submitRun(RunRequest.builder(flow).setMode(Run.Mode.LIVE).build());
+        flowsByRunId.put(run.runId(), flow);
+        StreamChecks.awaitProgress(client, flowsByRunId.keySet());
+      }
 
-    Run failed =
-        await()
-            .atMost(TIMEOUT)
-            .until(() -> client.getRun(allKeys), run -> run.state() == Run.State.FAILED);
-    assertThat(failed.error().message()).contains("distinct values");
-    awaitProgress(oneKey);
-    client.stopStream(oneKey);
-    assertThat(
-            cluster
-                .runCli("results", "get", oneKey, "--format=csv")
-                .requireOutput()
-                .lines()
-                .toList()
-                .getLast())
-        .contains(",quiet,7");
-  }
-
-  private String startStream(String keyClause) {
-    return client
-        .submitRun(
-            RunRequest.builder(FLOW.replace("KEYS", keyClause)).setMode(Run.Mode.LIVE).build())
-        .runId();
-  }
-
-  private void awaitProgress(String runId) {
-    Instant targetTime = Instant.now().plusSeconds(2);
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () -> client.getRun(runId).checkNotFailed().publishedThrough(),
-            time -> time != null && time.isAfter(targetTime));
-  }
-
-  private void sendRows(String key, int rowCount) {
-    Instant time = Instant.now();
-    var text = new StringBuilder("symbol,event_time,record_id,price,note\n");
-    for (int row = 0; row < rowCount; row++) {
-      text.append("%s,%s,%d,7,%s%d\n".formatted(key, time, row, "n".repeat(NOTE_LENGTH), row));
+      assertThat(cluster.listNodes(NodeRole.WORKER).getFirst().getLogFile())
+          .content()
+          .contains("continues alone");
+      StreamChecks.assertStreamsEqualBatch(client, flowsByRunId);
     }
-    cluster
-        .runCli("feed", "send", "ticks", cluster.writeFile(key + ".csv", text.toString()))
-        .requireOutput();
+  }
+
+  private static String formatFlow(String key) {
+    return """
+    input ticks keys ["%s"]
+    bar 1s
+    delay 0s
+    output x = ts_sum(sum(%s), 900, min_count = 1)
+    """
+        .formatted(
+            key,
+            IntStream.rangeClosed(1, JOIN_COUNT)
+                .mapToObj("previous(ticks.price, %ds)"::formatted)
+                .collect(Collectors.joining(" + ")));
+  }
+
+  private static String formatTicks() {
+    Instant time = Instant.now().minusSeconds(10);
+    var text = new StringBuilder("symbol,event_time,known_time,record_id,price\n");
+    for (int row = 0; row < HUGE_ROW_COUNT + 20; row++) {
+      String key = row < 10 ? "A" : row < 20 ? "B" : "huge";
+      text.append("%s,%2$s,%2$s,%3$d,%3$d\n".formatted(key, time, row));
+    }
+    return text.toString();
   }
 }

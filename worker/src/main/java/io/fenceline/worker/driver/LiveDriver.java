@@ -69,6 +69,12 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
     }
     try (StepSubscription subscription = liveInputs.subscribe(task, isShared)) {
       if (supply == BarSupply.PARTITIONS) {
+        if (task.isStandby() && task.getRun().flow().cost().hasSmallState()) {
+          awaitPromotion(task, subscription);
+          if (subscription.countStepsAfter(getNextWindowBar(task)) > MAX_JOIN_LAG_BARS) {
+            return;
+          }
+        }
         followPartitions(task, subscription);
       } else {
         followAfterHistory(task, subscription, supply);
@@ -113,9 +119,19 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
     task.getOutput().commitWindows();
   }
 
+  /** The mirror keeps the lookback, from which a small state is rebuilt in milliseconds. */
+  private static void awaitPromotion(TaskContext task, StepSubscription subscription) {
+    subscription.fetchLookback();
+    task.idleUntilPromotion();
+  }
+
+  private static long getNextWindowBar(TaskContext task) {
+    return task.getPlan().getSchedule().getLastBarOfWindow(task.getOutput().getNextWindow());
+  }
+
   private static void followPartitions(TaskContext task, StepSubscription subscription) {
     Plan plan = task.getPlan();
-    long windowBar = plan.getSchedule().getLastBarOfWindow(task.getOutput().getNextWindow());
+    long windowBar = getNextWindowBar(task);
     var source = new LiveBarSource(plan);
     followSteps(
         task,

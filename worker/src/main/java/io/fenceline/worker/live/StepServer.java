@@ -21,14 +21,18 @@ import io.fenceline.worker.live.PartitionProtocol.StepRange;
 import io.fenceline.worker.live.SeriesRegistry.Registration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers one request to a {@link PartitionHost}. */
 record StepServer(PartitionHost host, Interest interest) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StepServer.class);
   private static final long POLL_NANOS = 250 * Times.MILLISECOND;
   private static final long MAX_REPLY_BYTE_COUNT = 8 << 20;
   private static final int MAX_REPLY_STEP_COUNT = 8192;
@@ -193,6 +197,7 @@ record StepServer(PartitionHost host, Interest interest) {
       CompletableFuture<Boolean> computation) {
     HostServices services = host.services;
     services.loadPermits().acquireUninterruptibly();
+    long startNanos = System.nanoTime();
     try (var allocator = services.memory().openAllocator()) {
       RecordingLoader.Loaded loaded =
           loader.loadRecordings(
@@ -214,6 +219,13 @@ record StepServer(PartitionHost host, Interest interest) {
             target.log.pinEntries();
             target.addUpdate(update, requireNonNull(loader.demands().get(series)), inputs);
           });
+      LOGGER.info(
+          "Folded {} past steps of {} series of partition {} in {} ms",
+          group.getFirst().series.findNextStep(loaded.getFrontier())
+              - Collections.min(firstBars.values()),
+          group.size(),
+          host.id,
+          (System.nanoTime() - startNanos) / Times.MILLISECOND);
       computation.complete(true);
     } catch (RuntimeException | Error e) {
       loader.invalidateManifests();

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,54 @@ public final class StepSubscription implements AutoCloseable {
   public void addStep(LiveBarSource source, long step, long windowBar, boolean mayCompute) {
     Schedule schedule = task.getPlan().getSchedule();
     awaitTime(schedule.getBarEnd(step) + schedule.getDelay());
-    InputState inputs = null;
+
+    List<InputState> inputs = new ArrayList<>(1);
+    readEntries(
+        step,
+        windowBar,
+        mayCompute,
+        (reader, entry) -> {
+          source.addUpdate(reader.aggregateIndex, entry.content(), mirror.getKeys().listKeys());
+          inputs.add(entry.inputs());
+        });
+    readers.forEach(reader -> reader.unreadStep = step + 1);
+    if (!inputs.isEmpty() && step == windowBar) {
+      task.getOutput().setLiveInputs(inputs.getFirst());
+    }
+  }
+
+  /** Waits until the mirror has the lookback of its next step. It then keeps it current. */
+  public void fetchLookback() {
+    awaitTime(Long.MIN_VALUE + 1);
+    long windowBar = findNextStep();
+    for (long step = windowBar - task.getPlan().getLookbackBars(); step < windowBar; step++) {
+      if (step >= task.getPlan().getSchedule().getFirstBar()) {
+        readEntries(step, windowBar, true, (_, _) -> {});
+      }
+    }
+  }
+
+  /** Returns how many steps after {@code step} all partitions have published. */
+  public long countStepsAfter(long step) {
+    return findNextStep() - 1 - step;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    readers.forEach(reader -> reader.unreadStep = Long.MAX_VALUE);
+    release.run();
+  }
+
+  private long findNextStep() {
+    return Series.findNextStep(task.getPlan().getSchedule(), mirror.getTime());
+  }
+
+  private void readEntries(
+      long step,
+      long windowBar,
+      boolean mayCompute,
+      BiConsumer<Reader, StepLog.Entry<BarUpdate>> consumer) {
     for (Reader reader : readers) {
       boolean isRead = step >= windowBar - reader.demand.horizon();
       for (int index = 0; isRead && index < mirror.getPartitions().size(); index++) {
@@ -93,21 +141,9 @@ public final class StepSubscription implements AutoCloseable {
           fetchMissingSteps(step, windowBar, mayCompute);
           entry = findEntry(reader, index, step, windowBar);
         }
-        source.addUpdate(reader.aggregateIndex, entry.content(), mirror.getKeys().listKeys());
-        inputs = inputs == null ? entry.inputs() : inputs;
+        consumer.accept(reader, entry);
       }
-      reader.unreadStep = step + 1;
     }
-    if (inputs != null && step == windowBar) {
-      task.getOutput().setLiveInputs(inputs);
-    }
-  }
-
-  @Override
-  public void close() {
-    isClosed = true;
-    readers.forEach(reader -> reader.unreadStep = Long.MAX_VALUE);
-    release.run();
   }
 
   /** Fetches for all series and partitions at once, each from the first step that it reads. */

@@ -8,9 +8,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class StandbyAttempt implements TaskAttempt {
 
   private final Assignment assignment;
   private final CompletableFuture<@Nullable Void> revocation = new CompletableFuture<>();
-  private final CountDownLatch promotion = new CountDownLatch(1);
+  private final CompletableFuture<Long> leaseStart = new CompletableFuture<>();
   private final Deque<ResultPart> parts = new ArrayDeque<>();
 
   /**
@@ -63,7 +64,7 @@ final class StandbyAttempt implements TaskAttempt {
       }
       leasedAttempt = attempt;
     }
-    promotion.countDown();
+    leaseStart.complete(attempt.getAssignment().windows().start());
     attempt.onRevoked(this::stop);
     executor.execute(() -> {
       try {
@@ -118,10 +119,17 @@ final class StandbyAttempt implements TaskAttempt {
   @Override
   public void yieldToLeaseHolders(long timeoutNanos) {
     try {
-      promotion.await(timeoutNanos, TimeUnit.NANOSECONDS);
+      leaseStart.get(timeoutNanos, TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException _) {
+      // It is still a standby.
     }
+  }
+
+  @Override
+  public CompletableFuture<Long> getLeaseStart() {
+    return leaseStart;
   }
 
   @Override

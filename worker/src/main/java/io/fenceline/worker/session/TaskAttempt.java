@@ -6,6 +6,7 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.InputState;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One attempt at a range or stream task: stages, commits and verifies its output.
@@ -52,6 +53,11 @@ public interface TaskAttempt {
    *     input, so its deadline still applies
    */
   void reportCaughtUp(long nextAsOfTime);
+
+  /** Completes with the first window of its lease, once the attempt has one. */
+  default CompletableFuture<Long> getLeaseStart() {
+    return CompletableFuture.completedFuture(getAssignment().windows().start());
+  }
 
   /** Blocks a standby until its promotion or the timeout, so that other streams get the CPU. */
   default void yieldToLeaseHolders(long timeoutNanos) {}

@@ -47,6 +47,10 @@ public final class WorkerSession implements AutoCloseable {
   private final StandbyStreams standbys;
   private final WarmUpTasks warmUps;
   private final Map<Lease, AttemptLease> attempts = new ConcurrentHashMap<>();
+
+  /** The scheduler reads no stream's progress. */
+  private final Set<AttemptLease> slotAttempts = ConcurrentHashMap.newKeySet();
+
   private final List<PeriodicTask> loops = new CopyOnWriteArrayList<>();
   private final Semaphore workSignal = new Semaphore(0);
   private volatile boolean isClosed;
@@ -143,6 +147,10 @@ public final class WorkerSession implements AutoCloseable {
     attempts.put(lease, attemptLease);
     attemptLease.onEnded(leaseKeeper.keepLease(lease, attemptLease::markRevoked)::close);
     attemptLease.onEnded(() -> attempts.remove(lease));
+    if (assignment.kind() != TaskKind.STREAM) {
+      slotAttempts.add(attemptLease);
+      attemptLease.onEnded(() -> slotAttempts.remove(attemptLease));
+    }
     try {
       if (assignment.kind() == TaskKind.ROLL_UP) {
         Thread.ofPlatform()
@@ -178,8 +186,8 @@ public final class WorkerSession implements AutoCloseable {
     while (!isClosed) {
       workSignal.drainPermits();
       List<AttemptProgress> progress =
-          attempts.values().stream().map(AttemptLease::getProgress).toList();
-      if (!progress.isEmpty() || !standbys.listRunIds().isEmpty()) {
+          slotAttempts.stream().map(AttemptLease::getProgress).toList();
+      if (!attempts.isEmpty() || !standbys.listRunIds().isEmpty()) {
         var report = new ReportProgress(context.getNodeId(), progress, standbys.listReadyRunIds());
         long startNanos = System.nanoTime();
         intervalNanos = context.getGroupClient().call(report).nanos();

@@ -124,6 +124,20 @@ public final class TaskContext {
     attempt.yieldToLeaseHolders(delayNanos);
   }
 
+  public boolean isStandby() {
+    return !attempt.getLeaseStart().isDone();
+  }
+
+  /**
+   * Holds a standby's memory and computes nothing until it has the lease. Its output then continues
+   * at the run's cursor.
+   */
+  public void idleUntilPromotion() {
+    await(reservation.requestGrowth(getRun().flow().cost().memoryBytes()));
+    idleUntil(attempt.getLeaseStart());
+    output.rewindTo(attempt.getLeaseStart().join());
+  }
+
   public <T> T await(CompletableFuture<T> future) {
     return awaitWork(future, () -> 0);
   }

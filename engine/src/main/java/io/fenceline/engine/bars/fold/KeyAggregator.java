@@ -149,6 +149,11 @@ public final class KeyAggregator {
     return parts;
   }
 
+  /** Tells whether the last folded key has any version of a record in the range. */
+  boolean hasRowsInRange() {
+    return readers[0].getTable().cellCount > 0;
+  }
+
   /** Returns how long before a bar's start any input is read, in nanoseconds. */
   long getMaxReach() {
     return maxReach;

@@ -71,6 +71,13 @@ public final class RecordAggregator {
     return rows.get(aggregateIndex).takeValue(slot);
   }
 
+  /** After {@link #foldCell}, tells whether the cell is null at every step, for lack of records. */
+  public boolean isAlwaysNull(int aggregateIndex) {
+    return dependencyBound.isEmpty()
+        && !aggregator.hasRowsInRange()
+        && kernels.get(aggregateIndex) instanceof AggregateKernel.Fold;
+  }
+
   /**
    * Folds the cells of keys that are expected to be small, and reports each that is not. Its parts
    * are null if it was folded whole.

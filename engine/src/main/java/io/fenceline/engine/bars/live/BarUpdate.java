@@ -7,23 +7,27 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 
 /**
  * The output of a series at one step: the non-null cells of the new bar, and the revised cells of
- * earlier bars. Immutable.
+ * earlier bars. Both are in the order of their slots. Immutable.
  */
 public final class BarUpdate {
-  /** {@code ages} has, for each revised cell, the step minus its bar. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record Revisions(int[] slots, int[] ages, double[] values) {}
+  record Cells(SlotBitmap slots, double[] values) {}
 
-  private static final int HEADER_BYTE_COUNT = 2 * Long.BYTES + 3 * Integer.BYTES;
+  /**
+   * @param starts each slot's first revision, and then their count
+   * @param ages for each revision, the step minus its bar
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record Revisions(SlotBitmap slots, int[] starts, int[] ages, double[] values) {}
 
-  final SlotValues cells;
+  private static final int HEADER_BYTE_COUNT = 2 * Long.BYTES + 2 * Integer.BYTES;
+
+  final Cells cells;
   final Revisions revisions;
-
-  /** A bitmap of the slots that have a cell or a revision. */
-  final long[] usedWords;
 
   /** The strings that the values index; empty for numbers. */
   final String[] strings;
@@ -31,40 +35,27 @@ public final class BarUpdate {
   private final long step;
   private final long minBar;
 
-  BarUpdate(long step, long minBar, SlotValues cells, Revisions revisions, String[] strings) {
+  BarUpdate(long step, long minBar, Cells cells, Revisions revisions, String[] strings) {
     this.step = step;
     this.minBar = minBar;
     this.cells = cells;
     this.revisions = revisions;
     this.strings = strings;
-    BitSet usedSlots = BitSet.valueOf(cells.words());
-    for (int slot : revisions.slots) {
-      usedSlots.set(slot);
-    }
-    usedWords = usedSlots.toLongArray();
   }
 
   /** Inverts {@link #encode}, and replaces each slot {@code s} by {@code slotMap[s]}. */
   public static BarUpdate decode(byte[] bytes, int[] slotMap) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    long step = buffer.getLong();
-    long minBar = buffer.getLong();
-    var cells = new SlotValues(new long[buffer.getInt()], new double[buffer.getInt()]);
-    int count = buffer.getInt();
-    var revisions = new Revisions(new int[count], new int[count], new double[count]);
-    Arrays.setAll(cells.words(), _ -> buffer.getLong());
-    Arrays.setAll(cells.values(), _ -> buffer.getDouble());
-    for (int index = 0; index < count; index++) {
-      revisions.slots[index] = slotMap[buffer.getInt()];
-      revisions.ages[index] = buffer.getInt();
-      revisions.values[index] = buffer.getDouble();
-    }
-    return new BarUpdate(
-        step,
-        minBar,
-        cells.mapSlots(slotMap),
-        revisions,
-        new StringTable(MemorySegment.ofBuffer(buffer)).toArray());
+    var builder = new BarUpdateBuilder(buffer.getLong(), buffer.getLong());
+    readSlots(buffer, slot -> builder.addCell(slotMap[slot], buffer.getDouble()));
+    readSlots(
+        buffer,
+        slot -> {
+          for (int count = buffer.getInt(); count > 0; count--) {
+            builder.addRevision(builder.step - buffer.getInt(), slotMap[slot], buffer.getDouble());
+          }
+        });
+    return builder.buildUpdate(new StringTable(MemorySegment.ofBuffer(buffer)).toArray());
   }
 
   public byte[] encode() {
@@ -73,22 +64,16 @@ public final class BarUpdate {
         ByteBuffer.allocate(HEADER_BYTE_COUNT + getByteCount() + table.length)
             .order(ByteOrder.LITTLE_ENDIAN);
     buffer.putLong(step).putLong(minBar);
-    buffer
-        .putInt(cells.words().length)
-        .putInt(cells.values().length)
-        .putInt(revisions.slots.length);
-    for (long word : cells.words()) {
-      buffer.putLong(word);
-    }
-    for (double value : cells.values()) {
-      buffer.putDouble(value);
-    }
-    for (int index = 0; index < revisions.slots.length; index++) {
-      buffer
-          .putInt(revisions.slots[index])
-          .putInt(revisions.ages[index])
-          .putDouble(revisions.values[index]);
-    }
+    writeSlots(buffer, cells.slots, (_, rank) -> buffer.putDouble(cells.values[rank]));
+    writeSlots(
+        buffer,
+        revisions.slots,
+        (_, rank) -> {
+          buffer.putInt(revisions.starts[rank + 1] - revisions.starts[rank]);
+          for (int index = revisions.starts[rank]; index < revisions.starts[rank + 1]; index++) {
+            buffer.putInt(revisions.ages[index]).putDouble(revisions.values[index]);
+          }
+        });
     return buffer.put(table).array();
   }
 
@@ -101,13 +86,33 @@ public final class BarUpdate {
     return minBar;
   }
 
-  /** Returns the size of its cells. */
+  /** Returns the size of its cells and their slots. */
   public int getByteCount() {
-    return Long.BYTES * (cells.words().length + cells.values().length + 2 * revisions.slots.length);
+    return Long.BYTES * (cells.slots.words.length + revisions.slots.words.length)
+        + Double.BYTES * (cells.values.length + revisions.values.length)
+        + Integer.BYTES * (revisions.slots.getCount() + revisions.ages.length);
   }
 
   /** Returns a checksum of the new bar's numbers that does not depend on their slots. */
   public long sumValueBits() {
-    return Arrays.stream(cells.values()).mapToLong(Double::doubleToRawLongBits).sum();
+    return Arrays.stream(cells.values).mapToLong(Double::doubleToRawLongBits).sum();
+  }
+
+  private static void writeSlots(
+      ByteBuffer buffer, SlotBitmap slots, SlotBitmap.RankConsumer writer) {
+    buffer.putInt(slots.words.length);
+    for (long word : slots.words) {
+      buffer.putLong(word);
+    }
+    slots.forEachSlot(slots.words, writer);
+  }
+
+  private static void readSlots(ByteBuffer buffer, IntConsumer reader) {
+    long[] words = new long[buffer.getInt()];
+    Arrays.setAll(words, _ -> buffer.getLong());
+    BitSet slots = BitSet.valueOf(words);
+    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+      reader.accept(slot);
+    }
   }
 }

@@ -57,12 +57,34 @@ final class BarUpdateBuilder {
       values.replaceAll(translator);
       revisedValues.replaceAll(translator);
     }
-    return new BarUpdate(
-        step,
-        minBar,
-        SlotValues.of(slots.elements(), values.elements(), slots.size()),
-        new BarUpdate.Revisions(
-            revisedSlots.toIntArray(), revisionAges.toIntArray(), revisedValues.toDoubleArray()),
-        usedStrings.toArray());
+    return buildUpdate(usedStrings.toArray());
+  }
+
+  /** {@code strings} are those that the values index. */
+  BarUpdate buildUpdate(String[] strings) {
+    var cells = new BarUpdate.Cells(SlotBitmap.of(slots), new double[slots.size()]);
+    for (int index = 0; index < slots.size(); index++) {
+      cells.values()[cells.slots().getRank(slots.getInt(index))] = values.getDouble(index);
+    }
+    return new BarUpdate(step, minBar, cells, sortRevisions(), strings);
+  }
+
+  private BarUpdate.Revisions sortRevisions() {
+    SlotBitmap bitmap = SlotBitmap.of(revisedSlots);
+    int count = revisedSlots.size();
+    int[] starts = new int[bitmap.getCount() + 1];
+    for (int index = 0; index < count; index++) {
+      starts[bitmap.getRank(revisedSlots.getInt(index))]++;
+    }
+    for (int rank = 1; rank < starts.length; rank++) {
+      starts[rank] += starts[rank - 1];
+    }
+    var revisions = new BarUpdate.Revisions(bitmap, starts, new int[count], new double[count]);
+    for (int index = count - 1; index >= 0; index--) {
+      int position = --starts[bitmap.getRank(revisedSlots.getInt(index))];
+      revisions.ages()[position] = revisionAges.getInt(index);
+      revisions.values()[position] = revisedValues.getDouble(index);
+    }
+    return revisions;
   }
 }

@@ -5,23 +5,22 @@ import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellParts;
 import io.fenceline.engine.bars.fold.RecordAggregator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Folds again the released cells of a scan that changed records can reach. Not thread-safe. */
 final class CellReviser {
   /** Bounds the heap. With more changes, each changed key's whole lookback is folded. */
   private static final int MAX_CHANGE_COUNT = 500_000;
 
-  private record Cell(int slot, long bar) {}
-
   private final Schedule schedule;
-  private final int aggregateCount;
+
   private final RecordAggregator aggregator;
   private final PartCache partCache = new PartCache();
 
@@ -30,8 +29,11 @@ final class CellReviser {
 
   private int changeCount;
 
-  /** The newest value of each aggregate, for the cells revised since the last step. */
-  private final Map<Cell, double[]> revisions = new LinkedHashMap<>();
+  /**
+   * For each aggregate, the newest value of the cells revised since the last step, by {@link
+   * #packCell}.
+   */
+  private final List<Long2DoubleOpenHashMap> revisions;
 
   /**
    * By slot, the bars after {@code boundEndTimes} depend on no record up to {@code boundTimes}. So
@@ -46,7 +48,7 @@ final class CellReviser {
 
   CellReviser(List<Series> group, AggregatorViews views) {
     schedule = group.getFirst().schedule();
-    aggregateCount = group.size();
+    revisions = group.stream().map(_ -> new Long2DoubleOpenHashMap()).toList();
     aggregator = views.createAggregator(group, new BitSet());
   }
 
@@ -96,12 +98,19 @@ final class CellReviser {
 
   /** Adds the revisions since the last call to the update of each aggregate. */
   void moveRevisionsTo(List<BarUpdateBuilder> updates) {
-    revisions.forEach((cell, values) -> {
-      for (int index = 0; index < values.length; index++) {
-        updates.get(index).addRevision(cell.bar, cell.slot, values[index]);
+    for (int index = 0; index < updates.size(); index++) {
+      for (Long2DoubleMap.Entry entry : Long2DoubleMaps.fastIterable(revisions.get(index))) {
+        long cell = entry.getLongKey();
+        updates
+            .get(index)
+            .addRevision(firstBar + (cell >>> Integer.SIZE), (int) cell, entry.getDoubleValue());
       }
-    });
-    revisions.clear();
+      revisions.get(index).clear();
+    }
+  }
+
+  private long packCell(int slot, long bar) {
+    return ((bar - firstBar) << Integer.SIZE) | slot;
   }
 
   private long getExpiryTime() {
@@ -155,9 +164,12 @@ final class CellReviser {
     if (parts != null) {
       partCache.addParts(slot, bar, parts);
     }
-    double[] values = new double[aggregateCount];
-    Arrays.setAll(values, index -> aggregator.takeValue(index, slot));
-    revisions.put(new Cell(slot, bar), values);
+    for (int index = 0; index < revisions.size(); index++) {
+      double value = aggregator.takeValue(index, slot);
+      if (!aggregator.isAlwaysNull(index)) {
+        revisions.get(index).put(packCell(slot, bar), value);
+      }
+    }
     return aggregator.findDependencyBound();
   }
 }

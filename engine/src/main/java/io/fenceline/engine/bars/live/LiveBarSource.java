@@ -52,10 +52,6 @@ public final class LiveBarSource implements BarSource {
         seenWords[word] |= usedWords[word];
       }
     }
-
-    boolean includesSlot(int updateSlot) {
-      return (includedWords[updateSlot / Long.SIZE] & (1L << updateSlot)) != 0;
-    }
   }
 
   private final long firstBar;
@@ -96,7 +92,8 @@ public final class LiveBarSource implements BarSource {
         .get(aggregateIndex)
         .computeIfAbsent(update.getStep(), _ -> new ArrayList<>(2))
         .add(update);
-    slotMaps.get(aggregateIndex).addKeys(update.usedWords, updateKeys);
+    slotMaps.get(aggregateIndex).addKeys(update.cells.slots().words, updateKeys);
+    slotMaps.get(aggregateIndex).addKeys(update.revisions.slots().words, updateKeys);
   }
 
   /** Frees the steps up to and including {@code step}. */
@@ -131,13 +128,13 @@ public final class LiveBarSource implements BarSource {
     }
     SlotMap slotMap = slotMaps.get(aggregateIndex);
     for (BarUpdate update : getUpdates(aggregateIndex, bar)) {
-      SlotValues cells = update.cells;
-      if (update.strings.length > 0) {
-        double[] codes = new double[cells.values().length];
-        Arrays.setAll(codes, index -> translateValue(update, update.cells.values()[index]));
-        cells = new SlotValues(cells.words(), codes);
-      }
-      cells.scatterValues(slotMap.includedWords, slotMap.slots, row);
+      double[] values = update.cells.values();
+      update
+          .cells
+          .slots()
+          .forEachSlot(
+              slotMap.includedWords,
+              (slot, rank) -> row[slotMap.slots[slot]] = translateValue(update, values[rank]));
     }
   }
 
@@ -150,15 +147,23 @@ public final class LiveBarSource implements BarSource {
     SlotMap slotMap = slotMaps.get(aggregateIndex);
     for (BarUpdate update : getUpdates(aggregateIndex, step)) {
       BarUpdate.Revisions revisions = update.revisions;
-      int[] slots = revisions.slots();
-      for (int index = 0; index < slots.length; index++) {
-        if (slotMap.includesSlot(slots[index]) && step - revisions.ages()[index] >= minBar) {
-          sink.accept(
-              step - revisions.ages()[index],
-              slotMap.slots[slots[index]],
-              translateValue(update, revisions.values()[index]));
-        }
-      }
+      revisions
+          .slots()
+          .forEachSlot(
+              slotMap.includedWords,
+              (slot, rank) -> {
+                for (int index = revisions.starts()[rank];
+                    index < revisions.starts()[rank + 1];
+                    index++) {
+                  long bar = step - revisions.ages()[index];
+                  if (bar >= minBar) {
+                    sink.accept(
+                        bar,
+                        slotMap.slots[slot],
+                        translateValue(update, revisions.values()[index]));
+                  }
+                }
+              });
     }
   }
 

@@ -85,6 +85,10 @@ public record Series(Node.Aggregate aggregate, Schedule schedule, @Nullable Cont
 
   /** Returns the first step whose as-of time is after {@code time}. */
   public long findNextStep(long time) {
+    return findNextStep(schedule, time);
+  }
+
+  public static long findNextStep(Schedule schedule, long time) {
     return Math.max(
         schedule.getFirstBar(),
         schedule.findBar(
