@@ -126,13 +126,4 @@ final class MarketBars implements BarSource {
       }
     }
   }
-
-  @Override
-  public void readRestatedBars(int aggregateIndex, long firstBar, long step, double[][] restated) {
-    RevisionSink sink = RevisionSink.overwriteRows(firstBar, restated);
-    for (long bar = firstBar; bar <= step; bar++) {
-      readBar(aggregateIndex, bar, restated[(int) (bar - firstBar)]);
-      readRevisions(aggregateIndex, bar, firstBar, sink);
-    }
-  }
 }

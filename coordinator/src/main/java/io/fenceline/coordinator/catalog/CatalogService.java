@@ -2,12 +2,11 @@ package io.fenceline.coordinator.catalog;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
+import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.FencedGroup;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
-import io.fenceline.protocol.blob.FencingProtocol.FindCommittedBlobs;
-import io.fenceline.protocol.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
@@ -16,7 +15,6 @@ import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
-import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.transport.RequestRouter;
@@ -24,6 +22,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiFunction;
 
 /**
  * Serves the catalog's requests from one coordinator's replica, and logs its clock. Thread-safe.
@@ -74,24 +73,13 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<?> getVerdicts(GetVerdicts request) {
-    return group.read((machine, _) -> machine.getBlobLedger().getVerdicts(request.blobIds()));
-  }
-
-  @Override
-  public CompletableFuture<?> findCommittedBlobs(FindCommittedBlobs request) {
-    return group.read(
-        (machine, _) -> machine.getBlobLedger().findCommittedBlobs(request.blobIds()));
+  public CompletableFuture<?> readLedger(BiFunction<BlobLedger, LogTime, Object> query) {
+    return group.read((machine, now) -> query.apply(machine.getBlobLedger(), now));
   }
 
   @Override
   public CompletableFuture<?> applyTierCommand(TierCommand command) {
     return group.propose(new CatalogEntry.Tier(command));
-  }
-
-  @Override
-  public CompletableFuture<?> answerTierQuery(TierQuery query) {
-    return group.read((machine, now) -> machine.getBlobLedger().getTier().executeQuery(query, now));
   }
 
   @Override

@@ -2,12 +2,12 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
 import io.fenceline.coordinator.gate.WorkProtocol.WatchWork;
+import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.FencedGroup;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
-import io.fenceline.protocol.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.protocol.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.cluster.GroupRequest;
@@ -22,13 +22,13 @@ import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
-import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.raft.state.GroupListener;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.ReplicatedGroup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,24 +150,13 @@ public final class GateShard implements FencedGroup {
   }
 
   @Override
-  public CompletableFuture<?> getVerdicts(GetVerdicts request) {
-    return group.read((machine, _) -> machine.getBlobLedger().getVerdicts(request.blobIds()));
-  }
-
-  @Override
-  public CompletableFuture<?> findCommittedBlobs(FindCommittedBlobs request) {
-    return group.read(
-        (machine, _) -> machine.getBlobLedger().findCommittedBlobs(request.blobIds()));
+  public CompletableFuture<?> readLedger(BiFunction<BlobLedger, LogTime, Object> query) {
+    return group.read((machine, now) -> query.apply(machine.getBlobLedger(), now));
   }
 
   @Override
   public CompletableFuture<?> applyTierCommand(TierCommand command) {
     return group.propose(new GateEntry.Tier(command));
-  }
-
-  @Override
-  public CompletableFuture<?> answerTierQuery(TierQuery query) {
-    return group.read((machine, now) -> machine.getBlobLedger().getTier().executeQuery(query, now));
   }
 
   /** Ends expired long polls, and logs a tick if one is due. Call it periodically. */

@@ -8,6 +8,7 @@ import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.protocol.tier.TierQuery;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.transport.RequestRouter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,13 +22,13 @@ public interface FencedGroup {
 
   CompletableFuture<?> checkTokens(CheckTokens request);
 
-  CompletableFuture<?> getVerdicts(GetVerdicts request);
+  CompletableFuture<?> readLedger(BiFunction<BlobLedger, LogTime, Object> query);
 
-  CompletableFuture<?> findCommittedBlobs(FindCommittedBlobs request);
+  default CompletableFuture<?> getVerdicts(GetVerdicts request) {
+    return readLedger((ledger, _) -> ledger.getVerdicts(request.blobIds()));
+  }
 
   CompletableFuture<?> applyTierCommand(TierCommand command);
-
-  CompletableFuture<?> answerTierQuery(TierQuery query);
 
   /** Routes each request to the element of {@code groups} at its group's index. */
   static void registerRoutes(RequestRouter router, List<? extends FencedGroup> groups) {
@@ -35,9 +36,19 @@ public interface FencedGroup {
     registerRoute(router, groups, RaiseStoreEpoch.class, FencedGroup::raiseStoreEpoch);
     registerRoute(router, groups, CheckTokens.class, FencedGroup::checkTokens);
     registerRoute(router, groups, GetVerdicts.class, FencedGroup::getVerdicts);
-    registerRoute(router, groups, FindCommittedBlobs.class, FencedGroup::findCommittedBlobs);
+    registerRoute(
+        router,
+        groups,
+        FindCommittedBlobs.class,
+        (group, request) ->
+            group.readLedger((ledger, _) -> ledger.findCommittedBlobs(request.blobIds())));
     registerRoute(router, groups, TierCommand.class, FencedGroup::applyTierCommand);
-    registerRoute(router, groups, TierQuery.class, FencedGroup::answerTierQuery);
+    registerRoute(
+        router,
+        groups,
+        TierQuery.class,
+        (group, query) ->
+            group.readLedger((ledger, now) -> ledger.getTier().executeQuery(query, now)));
   }
 
   private static <Q> void registerRoute(

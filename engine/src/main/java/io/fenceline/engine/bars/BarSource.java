@@ -75,5 +75,13 @@ public interface BarSource {
   }
 
   /** Fills {@code rows[i]} with the bar {@code firstBar + i} at {@code step}, for a warm-up. */
-  void readRestatedBars(int aggregateIndex, long firstBar, long step, double[][] rows);
+  default void readRestatedBars(int aggregateIndex, long firstBar, long step, double[][] rows) {
+    RevisionSink sink = RevisionSink.overwriteRows(firstBar, rows);
+    for (long bar = firstBar; bar <= step; bar++) {
+      if (bar - firstBar < rows.length) {
+        readBar(aggregateIndex, bar, rows[(int) (bar - firstBar)]);
+      }
+      readRevisions(aggregateIndex, bar, firstBar, sink);
+    }
+  }
 }
