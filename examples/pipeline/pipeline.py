@@ -1,10 +1,10 @@
-"""From daily files to features, a walk-forward model, a portfolio and its equity curve.
+"""From daily files to features, a walk-forward model, a portfolio and a live equity curve.
 
 Start a cluster with `fenceline cluster up`, then run this file with LightGBM installed. It writes
 its files to the working directory. Each `# %%` starts a notebook cell.
 """
 
-# %% Write two years of synthetic closes, in which a tenth of a return reverses two days later.
+# %% Write synthetic closes from 2021 to yesterday, where a tenth of a return reverses in two days.
 from pathlib import Path
 
 import lightgbm
@@ -18,7 +18,9 @@ FEATURES = ["volatility", "momentum_1", "momentum_5", "momentum_20"]
 SYMBOLS = [f"S{index:02d}" for index in range(100)]
 
 client = fenceline.connect()
-times = pd.bdate_range("2021-01-04", "2022-12-30", tz="UTC") + pd.Timedelta("16h")
+today = pd.Timestamp.now("UTC").normalize()
+backtest_end = today - pd.Timedelta(days=14)
+times = pd.bdate_range("2021-01-04T00:00Z", today - pd.Timedelta(days=1)) + pd.Timedelta(hours=16)
 shocks = np.random.default_rng(1).normal(0, 0.015, (len(times), len(SYMBOLS)))
 shocks[2:] -= 0.1 * shocks[:-2]
 days = pd.DataFrame(
@@ -29,26 +31,26 @@ days = pd.DataFrame(
         "close": 100 * np.exp(shocks.cumsum(axis=0).ravel()),
     }
 )
-is_last_day = days["event_time"] == times[-1]
-days[~is_last_day].to_csv("history.csv", index=False)
-days[is_last_day].to_csv("last_day.csv", index=False)
+is_recent = days["known_time"] > backtest_end
+days[~is_recent].to_csv("history.csv", index=False)
+days[is_recent].to_csv("recent.csv", index=False)
 
 # %% Publish the features.
 client.import_files("days", "history.csv")
-client.seal_snapshot("days", frontier="2022-12-30")
+client.seal_snapshot("days", frontier=backtest_end)
 rows = client.run_flow(FLOWS / "features.flow").to_pandas()
 
-# %% Train a model for each quarter. A label is the return that a position would have earned, and
+# %% Train a model for each half year. A label is the return that a position would have earned, and
 # it is known two windows after its features. No model sees a label from after its own known time.
 by_key = rows.groupby("key")
 rows["label"], rows["label_time"] = by_key["ret"].shift(-2), by_key["as_of"].shift(-2)
-for known_time in pd.date_range("2022-01-01", periods=4, freq="QS", tz="UTC"):
+for known_time in pd.date_range("2022-01-01T00:00Z", backtest_end, freq="6MS"):
     training = rows[rows["label_time"] <= known_time].dropna()
     options = {"num_leaves": 7, "min_data_in_leaf": 500, "verbose": -1, "num_threads": 1}
     model = lightgbm.train(options, lightgbm.Dataset(training[FEATURES], training["label"]), 30)
     model.save_model("ranker.txt")
     client.add_model("ranker", "ranker.txt", known_time=known_time)
-client.seal_snapshot("days", "ranker", frontier="2022-12-30")
+client.seal_snapshot("days", "ranker", frontier=backtest_end)
 
 # %% Score, and plot the signal's report.
 alpha = client.run_flow(FLOWS / "alpha.flow", start="2022-01-01")
@@ -60,11 +62,18 @@ print(f"mean rank IC: {report.windows['rank_ic'].mean():.3f}")
 client.run_flow(FLOWS / "portfolio.flow")
 print(client.run_flow(FLOWS / "equity.flow").to_pandas().tail(3))
 
-# %% Keep the chain current under an alias. The next day's file continues its states.
-current = client.run_flow(FLOWS / "equity.flow", on_seal=True)
+# %% Go live under an alias. The stream starts those of its inputs, continues the backtest's states
+# from their checkpoints, and catches up. It then publishes a window an hour after each close.
+client.import_files("days", "recent.csv")
+client.open_dataset("days")
+stream = client.start_live(FLOWS / "equity.flow", start=backtest_end)
 client.set_alias("equity@latest", "production")
-client.import_files("days", "last_day.csv")
-client.seal_snapshot("days", "ranker", frontier="2022-12-31")
-window = next(client.subscribe_results("equity@production", after="2022-12-30"))
-print(f"production at {window.window_end}: {window.values}")
-current.cancel()
+for window in client.subscribe_results("equity@production", after=backtest_end, end=times[-2]):
+    print(f"production at {window.window_end}: {window.values}")
+
+# %% Send today's closes. A real feed does so after each close, and the stream keeps running.
+with client.open_producer("days", "closes", repeats="revisions") as producer:
+    closes = days.tail(len(SYMBOLS))[["symbol", "close"]]
+    producer.append_frame(closes.assign(event_time=pd.Timestamp.now("UTC")))
+print(f"stream: {stream.run_id}")
+stream.stop()
