@@ -117,6 +117,7 @@ public final class GatewayNode implements AutoCloseable {
 
   public static GatewayNode start(NodeContext context, GatewayOptions options) {
     context.getCredentials().checkTlsRequirement(options.httpAddress());
+    GatewayWarmUp.startThread();
     return new GatewayNode(context, options);
   }
 

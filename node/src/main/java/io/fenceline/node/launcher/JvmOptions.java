@@ -34,7 +34,7 @@ public final class JvmOptions {
 
   /**
    * Code that runs once a request leaves the interpreter after 10 requests instead of 200. Less
-   * inlining halves the optimizing compiler's work, which is half of a new node's CPU time.
+   * inlining reduces the compilers' work, which is two thirds of a new node's CPU time.
    */
   private static final List<String> TIERED_COMPILER_OPTIONS =
       List.of(
@@ -42,7 +42,9 @@ public final class JvmOptions {
           "-XX:Tier3InvocationThreshold=10",
           "-XX:Tier3MinInvocationThreshold=5",
           "-XX:Tier3CompileThreshold=200",
-          "-XX:InlineSmallCode=1000",
+          "-XX:C1MaxInlineSize=8",
+"-XX:C1MaxInlineLevel=3",
+"-XX:InlineSmallCode=1000",
           "-XX:FreqInlineSize=150");
 
   /**
@@ -60,8 +62,6 @@ public final class JvmOptions {
       Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah)GC").asMatchPredicate();
 
   private static final int MAX_SMALL_CLUSTER_CORE_COUNT = 8;
-
-  private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 4;
 
   private static final int MAX_COMPILER_THREAD_COUNT = 12;
 
@@ -127,20 +127,14 @@ public final class JvmOptions {
 
   /**
    * Returns whether the optimizing compiler would cost more CPU time than it saves: in a small
-   * cluster's coordinator, whose work is spread thinly over much code, and in workers that far
-   * outnumber their host's cores.
+   * cluster's coordinator, whose work is spread thinly over much code. A worker always needs it,
+   * because only that compiler turns the Vector API into instructions.
    */
   private static boolean usesQuickCompiler(NodeSpec node, Topology topology) {
-    int workerCount = topology.listNodes(NodeRole.WORKER).size();
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    return switch (node.role()) {
-      case COORDINATOR ->
-          workerCount > 0
-              && topology.listHosts().size() == 1
-              && coreCount <= MAX_SMALL_CLUSTER_CORE_COUNT;
-      case WORKER -> topology.countHostPeers(node) > MAX_OPTIMIZED_WORKERS_PER_CORE * coreCount;
-      case STORE, GATEWAY -> false;
-    };
+    return node.role() == NodeRole.COORDINATOR
+        && !topology.listNodes(NodeRole.WORKER).isEmpty()
+        && topology.listHosts().size() == 1
+        && Runtime.getRuntime().availableProcessors() <= MAX_SMALL_CLUSTER_CORE_COUNT;
   }
 
   /**

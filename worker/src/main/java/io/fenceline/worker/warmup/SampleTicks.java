@@ -7,9 +7,7 @@ import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
-import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatchBuilder;
-import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.MappedCopy;
 import io.fenceline.core.segment.ScratchMemory;
@@ -17,6 +15,7 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.flow.SampleFlows;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +28,7 @@ import java.util.stream.IntStream;
  * kind of memory. Immutable.
  */
 final class SampleTicks implements SegmentLoader {
-  static final Schema SCHEMA =
-      Schema.of(
-          new Schema.Column("price", ColumnType.FLOAT64),
-          new Schema.Column("size", ColumnType.INT64));
+
   static final long START_TIME = Times.parse("2024-01-02T00:00:00Z");
   static final long DURATION = 160 * Times.MINUTE;
 
@@ -67,7 +63,7 @@ final class SampleTicks implements SegmentLoader {
 
   private static EncodedSegment generateSegment(int index) {
     var random = new SplittableRandom(index);
-    var rows = new RecordBatchBuilder(SCHEMA, SEGMENT_ROW_COUNT);
+    var rows = new RecordBatchBuilder(SampleFlows.SCHEMA, SEGMENT_ROW_COUNT);
     long gap = DURATION / SEGMENT_COUNT / SEGMENT_ROW_COUNT;
     int key = 0;
     long eventTime = 0;
