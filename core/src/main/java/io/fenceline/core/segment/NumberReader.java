@@ -27,7 +27,7 @@ public final class NumberReader {
     int shift = offset - fromRow;
     int row = vectors == null ? fromRow : vectors.convertRows(fromRow, toRow, target, offset);
     if (row < toRow) {
-      convertSingly(row, toRow, target, shift);
+      values.readNumbers(row, toRow, scale, target, shift);
     }
     if (nulls != null) {
       for (row = nulls.findNext(fromRow, toRow);
@@ -35,12 +35,6 @@ public final class NumberReader {
           row = nulls.findNext(row + 1, toRow)) {
         target[row + shift] = Double.NaN;
       }
-    }
-  }
-
-  private void convertSingly(int fromRow, int toRow, double[] target, int shift) {
-    for (int row = fromRow; row < toRow; row++) {
-      target[row + shift] = SegmentColumn.toNumber(values.get(row), scale);
     }
   }
 }

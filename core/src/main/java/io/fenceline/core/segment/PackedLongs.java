@@ -91,6 +91,23 @@ public final class PackedLongs {
     return BinarySearch.findFirst(fromRow, toRow, row -> get(row) > value);
   }
 
+  /** Decodes the rows [fromRow, toRow) as {@link SegmentColumn#toNumber} does. */
+  void readNumbers(int fromRow, int toRow, double scale, double[] target, int shift) {
+    if (!hasSmallValues || scale == SegmentColumn.RAW_BITS_SCALE) {
+      for (int row = fromRow; row < toRow; row++) {
+        target[row + shift] = SegmentColumn.toNumber(get(row), scale);
+      }
+      return;
+    }
+    for (int row = fromRow; row < toRow; row++) {
+      target[row + shift] = (double) (base + multiplier * getCode((long) row * bitWidth));
+    }
+    // Unlike the loop above, the JIT vectorizes this one.
+    for (int index = fromRow + shift; index < toRow + shift; index++) {
+      target[index] /= scale;
+    }
+  }
+
   /** Returns null unless vectors are wide, the codes aligned, and all values exact doubles. */
   @Nullable CodeVectors createVectors(double divisor) {
     return hasSmallValues

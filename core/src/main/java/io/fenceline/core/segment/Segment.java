@@ -35,11 +35,12 @@ public final class Segment {
   private final Schema schema;
   private final StringTable keys;
   private final MemorySegment keyStarts;
-  private final PackedLongs eventTimes;
+  private final @Nullable PackedLongs eventTimes;
   private final @Nullable PackedLongs recordIds;
   private final RevisionIndex revisionIndex;
   private final long maxUnindexedDelay;
   private final Bitmap deletedRows;
+  private final boolean hasKnownDelays;
   private final @Nullable PackedLongs knownDelays;
   private final @Nullable PackedLongs ordinals;
   private final List<@Nullable SegmentColumn> columns = new ArrayList<>();
@@ -47,6 +48,7 @@ public final class Segment {
   private Segment(
       @Nullable MemorySegment memory,
       List<? extends @Nullable MemorySegment> sections,
+      @Nullable Long maxCodedDelay,
       SegmentStatistics statistics,
       Runnable verifier) {
     this.memory = memory;
@@ -64,17 +66,20 @@ public final class Segment {
     schema = SegmentIndex.decodeSchema(new StringTable(section.apply(1)));
     keys = new StringTable(section.apply(2));
     keyStarts = section.apply(3);
-    eventTimes = new PackedLongs(section.apply(4));
+    eventTimes = sections.get(4) == null ? null : new PackedLongs(section.apply(4));
     recordIds =
         sections.get(5) == null
             ? null
             : new PackedLongs(section.apply(5), statistics.recordIdOffset());
     deletedRows = new Bitmap(section.apply(6));
-    MemorySegment delays = section.apply(7);
-    knownDelays = delays.byteSize() == 0 ? null : new PackedLongs(delays);
+    MemorySegment delays = sections.get(7);
+    hasKnownDelays = delays == null || delays.byteSize() > 0;
+    knownDelays = delays != null && hasKnownDelays ? new PackedLongs(delays) : null;
     revisionIndex =
-        new RevisionIndex(section.apply(8), knownDelays == null ? statistics.minKnownTime() : 0);
-    maxUnindexedDelay = findMaxUnindexedDelay(statistics, knownDelays);
+        new RevisionIndex(section.apply(8), hasKnownDelays ? 0 : statistics.minKnownTime());
+    maxUnindexedDelay =
+        findMaxUnindexedDelay(
+            statistics, delays == null ? requirePart(maxCodedDelay) : findMaxCodedDelay(delays));
     ordinals = sections.get(9) == null ? null : new PackedLongs(section.apply(9));
     for (Schema.Column column : schema.columns()) {
       int first =
@@ -94,17 +99,21 @@ public final class Segment {
   /** Opens a segment in a mapped file. {@code verifier} throws if the disk has damaged it. */
   public static Segment open(
       MemorySegment memory, SegmentStatistics statistics, Runnable verifier) {
-    return openSections(memory, () -> FORMAT.splitSections(memory), statistics, verifier);
+    return openSections(memory, () -> FORMAT.splitSections(memory), null, statistics, verifier);
   }
 
-  /** If only some parts were loaded, {@code memory} and the other parts' sections are null. */
+  /**
+   * If only some parts were loaded, {@code memory} and the other parts' sections are null. Without
+   * the times, {@code maxCodedDelay} must be {@link #findMaxCodedDelay} of their delays.
+   */
   static Segment openSections(
       @Nullable MemorySegment memory,
       Supplier<List<? extends @Nullable MemorySegment>> sections,
+      @Nullable Long maxCodedDelay,
       SegmentStatistics statistics,
       Runnable verifier) {
     try {
-      return new Segment(memory, sections.get(), statistics, verifier);
+      return new Segment(memory, sections.get(), maxCodedDelay, statistics, verifier);
     } catch (RuntimeException e) {
       verifier.run();
       throw e;
@@ -152,14 +161,16 @@ public final class Segment {
     if (time >= statistics.maxEventTime()) {
       return toRow;
     }
-    long firstTime = time < statistics.minEventTime() ? Long.MAX_VALUE : eventTimes.get(fromRow);
+    long firstTime =
+        time < statistics.minEventTime() ? Long.MAX_VALUE : getEventTimes().get(fromRow);
     if (time < firstTime) {
       return fromRow;
     }
     // Interpolation lands near the row, which saves the cache misses of a search from the middle.
     double fraction = (double) (time - firstTime) / (statistics.maxEventTime() - firstTime);
     int hint = Math.clamp(fromRow + 1L + (int) (fraction * (toRow - fromRow)), fromRow + 1, toRow);
-    return BinarySearch.findFirstNear(fromRow + 1, toRow, hint, row -> eventTimes.get(row) > time);
+    return BinarySearch.findFirstNear(
+        fromRow + 1, toRow, hint, row -> getEventTimes().get(row) > time);
   }
 
   /** Returns the index of the key of {@code row}, which is at least {@code minKeyIndex}. */
@@ -169,9 +180,9 @@ public final class Segment {
   }
 
   public long getKnownTime(int row) {
-    return knownDelays == null
+    return !hasKnownDelays
         ? statistics.minKnownTime()
-        : eventTimes.get(row) + knownDelays.get(row);
+        : getEventTimes().get(row) + requirePart(knownDelays).get(row);
   }
 
   public long getOrdinal(int row) {
@@ -179,7 +190,7 @@ public final class Segment {
   }
 
   public PackedLongs getEventTimes() {
-    return eventTimes;
+    return requirePart(eventTimes);
   }
 
   public PackedLongs getRecordIds() {
@@ -213,11 +224,11 @@ public final class Segment {
   public void readKnownTimes(
       int fromRow, int toRow, long[] decodedEventTimes, long[] target, int offset) {
     int end = offset + toRow - fromRow;
-    if (knownDelays == null) {
+    if (!hasKnownDelays) {
       Arrays.fill(target, offset, end, statistics.minKnownTime());
       return;
     }
-    knownDelays.read(fromRow, toRow, target, offset);
+    requirePart(knownDelays).read(fromRow, toRow, target, offset);
     for (int index = offset; index < end; index++) {
       target[index] += decodedEventTimes[index];
     }
@@ -226,15 +237,15 @@ public final class Segment {
   /** Decodes the known time of every row. */
   public long[] readKnownTimes() {
     long[] target = new long[statistics.rowCount()];
-    if (knownDelays == null) {
+    if (!hasKnownDelays) {
       Arrays.fill(target, statistics.minKnownTime());
       return target;
     }
-    knownDelays.read(0, target.length, target, 0);
+    requirePart(knownDelays).read(0, target.length, target, 0);
     long[] times = new long[Math.min(target.length, DECODED_ROW_COUNT)];
     for (int fromRow = 0; fromRow < target.length; fromRow += times.length) {
       int count = Math.min(times.length, target.length - fromRow);
-      eventTimes.read(fromRow, fromRow + count, times, 0);
+      getEventTimes().read(fromRow, fromRow + count, times, 0);
       for (int index = 0; index < count; index++) {
         target[fromRow + index] += times[index];
       }
@@ -268,8 +279,15 @@ public final class Segment {
     return SegmentRows.decodeBatch(this, fromRow, toRow);
   }
 
-  private static long findMaxUnindexedDelay(
-      SegmentStatistics statistics, @Nullable PackedLongs knownDelays) {
+  /**
+   * Returns an upper bound of the delays that are not exceptions, which the revision index lists.
+   */
+  static long findMaxCodedDelay(MemorySegment delays) {
+    return delays.byteSize() == 0 ? Long.MAX_VALUE : new PackedLongs(delays).getMaxCodedValue();
+  }
+
+  /** Returns what {@link #getMaxUnindexedDelay} does, without opening the segment. */
+  public static long findMaxUnindexedDelay(SegmentStatistics statistics, long maxCodedDelay) {
     if (statistics.maxKnownTime() <= statistics.minEventTime()) {
       return 0;
     }
@@ -277,7 +295,7 @@ public final class Segment {
     if (span < 0) {
       return Long.MAX_VALUE; // The stored delays may have overflowed too.
     }
-    return knownDelays == null ? span : Math.clamp(knownDelays.getMaxCodedValue(), 0, span);
+    return Math.clamp(maxCodedDelay, 0, span);
   }
 
   private static <T> T requirePart(@Nullable T part) {

@@ -1,6 +1,8 @@
 package io.fenceline.core.segment;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
@@ -12,13 +14,14 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The last section of a large segment, with which a reader fetches and verifies only some parts:
- * the rows' keys and times, their ids, and each value column. Immutable.
+ * the rows' keys and revisions, their times, their ids, and each value column. Immutable.
  */
 public final class SegmentIndex {
   /** A smaller segment costs less to fetch whole. */
@@ -26,12 +29,17 @@ public final class SegmentIndex {
 
   private static final SectionFormat FORMAT = new SectionFormat("FLSI", 1);
   private static final int SCHEMA_SECTION = 1;
-  private static final int[] TIME_SECTIONS = {0, 1, 2, 3, 4, 6, 7, 8};
+  private static final int DELAY_SECTION = 7;
+  private static final int[] BASE_SECTIONS = {0, 1, 2, 3, 6, 8};
+  private static final int[] TIME_SECTIONS = {4, DELAY_SECTION};
+  private static final int[] BASE_AND_TIME_SECTIONS = {0, 1, 2, 3, 4, 6, DELAY_SECTION, 8};
   private static final int[] KEY_SECTIONS = {2};
   private static final int[] ID_SECTIONS = {5, 9};
   static final int FIRST_COLUMN_SECTION = 10;
   static final int SECTIONS_PER_COLUMN = 4;
-  private static final int TIME_PART = 0;
+  private static final int BASE_PART = -2;
+  private static final int TIME_PART = -1;
+  private static final int BASE_AND_TIME_PART = 0;
   private static final int ID_PART = 1;
   private static final int KEY_PART = 2;
   private static final int FIRST_COLUMN_PART = 3;
@@ -53,6 +61,10 @@ public final class SegmentIndex {
     }
   }
 
+  /** Describes the times apart from the other sections that every scan reads. */
+  private record Split(int baseChecksum, int timeChecksum, long maxCodedDelay) {}
+
+  private final @Nullable Split split;
   private final int[] lengths;
   private final int[] checksums;
   private final Schema schema;
@@ -64,6 +76,8 @@ public final class SegmentIndex {
     lengths = sections.get(0).toArray(JAVA_INT_UNALIGNED);
     checksums = sections.get(1).toArray(JAVA_INT_UNALIGNED);
     schema = decodeSchema(new StringTable(sections.get(2)));
+    long[] words = sections.size() > 3 ? sections.get(3).toArray(JAVA_LONG_UNALIGNED) : null;
+    split = words == null ? null : new Split((int) words[0], (int) words[1], words[2]);
     offsets =
         SectionFormat.computeOffsets(
             IntStream.concat(IntStream.of(lengths), IntStream.of(bytes.length))
@@ -77,22 +91,41 @@ public final class SegmentIndex {
     int[] checksums =
         new int[FIRST_COLUMN_PART + (lengths.length - FIRST_COLUMN_SECTION) / SECTIONS_PER_COLUMN];
     Arrays.setAll(checksums, part -> computeChecksum(sections, listSections(part)));
+    long[] split = {
+      computeChecksum(sections, BASE_SECTIONS),
+      computeChecksum(sections, TIME_SECTIONS),
+      Segment.findMaxCodedDelay(sections.get(DELAY_SECTION))
+    };
     return FORMAT.joinSections(
         List.of(
             MemorySegment.ofArray(lengths),
             MemorySegment.ofArray(checksums),
-            sections.get(SCHEMA_SECTION)));
+            sections.get(SCHEMA_SECTION),
+            MemorySegment.ofArray(split)));
   }
 
-  /** Lists the parts with the rows' times, those of the columns that exist, and perhaps the ids. */
-  public List<Part> listParts(Collection<String> columnNames, boolean includesIds) {
+  /**
+   * Lists the parts that a scan reads of these columns, of which some may not exist.
+   *
+   * @param readsTimes given an upper bound of the delays of unindexed rows, tells whether the scan
+   *     reads the rows' event times and known times
+   */
+  public List<Part> listParts(
+      Collection<String> columnNames, boolean includesIds, LongPredicate readsTimes) {
+    IntStream baseParts =
+        split == null
+            ? IntStream.of(BASE_AND_TIME_PART)
+            : readsTimes.test(split.maxCodedDelay)
+                ? IntStream.of(BASE_PART, TIME_PART)
+                : IntStream.of(BASE_PART);
     IntStream columnParts =
         columnNames.stream()
             .mapToInt(schema::indexOf)
             .filter(index -> index >= 0)
             .map(index -> FIRST_COLUMN_PART + index);
     return IntStream.concat(
-            includesIds ? IntStream.of(TIME_PART, ID_PART) : IntStream.of(TIME_PART), columnParts)
+            includesIds ? IntStream.concat(baseParts, IntStream.of(ID_PART)) : baseParts,
+            columnParts)
         .mapToObj(this::getPart)
         .toList();
   }
@@ -114,7 +147,8 @@ public final class SegmentIndex {
         offset += SectionFormat.align(lengths[section]);
       }
     });
-    return Segment.openSections(null, () -> sections, statistics, verifier);
+    return Segment.openSections(
+        null, () -> sections, split == null ? null : split.maxCodedDelay, statistics, verifier);
   }
 
   private Part getPart(int number) {
@@ -125,13 +159,19 @@ public final class SegmentIndex {
             .mapToObj(section ->
                 new ByteRange((int) offsets[section], (int) SectionFormat.align(lengths[section])))
             .toList(),
-        checksums[number]);
+        switch (number) {
+          case BASE_PART -> requireNonNull(split).baseChecksum;
+          case TIME_PART -> requireNonNull(split).timeChecksum;
+          default -> checksums[number];
+        });
   }
 
   private static int[] listSections(int part) {
     int first = FIRST_COLUMN_SECTION + SECTIONS_PER_COLUMN * (part - FIRST_COLUMN_PART);
     return switch (part) {
+      case BASE_PART -> BASE_SECTIONS;
       case TIME_PART -> TIME_SECTIONS;
+      case BASE_AND_TIME_PART -> BASE_AND_TIME_SECTIONS;
       case ID_PART -> ID_SECTIONS;
       case KEY_PART -> KEY_SECTIONS;
       default -> IntStream.range(first, first + SECTIONS_PER_COLUMN).toArray();

@@ -43,8 +43,8 @@ public final class JvmOptions {
           "-XX:Tier3MinInvocationThreshold=5",
           "-XX:Tier3CompileThreshold=200",
           "-XX:C1MaxInlineSize=8",
-"-XX:C1MaxInlineLevel=3",
-"-XX:InlineSmallCode=1000",
+          "-XX:C1MaxInlineLevel=3",
+          "-XX:InlineSmallCode=1000",
           "-XX:FreqInlineSize=150");
 
   /**

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -149,7 +150,9 @@ public final class SegmentCache implements SegmentLoader {
   private CompletableFuture<Segment> loadParts(
       SegmentRef segment, SegmentIndex index, SegmentUsage usage) {
     Map<SegmentIndex.Part, CompletableFuture<MappedCopy>> copies = new HashMap<>();
-    for (SegmentIndex.Part part : index.listParts(usage.columnNames(), usage.readsIds())) {
+    LongPredicate readsTimes = maxDelay -> usage.readsTimes(segment.statistics(), maxDelay);
+    for (SegmentIndex.Part part :
+        index.listParts(usage.columnNames(), usage.readsIds(), readsTimes)) {
       copies.put(part, files.getMapping(new Content(segment.blob(), part)));
     }
     Runnable verifier =

@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -40,6 +41,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SegmentPartsTest {
   private static final long HOUR = 3_600_000_000_000L;
@@ -78,6 +81,30 @@ class SegmentPartsTest {
         .isLessThan(blobs.values().stream().mapToLong(bytes -> bytes.length).sum() * 3 / 10);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # Rows are known up to a second after their event times, and a few are hours late.
+          bar 1d           | 1  | 2  | last(t.c3)                       | false
+          bar 1d           | 23 | 24 | last(t.c3)                       | true
+          bar 1d; delay 1h | 23 | 24 | sum(t.c3)                        | false
+          bar 1d; delay 1h | 23 | 25 | sum(t.c3)                        | true
+          bar 1d           | 1  | 2  | latest(t.c3, 2d)                 | true
+          bar 1d           | 1  | 2  | sum(previous(t.c3, 1h))          | true
+          bar 1d           | 1  | 2  | sum(t.c3, where = t.in_session)  | true
+          """)
+  void downloadsTimesOnlyIfTheScanReadsThem(
+      String declarations, int startHour, int endHour, String aggregate, boolean readsTimes) {
+    addSegment(LARGE_ROW_COUNT, startHour, endHour);
+
+    assertScanEqualsThatOfWholeSegments(declarations.replace(';', '\n'), aggregate);
+
+    // A row has 8 bytes of values, and about 10 of times.
+    assertThat(cache.getDownloadedByteCount() > 12 * LARGE_ROW_COUNT).isEqualTo(readsTimes);
+  }
+
   @Test
   void mergesOverlappingSegments() {
     addSegment(LARGE_ROW_COUNT, 1, 3);
@@ -102,7 +129,8 @@ class SegmentPartsTest {
 
     Segment segment =
         cache
-            .loadUsedParts(Map.of(reference, new SegmentUsage(Set.of("c1", "x"), false)))
+            .loadUsedParts(
+                Map.of(reference, new SegmentUsage(Set.of("c1", "x"), false, OptionalLong.empty())))
             .load(reference);
 
     assertThat(segment.findColumn("x")).isNull();
@@ -110,9 +138,14 @@ class SegmentPartsTest {
   }
 
   private void assertScanEqualsThatOfWholeSegments() {
+    assertScanEqualsThatOfWholeSegments("bar 1d", "last(t.c3)");
+  }
+
+  private void assertScanEqualsThatOfWholeSegments(String declarations, String aggregate) {
     Plan plan =
         FlowCompiler.compile(
-                FlowSource.of("flow f\ninput t\nbar 1d\noutput x = last(t.c3)"),
+                FlowSource.of(
+                    "flow f\ninput t\n%s\noutput x = %s".formatted(declarations, aggregate)),
                 Map.of(),
                 _ -> Optional.of(new DatasetBinding(ContentHash.ZERO, SCHEMA)))
             .plan();
@@ -144,7 +177,8 @@ class SegmentPartsTest {
     var rows = new RecordBatchBuilder(SCHEMA);
     for (int row = 0; row < rowCount; row++) {
       long time = random.nextLong(startHour * HOUR, endHour * HOUR);
-      rows.addRow("K" + row % 10, time, 0, time, false);
+      long delay = random.nextLong(row % 200 == 0 ? 48 * HOUR : HOUR / 3_600);
+      rows.addRow("K" + row % 10, time, 0, time + delay, false);
       IntStream.range(0, 6).forEach(column -> rows.setDouble(column, random.nextDouble()));
     }
     EncodedSegment encoded = SegmentWriter.write(rows.build());

@@ -3,7 +3,6 @@ package io.fenceline.engine.bars.block;
 import static io.fenceline.engine.bars.fold.BarRange.NEVER;
 
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.RevisionIndex;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.engine.bars.fold.BarRange;
@@ -13,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Visits a segment's keys in ascending order, and divides their rows into cells. It reads event
- * times mostly at the boundaries of bars, and known times mostly in the revision index. Not
- * thread-safe.
+ * times mostly at the boundaries of bars, and known times mostly in the revision index. {@link
+ * SegmentUsage#readsTimes} predicts when it reads none. Not thread-safe.
  */
 final class SegmentCursor {
   private static final int PREFETCH_ROW_COUNT = 2048;
@@ -34,7 +33,7 @@ final class SegmentCursor {
 
   private final IndexedRange range;
   private final int[] slots;
-  private final PackedLongs eventTimes;
+
   private final RevisionIndex revisions;
 
   /** The bars that the segment's rows can have. Bar -1 is the time before the range. */
@@ -61,7 +60,7 @@ final class SegmentCursor {
     this.slots = slots;
     this.range = range;
     readsMostKeys = 2 * countSelectedKeys(slots) > slots.length;
-    eventTimes = segment.getEventTimes();
+
     revisions = segment.getRevisionIndex();
     long endTime = range.bars.getEndTime();
     firstBar = range.findBar(Math.min(segment.getStatistics().minEventTime(), endTime));
@@ -90,7 +89,7 @@ final class SegmentCursor {
           readsMostKeys
               ? prefetchedRow
               : Math.min(prefetchedRow, segment.getKeyStart(keyIndex + 1));
-      prefetchResult = eventTimes.prefetch(keyStart, prefetchedRow);
+      prefetchResult = segment.getEventTimes().prefetch(keyStart, prefetchedRow);
     }
     int fromRow = segment.findFirstRowAfter(keyIndex, afterTime);
     int toRow = segment.findFirstRowAfter(keyIndex, throughTime);
@@ -118,7 +117,7 @@ final class SegmentCursor {
     int count = toRow - fromRow;
     long[] times = buffers.eventTimes();
     int[] bars = buffers.bars();
-    eventTimes.read(fromRow, toRow, times, 0);
+    segment.getEventTimes().read(fromRow, toRow, times, 0);
     boolean canBeLate = false;
     for (int index = 0; index < count; index++) {
       int bar = range.findBar(times[index]);
@@ -157,7 +156,8 @@ final class SegmentCursor {
       int bar = firstBar + index;
       table.extendCell(bar, firstRow + rowShift);
       long limit = getOnTimeLimit(bar);
-      if (segment.getStatistics().maxEventTime() > limit && eventTimes.get(endRow - 1) > limit) {
+      if (segment.getStatistics().maxEventTime() > limit
+          && segment.getEventTimes().get(endRow - 1) > limit) {
         for (int row = segment.findFirstRowAfter(firstRow, endRow, limit); row < endRow; row++) {
           addRowIfLate(row, bar, rowShift, table);
         }
@@ -172,7 +172,7 @@ final class SegmentCursor {
     for (int candidateCount = toRow - fromRow + 1; barCount > 1 && candidateCount > 1; ) {
       int half = candidateCount >>> 1;
       for (int index = 1; index < barCount; index++) {
-        long time = eventTimes.get(barStarts[index] + half - 1);
+        long time = segment.getEventTimes().get(barStarts[index] + half - 1);
         barStarts[index] += time <= range.bars.getBarEnd(firstBar + index - 1) ? half : 0;
       }
       candidateCount -= half;

@@ -3,6 +3,8 @@ package io.fenceline.engine.bars.fold;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.flow.kernel.aggregate.AggregateKernel;
+import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
@@ -22,6 +24,7 @@ public final class InputUsage {
   private final Map<Input, Set<String>> columnNames = new HashMap<>();
   private int termCount;
   private int joinCount;
+  private boolean readsEventTimes;
 
   public InputUsage(List<Node.Aggregate> aggregates) {
     for (Node.Aggregate aggregate : aggregates) {
@@ -31,6 +34,10 @@ public final class InputUsage {
         visitTerm(aggregate.where(), aggregate.input(), aggregate.maxAge(), joins);
       }
       joinCount += joins.size();
+      readsEventTimes |=
+          !joins.isEmpty()
+              || aggregate.operator().createKernel(Options.NONE, AggregateKernel.class)
+                  instanceof AggregateKernel.Latest;
     }
   }
 
@@ -69,6 +76,11 @@ public final class InputUsage {
     return columnNames.getOrDefault(input, Set.of());
   }
 
+  /** Tells whether an aggregate depends on more of a record's event time than its bar. */
+  public boolean readsEventTimes() {
+    return readsEventTimes;
+  }
+
   int getColumnCount() {
     return columnNames.values().stream().mapToInt(Set::size).sum();
   }
@@ -102,7 +114,8 @@ public final class InputUsage {
         joins.add(join);
         visitTerm(join.value(), join.input(), BarRange.addSaturating(reach, join.maxAge()), joins);
       }
-      case RecordExpression.Constant _, RecordExpression.Text _, RecordExpression.InSession _ -> {}
+      case RecordExpression.InSession _ -> readsEventTimes = true;
+      case RecordExpression.Constant _, RecordExpression.Text _ -> {}
     }
   }
 }
