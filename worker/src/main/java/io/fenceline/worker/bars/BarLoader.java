@@ -13,6 +13,7 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.memory.MemoryPool;
+import io.fenceline.worker.task.CorePool;
 import io.fenceline.worker.task.TaskContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -79,6 +80,15 @@ public final class BarLoader {
     }
     return loadWithinMemory(
         task, evaluator, new FragmentCache.Key(run.flow(), run.runId().text()), maxLastWindow);
+  }
+
+  /** Opens the permit under which {@code task} evaluates loaded bars. */
+  public CorePool.Permit openCorePermit(TaskContext task) {
+    return service
+        .getCorePool()
+        .openPermit(
+            task.getRun().isLong() && !task.getRun().isStream(),
+            future -> task.awaitWork(future, service::getProgressCount));
   }
 
   /** Loads the bars that the task's whole plan reads for one sealed window, on all workers. */

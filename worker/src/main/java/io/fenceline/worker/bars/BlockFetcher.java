@@ -11,6 +11,7 @@ import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.memory.MemoryPool;
+import io.fenceline.worker.task.CorePool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,14 +119,24 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   public BarBlock computeColumnBlock(Column column, ColumnRange range, BarSource source) {
     var use = priority.selectMemoryUse(batchUse);
     try (MemoryPool.Reservation reservation =
-        service
-            .getMemoryPool()
-            .openReservation(
-                use, "A part of the flow with %d keys".formatted(source.getKeyCount()))) {
+            service
+                .getMemoryPool()
+                .openReservation(
+                    use, "A part of the flow with %d keys".formatted(source.getKeyCount()));
+        CorePool.Permit core =
+            service.getCorePool().openPermit(priority == BlockPriority.LONG, waiter)) {
       waiter.accept(
           reservation.requestGrowth(
               ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())));
-      return ColumnComputer.computeBlock(column, range, source, () -> progressReporter.accept(1));
+      core.acquireCore();
+      return ColumnComputer.computeBlock(
+          column,
+          range,
+          source,
+          () -> {
+            progressReporter.accept(1);
+            core.acquireCore();
+          });
     }
   }
 

@@ -2,8 +2,6 @@ package io.fenceline.worker.bars;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import io.fenceline.engine.bars.block.BucketSlicer;
-import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.transport.Payload;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;
@@ -23,25 +21,12 @@ final class BlockReplies {
 
   private BlockReplies() {}
 
-  /**
-   * Returns a reply of the keys that pinned blocks have in {@code bucket}. It keeps a whole block
-   * in memory until it has been sent.
-   */
-  static GetBlocks.Reply createReply(List<Entry> entries, KeyBucket bucket, BlockMemory memory) {
-    if (bucket.count() > 1) {
-      return new GetBlocks.Reply(sliceBlocks(entries, bucket), 0);
-    }
+  /** Returns a reply of pinned blocks, and keeps each in memory until it has been sent. */
+  static GetBlocks.Reply createReply(List<Entry> entries, BlockMemory memory) {
     return new GetBlocks.Reply(
         entries.stream().map(entry -> createPayload(entry, memory)).toList(),
         entries.stream().map(entry -> entry.checksum).toList(),
         0);
-  }
-
-  static List<Payload> sliceBlocks(List<Entry> entries, KeyBucket bucket) {
-    return BucketSlicer.sliceBlocks(entries.stream().map(entry -> entry.block).toList(), bucket)
-        .stream()
-        .map(slice -> Payload.of((byte[]) slice.getMemory().heapBase().orElseThrow()))
-        .toList();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Closing pins cannot fail.

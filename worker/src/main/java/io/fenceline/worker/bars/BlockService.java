@@ -6,6 +6,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
+import io.fenceline.engine.bars.block.BucketSlicer;
 import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
@@ -24,6 +25,7 @@ import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.BatchThreads;
+import io.fenceline.worker.task.CorePool;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -53,11 +56,15 @@ public final class BlockService implements AutoCloseable {
   private final SegmentCache segments;
   private final MemoryPool memoryPool;
   private final long blockByteLimit;
+  private final CorePool cores;
   private final BlockCache cache;
   private final BlockOwners owners;
   private final Map<BlockPriority, ScanPool> scanPools = new EnumMap<>(BlockPriority.class);
   private final ColumnPool columns;
   private final LongAdder fetchedBlockCount;
+
+  /** Slicing is limited by the memory's bandwidth, which all other work needs too. */
+  private final Semaphore slicePermits;
 
   public BlockService(
       NodeContext context,
@@ -69,6 +76,8 @@ public final class BlockService implements AutoCloseable {
     segments = inputs.segments();
     fragments = new FragmentCache(plans);
     memoryPool = memory.getPool();
+    cores = new CorePool(slotCount, System::nanoTime);
+    slicePermits = new Semaphore(Math.ceilDiv(slotCount, 2), true);
     blockByteLimit = memory.getBlockByteLimit();
     cache = new BlockCache(blockByteLimit, memory.getDiskCache(), DISK_WRITE_DELAY);
     owners =
@@ -89,6 +98,7 @@ public final class BlockService implements AutoCloseable {
               segments,
               memoryPool,
               priority.selectMemoryUse(MemoryPool.Use.SCAN),
+              () -> cores.openPermit(priority == BlockPriority.LONG, Futures::await),
               priority.isUrgent() ? Math.ceilDiv(threadCount, 2) : threadCount,
               createScanThreadFactory(priority),
               computedBlockCount));
@@ -143,6 +153,10 @@ public final class BlockService implements AutoCloseable {
 
   Pins openPins() {
     return cache.getMemory().openPins();
+  }
+
+  CorePool getCorePool() {
+    return cores;
   }
 
   MemoryPool getMemoryPool() {
@@ -204,7 +218,8 @@ public final class BlockService implements AutoCloseable {
 
   private long getScanProgressCount() {
     return scanPools.values().stream().mapToLong(ScanPool::getCpuMillis).sum()
-        + segments.getDownloadCount();
+        + segments.getDownloadCount()
+        + cores.getGrantCount();
   }
 
   private List<Entry> fetchOrComputeBlocks(BlockJob job, BlockPriority priority, Pins pins) {
@@ -243,7 +258,20 @@ public final class BlockService implements AutoCloseable {
       if (entries.isEmpty()) {
         entries = getLocalBlocks(whole, priority, wholePins).stream().map(Futures::await).toList();
       }
-      return addPayloads(job, BlockReplies.sliceBlocks(entries, bucket), pins);
+      return addPayloads(job, sliceBlocks(entries, bucket), pins);
+    }
+  }
+
+  private List<Payload> sliceBlocks(List<Entry> entries, KeyBucket bucket) {
+    slicePermits.acquireUninterruptibly();
+    try (CorePool.Permit permit = cores.openPermit(false, Futures::await)) {
+      permit.acquireCore();
+      return BucketSlicer.sliceBlocks(entries.stream().map(entry -> entry.block).toList(), bucket)
+          .stream()
+          .map(slice -> Payload.of((byte[]) slice.getMemory().heapBase().orElseThrow()))
+          .toList();
+    } finally {
+      slicePermits.release();
     }
   }
 
@@ -260,8 +288,11 @@ public final class BlockService implements AutoCloseable {
     try (Pins pins = openPins()) {
       List<Entry> entries = cache.findBlocks(request.blockIds(), pins);
       entries = entries.isEmpty() ? pollLocalBlocks(request, pins) : entries;
+      if (!entries.isEmpty() && request.bucket().count() > 1) {
+        return new Reply(sliceBlocks(entries, request.bucket()), 0);
+      }
       if (!entries.isEmpty() || definition == null) {
-        return BlockReplies.createReply(entries, request.bucket(), cache.getMemory());
+        return BlockReplies.createReply(entries, cache.getMemory());
       }
     }
     return new Reply(

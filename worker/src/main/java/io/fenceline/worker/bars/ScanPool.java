@@ -11,6 +11,7 @@ import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.SegmentUsage;
 import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.memory.MemoryPool;
+import io.fenceline.worker.task.CorePool;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Computes bar blocks. Downloads run ahead of the scans, but not far. */
 final class ScanPool implements AutoCloseable {
@@ -29,6 +31,7 @@ final class ScanPool implements AutoCloseable {
   private final SegmentCache segments;
   private final MemoryPool memory;
   private final MemoryPool.Use use;
+  private final Supplier<CorePool.Permit> corePermits;
   private final ExecutorService threads;
   private final ScanQueue queue;
   private final List<Thread> startedThreads = new CopyOnWriteArrayList<>();
@@ -38,12 +41,14 @@ final class ScanPool implements AutoCloseable {
       SegmentCache segments,
       MemoryPool memory,
       MemoryPool.Use use,
+      Supplier<CorePool.Permit> corePermits,
       int threadCount,
       ThreadFactory threadFactory,
       LongAdder computedBlockCount) {
     this.segments = segments;
     this.memory = memory;
     this.use = use;
+    this.corePermits = corePermits;
     this.computedBlockCount = computedBlockCount;
     threads =
         Executors.newFixedThreadPool(
@@ -90,12 +95,15 @@ final class ScanPool implements AutoCloseable {
 
   /** A scan holds parts of its blocks twice. If only one copy fits the pool, it runs alone. */
   private List<BarBlock> scanSegments(BarBlockGroup group, SegmentLoader loader) {
-    try (MemoryPool.Reservation reservation = memory.openReservation(use, "A scan of records")) {
+    try (MemoryPool.Reservation reservation = memory.openReservation(use, "A scan of records");
+        CorePool.Permit core = corePermits.get()) {
       LongConsumer reserver =
-          byteCount ->
-              reservation.growTo(
-                  Math.max(
-                      byteCount, Math.min(2 * byteCount + BUFFER_BYTE_COUNT, memory.getLimit())));
+          byteCount -> {
+            reservation.growTo(
+                Math.max(
+                    byteCount, Math.min(2 * byteCount + BUFFER_BYTE_COUNT, memory.getLimit())));
+            core.acquireCore();
+          };
       return loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source, reserver));
     }
   }

@@ -2,6 +2,7 @@ package io.fenceline.worker.driver;
 
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.bars.TaskEvaluator;
+import io.fenceline.worker.task.CorePool;
 import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskOutput;
 
@@ -19,9 +20,11 @@ public record BatchDriver(BarLoader barLoader) implements Driver {
       while (output.getNextWindow() <= lastWindow) {
         long firstWindow = output.getNextWindow();
         long startNanos = System.nanoTime();
-        try (BarLoader.LoadedBars bars = barLoader.loadBars(task, evaluator, lastWindow)) {
+        try (BarLoader.LoadedBars bars = barLoader.loadBars(task, evaluator, lastWindow);
+            CorePool.Permit core = barLoader.openCorePermit(task)) {
           task.addInputTime(System.nanoTime() - startNanos);
           for (long window = firstWindow; window <= bars.lastWindow(); window++) {
+            core.acquireCore();
             output.appendWindow(evaluator.evaluateWindow(window));
           }
         }
