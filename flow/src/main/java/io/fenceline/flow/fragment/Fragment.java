@@ -15,28 +15,28 @@ import java.util.stream.Stream;
  *
  * @param columns what computes each of {@link Plan#listColumnIds}
  * @param keyCount an estimate of the number of keys
- * @param isNarrow whether masks limit the keys that it evaluates
+ * @param selectedFraction an estimate of the part of the keys that its masks leave to evaluate
  * @param height 0 without columns, and otherwise more than that of each column's fragment
  */
 public record Fragment(
-    Plan plan, List<Column> columns, long keyCount, boolean isNarrow, int height) {
-  Fragment(Plan plan, List<Column> columns, long keyCount, boolean isNarrow) {
+    Plan plan, List<Column> columns, long keyCount, double selectedFraction, int height) {
+  Fragment(Plan plan, List<Column> columns, long keyCount, double selectedFraction) {
     this(
         plan,
         columns,
         keyCount,
-        isNarrow,
+        selectedFraction,
         columns.stream().mapToInt(column -> column.fragment().height + 1).max().orElse(0));
   }
 
   /** Returns {@code plan} without cuts. */
   public static Fragment of(Plan plan, long keyCount) {
-    return new Fragment(plan, List.of(), keyCount, false);
+    return new Fragment(plan, List.of(), keyCount, 1);
   }
 
   /** Estimates the CPU nanoseconds of a task before its first window. Its masks start earlier. */
   public long estimateWarmUpCost() {
-    return (long) (plan.estimateWarmUpCost(keyCount) * (isNarrow ? Masks.SELECTED_FRACTION : 1))
+    return (long) (plan.estimateWarmUpCost(keyCount) * selectedFraction)
         + streamMasks().mapToLong(Fragment::estimateWarmUpCost).sum();
   }
 
@@ -66,7 +66,7 @@ public record Fragment(
    * are cached.
    */
   public long estimateWindowCost() {
-    return (long) (plan.estimateWindowCost(keyCount) * (isNarrow ? Masks.SELECTED_FRACTION : 1))
+    return (long) (plan.estimateWindowCost(keyCount) * selectedFraction)
         + streamMasks()
             .mapToLong(mask -> mask.estimateWindowCost() * countWindowsPerWindow(mask))
             .sum();

@@ -33,6 +33,7 @@ public final class FragmentPlanner {
 
   private final long keyCount;
   private final Masks masks;
+private final double selectedFraction;
   private final Set<ContentHash> sharedHashes;
   private final @Nullable String isolationKey;
   private final Map<ContentHash, Column> columnsById = new HashMap<>();
@@ -42,6 +43,7 @@ public final class FragmentPlanner {
     this.keyCount = Math.max(1, keyCount);
     this.sharedHashes = sharedHashes;
     masks = new Masks(plan);
+selectedFraction = Masks.estimateSelectedFraction(plan, this.keyCount);
     this.isolationKey = isolationKey;
   }
 
@@ -101,7 +103,7 @@ public final class FragmentPlanner {
               plan, id, retention, requireNonNull(purposes.get(plan.getNodeHash(id))), depth + 1));
     }
     return new PlannedFragment(
-        new Fragment(plan, columns, keyCount, masks.isNarrow(plan)),
+        new Fragment(plan, columns, keyCount, masks.isNarrow(plan) ? selectedFraction : 1),
         isSplit ? KeySplitting.chooseBucketCount(plan, keyCount) : 1);
   }
 

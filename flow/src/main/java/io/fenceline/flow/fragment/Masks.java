@@ -9,11 +9,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the conditions, such as a universe, that limit the keys which a plan needs. */
 final class Masks {
-  /** The assumed fraction of the keys that a mask selects. */
+  /** The assumed fraction of the keys that a mask selects, unless the flow states their number. */
   static final double SELECTED_FRACTION = 0.3;
+
+  /** The keys that are ever among the n greatest in a task's range, divided by n. */
+  private static final double TOP_TURNOVER_FACTOR = 1.2;
 
   /** The expressions that are null outside a mask. As columns, they are masks too. */
   private final Set<ContentHash> maskedHashes;
@@ -24,6 +28,32 @@ final class Masks {
         analyzeWidths(whole).maskedIds().stream()
             .mapToObj(whole::getNodeHash)
             .collect(Collectors.toSet());
+  }
+
+  /** Estimates the fraction of the keys that the masks of a plan without columns select. */
+  static double estimateSelectedFraction(Plan whole, long keyCount) {
+    return findConditions(whole).stream()
+        .mapToDouble(id -> findMaxTrueCount(whole, id))
+        .filter(Double::isFinite)
+        .map(count -> Math.min(1, TOP_TURNOVER_FACTOR * count / keyCount))
+        .max()
+        .orElse(SELECTED_FRACTION);
+  }
+
+  /** Returns the most keys for which a condition holds at one bar, or infinity if that is unknown. */
+  private static double findMaxTrueCount(Plan plan, int conditionId) {
+    Node node = plan.getNodes().get(conditionId);
+    Stream<Node> factors =
+        node instanceof Node.Elementwise call && call.operator().getName().equals("and")
+            ? call.arguments().stream().map(plan.getNodes()::get)
+            : Stream.of(node);
+    return factors
+        .mapToDouble(factor ->
+            factor instanceof Node.CrossSection top && top.operator().getName().equals("cs_top") && top.by().isEmpty()
+                ? top.options().getInt("n")
+                : Double.POSITIVE_INFINITY)
+        .min()
+        .orElseThrow();
   }
 
   /** Assumes that each condition of a plan without columns is a mask. */
