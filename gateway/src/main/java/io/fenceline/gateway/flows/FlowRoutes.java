@@ -3,7 +3,6 @@ package io.fenceline.gateway.flows;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.access.DatasetGuard;
@@ -12,8 +11,8 @@ import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.gate.RunMode;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 
 /** Checks flows, and lists their names and versions. */
@@ -52,8 +51,11 @@ public final class FlowRoutes implements RouteGroup {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     long keyCount = flow.keyCount();
-    List<Integer> sharedNodeIds =
-        binder.getNodeUses().chooseSharedNodes(plan, keyCount, Integer.MAX_VALUE);
+    PlannedFlow planned =
+        flow.planRun(
+            RunMode.BATCH,
+            false,
+            binder.getNodeUses().chooseSharedNodes(plan, keyCount, Integer.MAX_VALUE));
     return new FlowApi.FlowSummary(
         plan.getName(),
         plan.getFlowId(),
@@ -65,8 +67,8 @@ public final class FlowRoutes implements RouteGroup {
         Duration.ofNanos(schedule.getDelay()),
         plan.getLookbackBars(),
         keyCount,
-        FragmentPlanner.planFlow(plan, keyCount, sharedNodeIds).estimateMemoryBytes(),
-        flow.describeSharedColumns(sharedNodeIds));
+        planned.fragment().estimateMemoryBytes(),
+        planned.describeSharedColumns());
   }
 
   private FlowApi.FlowVersionList listVersions(FlowApi.ListVersionsRequest request) {

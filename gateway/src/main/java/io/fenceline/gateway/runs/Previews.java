@@ -131,7 +131,8 @@ public final class Previews {
             ? source.flow()
             : storedFlows
                 .bindCurrentInputs(link.sourceRunId())
-                .createDescriptor(RunMode.BATCH, false, List.of()),
+                .planRun(RunMode.BATCH, false, List.of())
+                .createDescriptor(),
         preview.snapshotId(),
         RunMode.BATCH,
         windows,

@@ -44,7 +44,7 @@ public record RunMetadata(
       ContentHash requestHash,
       List<String> notes,
       RunLinks links,
-      List<Integer> sharedNodeIds,
+      List<String> sharedColumns,
       @Nullable ContentHash sweepId) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
@@ -61,7 +61,7 @@ public record RunMetadata(
         notes,
         links,
         OutputAdmission.estimateWindowBytes(flow),
-        flow.describeSharedColumns(sharedNodeIds),
+        sharedColumns,
         sweepId);
   }
 

@@ -8,11 +8,13 @@ import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.FlowBinder;
+import io.fenceline.gateway.flows.PlannedFlow;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
@@ -26,12 +28,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and compiles requests into what the gate runs. It starts nothing. Thread-safe. */
 final class RunPlanner {
   private static final long MAX_SWEEP_DEFINITION_BYTES = 64 << 20;
+  private static final int PLANNING_THREAD_COUNT = 4;
 
   private final ClusterClients cluster;
   private final FlowBinder binder;
@@ -64,37 +72,59 @@ final class RunPlanner {
             ? cluster.catalog().call(new CatalogQuery.ListDatasets())
             : sealed.listDatasets();
     String idempotencyKey = IdempotencyKeys.getOrGenerate(request.idempotencyKey());
-    List<BoundFlow> flows = new ArrayList<>();
     List<Map<String, Double>> combinations = expandGrid(request.params(), grid);
-    for (Map<String, Double> params : combinations) {
-      BoundFlow flow =
-          binder.compileFlow(
-              owner,
-              request.flow(),
-              params,
-              datasets,
-              readCheck,
-              sealed == null ? _ -> {} : sealed::checkMissingDataset);
-      checkArgument(
-          !flows.isEmpty()
-              || (long) flow.definition().encode().length * combinations.size()
-                  <= MAX_SWEEP_DEFINITION_BYTES,
-          "The sweep's flow definitions exceed " + MAX_SWEEP_DEFINITION_BYTES + " bytes; split it");
-      flows.add(flow);
-    }
+    List<BoundFlow> flows =
+        mapConcurrently(
+            combinations.size(),
+            index -> {
+              BoundFlow flow =
+                  binder.compileFlow(
+                      owner,
+                      request.flow(),
+                      combinations.get(index),
+                      datasets,
+                      readCheck,
+                      sealed == null ? _ -> {} : sealed::checkMissingDataset);
+              checkArgument(
+                  index > 0
+                      || (long) flow.definition().encode().length * combinations.size()
+                          <= MAX_SWEEP_DEFINITION_BYTES,
+                  "The sweep's flow definitions exceed "
+                      + MAX_SWEEP_DEFINITION_BYTES
+                      + " bytes; split it");
+              return flow;
+            });
     if (sharesColumns(request)) {
       flows.forEach(flow -> binder.getNodeUses().addFlow(flow.plan()));
     }
     ContentHash sweepId = grid.isEmpty() ? null : ContentHash.of(owner + "\n" + idempotencyKey);
-    List<RunSpec> specs = new ArrayList<>();
-    for (BoundFlow flow : flows) {
-      RunId runId =
-          cluster
-              .gate()
-              .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + specs.size());
-      specs.add(createSpec(runId, owner, flow, sealed, request, sweepId));
+    return mapConcurrently(
+        flows.size(),
+        index -> {
+          BoundFlow flow = flows.get(index);
+          RunId runId =
+              cluster
+                  .gate()
+                  .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + index);
+          return createSpec(runId, owner, flow, sealed, request, sweepId);
+        });
+  }
+
+  /** Maps index 0 first and on this thread: it fills the caches, and meets most errors. */
+  private static <T> List<T> mapConcurrently(int count, IntFunction<T> mapper) {
+    List<T> results = new ArrayList<>(List.of(mapper.apply(0)));
+    try (ExecutorService threads = Executors.newFixedThreadPool(PLANNING_THREAD_COUNT)) {
+      List<Future<T>> futures =
+          IntStream.range(1, count)
+              .mapToObj(index -> threads.submit(() -> mapper.apply(index)))
+              .toList();
+      try {
+        futures.forEach(future -> results.add(Futures.await(future)));
+      } finally {
+        futures.forEach(future -> future.cancel(false));
+      }
     }
-    return specs;
+    return results;
   }
 
   private static boolean sharesColumns(RunRequest request) {
@@ -152,17 +182,24 @@ final class RunPlanner {
                     request.recompute(),
                     null,
                     null);
+    PlannedFlow planned = flow.planRun(mode, request.recompute(), sharedNodeIds);
     return new RunSpec(
         runId,
         owner,
-        flow.createDescriptor(mode, request.recompute(), sharedNodeIds),
+        planned.createDescriptor(),
         sealed == null ? null : sealed.resolveSnapshot(flow.sources()),
         mode,
         request.preview() ? new WindowRange(windows.start(), windows.start()) : windows,
         request.recompute(),
         Objects.requireNonNullElse(request.speed(), 0.0),
         VersionedRecords.encode(
-            RunMetadata.of(flow, requestHash, checker.getNotes(), links, sharedNodeIds, sweepId)),
+            RunMetadata.of(
+                flow,
+                requestHash,
+                checker.getNotes(),
+                links,
+                planned.describeSharedColumns(),
+                sweepId)),
         null,
         request.onSeal() ? Supervision.HELD : links.getSupervision(mode));
   }

@@ -218,7 +218,7 @@ final class UpstreamRuns {
     return new RunSpec(
         runId,
         reader.owner(),
-        flow.createDescriptor(mode, recomputes, List.of()),
+        flow.planRun(mode, recomputes, List.of()).createDescriptor(),
         snapshotId,
         mode,
         windows,

@@ -4,22 +4,16 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.UpstreamBinding;
-import io.fenceline.flow.fragment.Fragment;
-import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.FlowBinder;
-import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Snapshot;
-import io.fenceline.protocol.gate.ColumnChoice;
-import io.fenceline.protocol.gate.CostEstimate;
-import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
@@ -33,7 +27,7 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
       String owner, RunStatus run, WindowRange windows, String idempotencyKey) {
     RunSpec original = cluster.gate().getRunSpec(run.runId());
     ContentHash snapshotId = original.snapshotId();
-    StoredFlows.StoredFlow flow = binder.getStoredFlows().getFlow(run.runId().text());
+    BoundFlow flow = binder.getStoredFlows().bindCurrentInputs(run.runId().text());
     if (snapshotId == null) {
       snapshotId = sealLiveInputs(flow.definition()).snapshotId();
     }
@@ -56,7 +50,7 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
     return new RunSpec(
         runId,
         owner,
-        describeVerification(original.flow()),
+        flow.planRun(RunMode.BATCH, true, List.of()).reviseDescriptor(original.flow()),
         snapshotId,
         RunMode.BATCH,
         finishedWindows,
@@ -65,32 +59,6 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
         VersionedRecords.encode(RunMetadata.decode(original.metadata()).withLinks(links)),
         null,
         links.getSupervision(RunMode.BATCH));
-  }
-
-  /** A verification shares no columns, so it can need more memory than the run did. */
-  private static FlowDescriptor describeVerification(FlowDescriptor flow) {
-    if (flow.columns() == null) {
-      return flow;
-    }
-    long keyCount = flow.columns().keyCount();
-    Fragment fragment =
-        FragmentPlanner.planIsolatedFlow(
-            FlowCompiler.compile(FlowDefinition.decode(flow.definition())), keyCount, "");
-    var cost =
-        new CostEstimate(
-            flow.cost().setupNanos(),
-            Math.max(flow.cost().windowNanos(), fragment.estimateWindowCost()),
-            fragment.estimateMemoryBytes(),
-            flow.cost().isSequential(),
-            fragment.estimateBucketWarmUpCost(),
-            fragment.estimateBucketWindowCost());
-    return new FlowDescriptor(
-        flow.flowId(),
-        flow.definition(),
-        flow.kernelVersion(),
-        flow.inputKey(),
-        cost,
-        new ColumnChoice(keyCount, List.of()));
   }
 
   /** Seals the datasets of a live run without moving a frontier. */

@@ -1,0 +1,101 @@
+package io.fenceline.gateway.flows;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.fragment.Fragment;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.protocol.catalog.DatasetStatistics;
+import io.fenceline.protocol.gate.ColumnChoice;
+import io.fenceline.protocol.gate.CostEstimate;
+import io.fenceline.protocol.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.RunMode;
+import java.util.List;
+import java.util.Set;
+
+/** A flow that is cut into fragments for one run, and what that run is estimated to cost. */
+public record PlannedFlow(
+    BoundFlow flow, RunMode mode, Fragment fragment, List<Integer> sharedNodeIds) {
+  private static final long BATCH_NANOS_PER_RECORD = 15;
+  private static final long REPLAY_NANOS_PER_RECORD = 300;
+  private static final long REPLAY_LOOKBACK_NANOS_PER_RECORD = 100;
+
+  public FlowDescriptor createDescriptor() {
+    return describeRun(flow.plan().getFlowId(), flow.definition().encode(), Plan.KERNEL_VERSION);
+  }
+
+  /** Returns the descriptor of an earlier run of the flow, with this run's cuts and cost. */
+  public FlowDescriptor reviseDescriptor(FlowDescriptor original) {
+    return describeRun(original.flowId(), original.definition(), original.kernelVersion());
+  }
+
+  /** Describes the expressions that the run reads as shared columns. */
+  public List<String> describeSharedColumns() {
+    Set<ContentHash> hashes = fragment.findSharedHashes();
+    return sharedNodeIds.stream()
+        .filter(id -> hashes.contains(flow.plan().getNodeHash(id)))
+        .map(flow.plan()::describeNode)
+        .toList();
+  }
+
+  private FlowDescriptor describeRun(ContentHash flowId, byte[] definition, int kernelVersion) {
+    return new FlowDescriptor(
+        flowId,
+        definition,
+        kernelVersion,
+        computeInputKey(),
+        estimateCost(),
+        new ColumnChoice(flow.keyCount(), sharedNodeIds));
+  }
+
+  private CostEstimate estimateCost() {
+    Plan plan = flow.plan();
+    Schedule schedule = plan.getSchedule();
+    long evaluationNanos = fragment.estimateWindowCost();
+    long recordCount =
+        flow.listInputDatasets().stream()
+            .mapToLong(dataset -> estimateRecordsPerWindow(dataset.statistics()))
+            .sum();
+    boolean isReplay = mode == RunMode.REPLAY;
+    // Flows that share columns have also left their bars in the caches, and streams share theirs.
+    long scanNanos =
+        mode == RunMode.LIVE || !fragment.findSharedHashes().isEmpty()
+            ? 0
+            : recordCount * (isReplay ? REPLAY_NANOS_PER_RECORD : BATCH_NANOS_PER_RECORD);
+    // Only a replay task scans its lookback by itself.
+    double lookbackWindowCount = (double) plan.getLookbackBars() / schedule.getMaxBarsPerWindow();
+    long setupNanos =
+        fragment.estimateWarmUpCost()
+            + (isReplay
+                ? (long) (lookbackWindowCount * recordCount * REPLAY_LOOKBACK_NANOS_PER_RECORD)
+                : 0);
+    return new CostEstimate(
+        setupNanos,
+        evaluationNanos + scanNanos,
+        fragment.estimateMemoryBytes(),
+        plan.hasStates(),
+        fragment.estimateBucketWarmUpCost(),
+        fragment.estimateBucketWindowCost());
+  }
+
+  private long estimateRecordsPerWindow(DatasetStatistics statistics) {
+    if (statistics.rowCount() == 0) {
+      return 0;
+    }
+    Schedule schedule = flow.plan().getSchedule();
+    long windowCount =
+        schedule.findWindowAtOrBefore(statistics.maxEventTime())
+            - schedule.findWindowAtOrBefore(statistics.minEventTime())
+            + 1;
+    return statistics.rowCount() / windowCount;
+  }
+
+  /** Omits key filters, so that narrow streams of one feed share a worker. */
+  private ContentHash computeInputKey() {
+    Schedule schedule = flow.plan().getSchedule();
+    List<ContentHash> datasetIds =
+        flow.plan().getInputs().stream().map(Input::datasetId).sorted().toList();
+    return ContentHash.of(
+        datasetIds + " " + schedule.getBarDuration() + " " + flow.getCalendarName());
+  }
+}
