@@ -120,9 +120,7 @@ public final class WorkerNode implements AutoCloseable {
 
   private void startAttempt(TaskAttempt attempt) {
     warmUp.stop();
-    taskThreads
-        .getExecutor(attempt.getAssignment().run())
-        .execute(() -> runner.runAttempt(attempt));
+    taskThreads.getExecutor(attempt.getAssignment()).execute(() -> runner.runAttempt(attempt));
   }
 
   private static InputServices createInputServices(NodeContext context, DiskCache disk) {

@@ -27,8 +27,10 @@ final class Burst {
     this.costScale = costScale;
   }
 
-  /** Once it holds, it always does. */
-  boolean isLong() {
-    return Math.max(estimatedNanos, usedNanos) > RunSpec.MAX_SHORT_RUN_NANOS;
+  /** A long burst never becomes short again. */
+  SlotClass getSlotClass() {
+    return Math.max(estimatedNanos, usedNanos) > RunSpec.MAX_SHORT_RUN_NANOS
+        ? SlotClass.LONG
+        : SlotClass.SHORT;
   }
 }

@@ -16,10 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/**
- * Shares the slots among the range runs of all shards. While users compete, long bursts leave part
- * of the slots to short ones. Not thread-safe.
- */
+/** Shares the slots of each class among the range runs of all shards. Not thread-safe. */
 final class FairQueue {
   /** How long after two owners have competed for slots a further arrival is expected. */
   private static final long CONTENTION_NANOS = 10 * Times.SECOND;
@@ -27,23 +24,20 @@ final class FairQueue {
   /** A run joins the burst of its owner's previous run if it follows within this time. */
   private static final long BURST_GAP_NANOS = 500 * Times.MILLISECOND;
 
-  private static final int SLOTS_PER_RESERVED_SLOT = 4;
-
   /** Younger tasks mostly end before a release could take effect. */
   private static final long MIN_RELEASE_AGE_NANOS = Times.SECOND;
 
   private final Map<String, RunOwner> owners = new HashMap<>();
   private final Set<RunOwner> competingOwners = new LinkedHashSet<>();
   final CostScales costScales = new CostScales();
-  private final RunIndex shortRuns = new RunIndex();
-  private final RunIndex longRuns = new RunIndex();
+  private final RunIndex shortRuns = new RunIndex(SlotClass.SHORT);
+  private final RunIndex longRuns = new RunIndex(SlotClass.LONG);
 
   /** The runs whose positions are outdated. */
   private final SequencedSet<RunDemand> changedRuns = new LinkedHashSet<>();
 
   private long nextSequence;
-  private int longSlotCount;
-  private int bucketWaiterSlotCount;
+
   private long contendedUntilNanos = Long.MIN_VALUE;
 
   RunDemand addRun(RunSpec spec, long nowNanos) {
@@ -63,8 +57,11 @@ final class FairQueue {
     RunOwner owner = run.burst.owner;
     owner.runCount--;
     run.burst.runs.remove(run);
-    if (run.burst.runs.isEmpty() && owner.bursts.remove(run.burst) && owner.bursts.isEmpty()) {
-      competingOwners.remove(owner);
+    if (run.burst.runs.isEmpty() && owner.bursts.remove(run.burst)) {
+      getIndex(run.burst.getSlotClass()).addBursts(owner, -1);
+      if (owner.bursts.isEmpty()) {
+        competingOwners.remove(owner);
+      }
     }
   }
 
@@ -73,11 +70,9 @@ final class FairQueue {
     changedRuns.add(run);
   }
 
-  void addSlots(RunDemand run, int count) {
+  void addSlots(RunDemand run, SlotClass slotClass, int count) {
     run.burst.slotCount += count;
-    run.burst.owner.slotCount += count;
-    longSlotCount += run.burst.isLong() ? count : 0;
-    bucketWaiterSlotCount += run.waitsForBuckets() ? count : 0;
+    run.burst.owner.usedSlots.addSlots(slotClass, count);
     changedRuns.add(run);
   }
 
@@ -89,14 +84,16 @@ final class FairQueue {
   }
 
   /** Returns whether owners have recently competed for slots. */
-  private boolean isContended(long nowNanos) {
+  boolean isContended(long nowNanos) {
     return competingOwners.size() > 1 || nowNanos < contendedUntilNanos;
   }
 
   /** Returns the part of its owner's slots that a range run gets: 0 for one of many. */
   int computeRunShare(RunDemand run, int slotCount, long nowNanos) {
-    return Math.min(slotCount / competingOwners.size(), computeOwnerLimit(slotCount, nowNanos))
-        / run.burst.owner.bursts.size()
+    SlotClass slotClass = run.burst.getSlotClass();
+    int ownerShare = slotCount / getIndex(slotClass).countOwners();
+    return Math.min(ownerShare, computeOwnerLimit(slotClass, slotCount, nowNanos))
+        / getIndex(slotClass).countBursts(run.burst.owner)
         / run.burst.runs.size();
   }
 
@@ -108,20 +105,26 @@ final class FairQueue {
   }
 
   /** Offers runs to {@code placeTask} in order, until it has placed {@code maxTaskCount} tasks. */
-  void drainRuns(int slotCount, int maxTaskCount, long nowNanos, Predicate<RunDemand> placeTask) {
-    int longLimit = computeLongLimit(slotCount, nowNanos);
-    int ownerLimit = computeOwnerLimit(slotCount, nowNanos);
+  void drainRuns(
+      SlotClass slotClass,
+      int slotCount,
+      int maxTaskCount,
+      long nowNanos,
+      Predicate<RunDemand> placeTask) {
+    int ownerLimit = computeOwnerLimit(slotClass, slotCount, nowNanos);
     offerRuns(
-        () -> findFirstPosition(longSlotCount < longLimit ? ownerLimit : 0),
+        () ->
+            getIndex(slotClass)
+                .findFirstPosition()
+                .filter(first -> first.ownerSlotCount() < ownerLimit),
         maxTaskCount,
-        run ->
-            (!run.waitsForBuckets() || bucketWaiterSlotCount < ownerLimit) && placeTask.test(run));
+        placeTask);
   }
 
   /** As {@link #drainRuns}, for only the short bursts of owners that have no slot. */
   void drainUnservedRuns(int maxTaskCount, Predicate<RunDemand> placeTask) {
     offerRuns(
-        () -> findFirstPosition(0).filter(first -> first.burstSlotCount() == 0),
+        () -> shortRuns.findFirstPosition().filter(first -> first.burstSlotCount() == 0),
         maxTaskCount,
         placeTask);
   }
@@ -130,22 +133,25 @@ final class FairQueue {
    * Returns an attempt that should give up its slot, because its owner has more than its share and
    * another owner waits with a run for which {@code isPlaceable} holds.
    */
-  Optional<Placement> findSurplusAttempt(Predicate<RunDemand> isPlaceable, long nowNanos) {
+  Optional<Placement> findSurplusAttempt(
+      SlotClass slotClass, Predicate<RunDemand> isPlaceable, long nowNanos) {
     updatePositions(Set.of());
-    Position waiting = findFirstPosition(Integer.MAX_VALUE).orElse(null);
+    Position waiting = getIndex(slotClass).findFirstPosition().orElse(null);
     if (waiting == null || competingOwners.size() < 2) {
       return Optional.empty();
     }
     RunOwner largest =
-        Collections.max(competingOwners, Comparator.comparingInt(owner -> owner.slotCount));
+        Collections.max(
+            competingOwners, Comparator.comparingInt(owner -> owner.usedSlots.getCount(slotClass)));
     List<Placement> attempts =
         largest.bursts.stream()
             .flatMap(burst -> burst.runs.stream())
             .flatMap(run -> run.listPlacements().stream())
-            .filter(placement -> placement.attempt != null)
+            .filter(placement -> placement.attempt != null && placement.slotClass == slotClass)
             .toList();
     long releasingCount = attempts.stream().filter(attempt -> attempt.isReleasing).count();
-    if (largest.slotCount - releasingCount <= waiting.ownerSlotCount() + releasingCount + 1
+    if (largest.usedSlots.getCount(slotClass) - releasingCount
+            <= waiting.ownerSlotCount() + releasingCount + 1
         || !isPlaceable.test(waiting.run())) {
       return Optional.empty();
     }
@@ -174,41 +180,35 @@ final class FairQueue {
     changedRuns.addAll(refusedRuns);
   }
 
-  /** Omits the long bursts of owners that hold at least {@code ownerLimit} slots. */
-  private Optional<Position> findFirstPosition(int ownerLimit) {
-    Position firstShort = shortRuns.findFirstPosition();
-    Position firstLong = longRuns.findFirstPosition();
-    boolean isLongFirst =
-        firstLong != null
-            && firstLong.ownerSlotCount() < ownerLimit
-            && (firstShort == null || RunIndex.ORDER.compare(firstLong, firstShort) < 0);
-    return Optional.ofNullable(isLongFirst ? firstLong : firstShort);
+  private RunIndex getIndex(SlotClass slotClass) {
+    return slotClass == SlotClass.SHORT ? shortRuns : longRuns;
   }
 
   private void updatePositions(Set<RunDemand> excludedRuns) {
     while (!changedRuns.isEmpty()) {
       RunDemand run = changedRuns.removeFirst();
       boolean isWaiting = run.countUnreservedWindows() > 0 && !excludedRuns.contains(run);
-      shortRuns.updateRun(run, isWaiting && !run.burst.isLong());
-      longRuns.updateRun(run, isWaiting && run.burst.isLong());
+      shortRuns.updateRun(run, isWaiting);
+      longRuns.updateRun(run, isWaiting);
     }
   }
 
-  private int computeLongLimit(int slotCount, long nowNanos) {
-    return slotCount - (isContended(nowNanos) ? slotCount / SLOTS_PER_RESERVED_SLOT : 0);
-  }
-
   /** Busy slots slow each other, because they share cores and memory bandwidth. */
-  private int computeOwnerLimit(int slotCount, long nowNanos) {
-    return isContended(nowNanos) ? Math.ceilDiv(slotCount, 2) : slotCount;
+  private int computeOwnerLimit(SlotClass slotClass, int slotCount, long nowNanos) {
+    return slotClass == SlotClass.LONG && isContended(nowNanos)
+        ? Math.ceilDiv(slotCount, 2)
+        : slotCount;
   }
 
   private void addWork(Burst burst, double estimatedNanos, double usedNanos) {
-    boolean wasLong = burst.isLong();
+    SlotClass oldClass = burst.getSlotClass();
     burst.estimatedNanos += estimatedNanos;
     burst.usedNanos += usedNanos;
-    if (burst.isLong() && !wasLong) {
-      longSlotCount += burst.slotCount;
+    if (burst.getSlotClass() != oldClass) {
+      if (burst.owner.bursts.contains(burst)) {
+        shortRuns.addBursts(burst.owner, -1);
+        longRuns.addBursts(burst.owner, 1);
+      }
       changedRuns.addAll(burst.runs);
     }
   }
@@ -220,6 +220,7 @@ final class FairQueue {
     if (owner.bursts.isEmpty()
         || nowNanos - owner.bursts.getLast().lastArrivalNanos > BURST_GAP_NANOS) {
       owner.bursts.add(new Burst(owner, costScales.getScale(spec.flow().inputKey())));
+      shortRuns.addBursts(owner, 1);
     }
     Burst burst = owner.bursts.getLast();
     burst.lastArrivalNanos = nowNanos;

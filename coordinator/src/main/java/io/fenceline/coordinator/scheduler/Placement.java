@@ -17,6 +17,7 @@ final class Placement {
   final TaskKind kind;
   final WindowRange windows;
   final int attemptIndex;
+  final SlotClass slotClass;
   final Task.@Nullable Attempt attempt;
   final long startNanos;
 
@@ -41,6 +42,7 @@ final class Placement {
     kind = task.kind();
     windows = task.windows();
     attemptIndex = task.getAttemptIndex();
+    slotClass = run.burst.getSlotClass();
     attempt = task.attempt();
     lastReportNanos = startNanos;
     lastProgressNanos = startNanos;
@@ -77,7 +79,13 @@ final class Placement {
   Assignment toAssignment() {
     Task.Attempt granted = requireAttempt();
     return new Assignment(
-        granted.lease(), kind, run.spec, granted.windows(), granted.isPublished(), attemptIndex);
+        granted.lease(),
+        kind,
+        run.spec,
+        granted.windows(),
+        granted.isPublished(),
+        attemptIndex,
+        slotClass == SlotClass.LONG);
   }
 
   void recordProgress(long newWorkUnitCount, long nowNanos) {
@@ -102,7 +110,7 @@ final class Placement {
   private void addUsage(int count) {
     worker.addUsage(this, count);
     if (usesSlot()) {
-      run.queue.addSlots(run, count);
+      run.queue.addSlots(run, slotClass, count);
     }
   }
 }

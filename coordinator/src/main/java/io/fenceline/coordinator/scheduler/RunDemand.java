@@ -87,12 +87,6 @@ final class RunDemand {
     return isCalibrated;
   }
 
-  /** Returns whether its tasks hold their slots for seconds while buckets are computed. */
-  boolean waitsForBuckets() {
-    return !spec.isStream()
-        && spec.flow().cost().estimateBucketNanos(spec.windows()) > RunSpec.MAX_SHORT_RUN_NANOS;
-  }
-
   double estimateTaskNanos(WindowRange windows) {
     return getSetupNanos() + windows.getWindowCount() * getWindowNanos();
   }

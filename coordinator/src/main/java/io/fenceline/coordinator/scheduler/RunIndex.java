@@ -3,6 +3,7 @@ package io.fenceline.coordinator.scheduler;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,15 +32,40 @@ final class RunIndex {
   private final Map<RunOwner, SortedIndex<Burst, Position>> burstsByOwner = new HashMap<>();
   private final SortedIndex<RunOwner, Position> owners = new SortedIndex<>(ORDER);
 
-  @Nullable Position findFirstPosition() {
-    return owners.findFirstEntry();
+  private final Map<RunOwner, Integer> burstCounts = new HashMap<>();
+  private final SlotClass slotClass;
+
+  /** Creates an index of the runs of {@code slotClass}, in which only such slots count. */
+  RunIndex(SlotClass slotClass) {
+    this.slotClass = slotClass;
+  }
+
+  Optional<Position> findFirstPosition() {
+    return Optional.ofNullable(owners.findFirstEntry());
+  }
+
+  /** Counts the bursts of its class, whether or not they wait. */
+  void addBursts(RunOwner owner, int count) {
+    burstCounts.merge(owner, count, Integer::sum);
+    burstCounts.remove(owner, 0);
+  }
+
+  int countOwners() {
+    return burstCounts.size();
+  }
+
+  int countBursts(RunOwner owner) {
+    return burstCounts.getOrDefault(owner, 0);
   }
 
   /** Adds or removes {@code run}, and records the changes of its burst and its owner. */
   void updateRun(RunDemand run, boolean isWaiting) {
     Burst burst = run.burst;
     RunOwner owner = burst.owner;
-    Position first = isWaiting ? new Position(0, 0, 0, run.getVirtualFinishNanos(), run) : null;
+    Position first =
+        isWaiting && burst.getSlotClass() == slotClass
+            ? new Position(0, 0, 0, run.getVirtualFinishNanos(), run)
+            : null;
     first = setEntry(runsByBurst, burst, run, first);
     if (first != null) {
       first = new Position(0, 0, burst.slotCount, first.finishNanos, first.run);
@@ -48,7 +74,7 @@ final class RunIndex {
     if (first != null) {
       first =
           new Position(
-              owner.slotCount,
+              owner.usedSlots.getCount(slotClass),
               owner.getUsageRank(),
               first.burstSlotCount,
               first.finishNanos,

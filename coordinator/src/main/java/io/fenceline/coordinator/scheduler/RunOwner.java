@@ -8,8 +8,8 @@ final class RunOwner {
   private static final double USAGE_HALF_LIFE_NANOS = 10e9;
 
   final SequencedSet<Burst> bursts = new LinkedHashSet<>();
+  final SlotCounts usedSlots = new SlotCounts();
   int runCount;
-  int slotCount;
 
   /**
    * The logarithm of its slot time, each part weighted by a factor that doubles every half-life. So

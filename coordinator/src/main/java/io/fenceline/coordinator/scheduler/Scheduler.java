@@ -48,6 +48,7 @@ public final class Scheduler {
   private final LongSupplier clock;
   private final FairQueue queue = new FairQueue();
   private final WorkerPool workers = new WorkerPool();
+  private final GrantLatency grantLatency = new GrantLatency();
   private final Set<NodeId> notifiedWorkerIds = new LinkedHashSet<>();
   private final List<ShardView> shards;
   private final LeaseRevoker revoker;
@@ -60,7 +61,8 @@ public final class Scheduler {
     shards =
         IntStream.range(0, shardCount)
             .mapToObj(GroupId::ofGateShard)
-            .map(groupId -> new ShardView(groupId, queue, workers, this::notifyWorker))
+            .map(
+                groupId -> new ShardView(groupId, queue, workers, grantLatency, this::notifyWorker))
             .toList();
     revoker =
         new LeaseRevoker(
@@ -111,9 +113,12 @@ public final class Scheduler {
     Hedges.listSilentAttempts(workers).forEach(attempt -> placeHedge(attempt, true, nowNanos));
     Hedges.listLateAttempts(workers, nowNanos)
         .forEach(attempt -> placeHedge(attempt, false, nowNanos));
-    queue
-        .findSurplusAttempt(run -> workers.slowStart.hasSuitableWorker(run.spec.flow()), nowNanos)
-        .ifPresent(attempt -> getShard(attempt.run).addRelease(attempt));
+    for (SlotClass slotClass : SlotClass.values()) {
+      queue
+          .findSurplusAttempt(
+              slotClass, run -> workers.slowStart.hasSuitableWorker(run.spec.flow()), nowNanos)
+          .ifPresent(attempt -> getShard(attempt.run).addRelease(attempt));
+    }
     standbyPlanner.planStandbys(
         nowNanos,
         runId -> getShard(runId.getGroupId()).findRun(runId).isPresent(),
@@ -123,7 +128,7 @@ public final class Scheduler {
   /** Places what can be placed, and returns the requests to send. */
   public List<DispatchWork> dispatchWork() {
     long nowNanos = clock.getAsLong();
-    workers.startDispatch();
+    workers.startDispatch(queue.isContended(nowNanos));
     placeWaitingTasks(TaskKind.STREAM, Integer.MAX_VALUE, nowNanos);
     placeWaitingTasks(TaskKind.RANGE, Integer.MAX_VALUE, nowNanos);
     fillFreeSlots(nowNanos);
@@ -194,17 +199,22 @@ public final class Scheduler {
     int rollUpLimit =
         Math.ceilDiv(slotCount, SLOTS_PER_ROLL_UP) - countSlots(WorkerTier::getRollUpCount);
     placeWaitingTasks(
-        TaskKind.ROLL_UP,
-        Math.min(rollUpLimit, countSlots(WorkerTier::getFreeSlotCount)),
-        nowNanos);
-    queue.drainRuns(
-        slotCount,
-        countSlots(WorkerTier::getFreeSlotCount),
-        nowNanos,
-        run -> placeNewTask(run, slotCount, false, nowNanos));
+        TaskKind.ROLL_UP, Math.min(rollUpLimit, countFreeSlots(SlotClass.SHORT)), nowNanos);
+    for (SlotClass slotClass : SlotClass.values()) {
+      queue.drainRuns(
+          slotClass,
+          slotCount,
+          countFreeSlots(slotClass),
+          nowNanos,
+          run -> placeNewTask(run, slotCount, false, nowNanos));
+    }
     queue.drainUnservedRuns(
-        countSlots(WorkerTier::countUsableWorkers),
+        countSlots(tier -> tier.listCandidates(SlotClass.SHORT, true).size()),
         run -> placeNewTask(run, slotCount, true, nowNanos));
+  }
+
+  private int countFreeSlots(SlotClass slotClass) {
+    return countSlots(tier -> tier.getFreeSlotCount(slotClass));
   }
 
   private int countSlots(ToIntFunction<WorkerTier> getCount) {
@@ -218,7 +228,7 @@ public final class Scheduler {
     }
     WindowRange windows =
         TaskSizer.chooseWindows(
-            run, queue.computeRunShare(run, slotCount, nowNanos), getShard(run).getGrantNanos());
+            run, queue.computeRunShare(run, slotCount, nowNanos), grantLatency.getNanos());
     return placeTask(run, run.createTask(windows), usesReservedSlot, nowNanos);
   }
 

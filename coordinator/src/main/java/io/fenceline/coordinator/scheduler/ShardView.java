@@ -38,11 +38,6 @@ import org.jspecify.annotations.Nullable;
  * At most one {@link DispatchWork} is in flight; later decisions are batched behind it.
  */
 final class ShardView {
-  /** The weight of the newest grant in the moving average of their latencies. */
-  private static final double LATENCY_WEIGHT = 0.2;
-
-  /** Keeps an election from dominating that average. */
-  private static final double MAX_GRANT_NANOS = 200e6;
 
   /** A task without a lease, and the time at which the scheduler learned of it. */
   record WaitingTask(RunDemand run, Task task, long sinceNanos) {}
@@ -59,6 +54,7 @@ final class ShardView {
   private final GroupId groupId;
   private final FairQueue queue;
   private final WorkerPool workers;
+  private final GrantLatency grantLatency;
   private final Consumer<WorkerState> onDirective;
   private final Map<RunId, RunDemand> runs = new LinkedHashMap<>();
   private final Map<Long, Placement> attemptsByTaskId = new LinkedHashMap<>();
@@ -68,23 +64,22 @@ final class ShardView {
   private Batch nextBatch = new Batch();
   private @Nullable Batch batchInFlight;
   private boolean isReachable;
-  private double grantNanos;
 
   ShardView(
-      GroupId groupId, FairQueue queue, WorkerPool workers, Consumer<WorkerState> onDirective) {
+      GroupId groupId,
+      FairQueue queue,
+      WorkerPool workers,
+      GrantLatency grantLatency,
+      Consumer<WorkerState> onDirective) {
     this.groupId = groupId;
     this.queue = queue;
     this.workers = workers;
+    this.grantLatency = grantLatency;
     this.onDirective = onDirective;
   }
 
   Optional<RunDemand> findRun(RunId runId) {
     return Optional.ofNullable(runs.get(runId));
-  }
-
-  /** Returns the recent time from a decision until the shard has logged its grant. */
-  double getGrantNanos() {
-    return grantNanos;
   }
 
   WorkCursor getCursor() {
@@ -180,11 +175,10 @@ final class ShardView {
   void completeDispatch(@Nullable WorkUpdate update, long nowNanos) {
     Batch batch = requireNonNull(batchInFlight);
     batchInFlight = null;
+    if (!batch.reservations.isEmpty()) {
+      grantLatency.addSample(nowNanos - batch.reservations.getLast().startNanos);
+    }
     for (Placement reservation : batch.reservations) {
-      grantNanos +=
-          LATENCY_WEIGHT
-              * (Math.min(MAX_GRANT_NANOS, (double) (nowNanos - reservation.startNanos))
-                  - grantNanos);
       reservation.detach();
       reservedTaskIds.remove(reservation.taskId);
     }
@@ -279,7 +273,7 @@ final class ShardView {
       queue.addUsage(
           placement.run,
           nowNanos - placement.startNanos,
-          Math.max(0, placement.measureWorkNanos(nowNanos, grantNanos)),
+          Math.max(0, placement.measureWorkNanos(nowNanos, grantLatency.getNanos())),
           nowNanos);
     }
   }
@@ -288,7 +282,8 @@ final class ShardView {
     attempt.worker.recordCompletion(attempt);
     if (attempt.kind == TaskKind.RANGE && !attempt.isAdopted) {
       workers.slowStart.offerWarmUp(attempt, nowNanos, onDirective);
-      attempt.run.recordCompletion(attempt.windows, attempt.measureWorkNanos(nowNanos, grantNanos));
+      attempt.run.recordCompletion(
+          attempt.windows, attempt.measureWorkNanos(nowNanos, grantLatency.getNanos()));
     }
   }
 }

@@ -47,7 +47,7 @@ final class TaskSizer {
   private static double computeMinTaskNanos(RunDemand run) {
     double overheadNanos = run.getSetupNanos() + PROTOCOL_NANOS;
     double workNanos = run.spec.windows().getWindowCount() * run.getWindowNanos();
-    double weight = run.burst.isLong() ? LONG_CPU_WEIGHT : SHORT_CPU_WEIGHT;
+    double weight = run.burst.getSlotClass() == SlotClass.LONG ? LONG_CPU_WEIGHT : SHORT_CPU_WEIGHT;
     return Math.clamp(
         Math.sqrt(weight * workNanos * overheadNanos),
         PROTOCOL_NANOS,

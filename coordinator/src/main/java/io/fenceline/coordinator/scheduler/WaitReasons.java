@@ -38,7 +38,9 @@ final class WaitReasons {
         .orElseGet(() ->
             "It needs a slot, and other runs use %d of %d"
                 .formatted(
-                    workers.stream().mapToInt(WorkerState::getUsedSlotCount).sum(),
+                    workers.stream()
+                        .mapToInt(worker -> worker.usedSlots.getCount(run.burst.getSlotClass()))
+                        .sum(),
                     workers.stream().mapToInt(worker -> worker.getCapacity().slotCount()).sum()));
   }
 }

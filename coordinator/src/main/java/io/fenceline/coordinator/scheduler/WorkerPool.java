@@ -50,6 +50,7 @@ final class WorkerPool {
   private long nextSequence;
   private long lastRegistrationNanos;
   private boolean isSlownessCredible;
+private boolean reservesShortMemory;
 
   /**
    * Gets no further task in this dispatch, so that it frees the memory that an earlier one needs.
@@ -107,7 +108,8 @@ final class WorkerPool {
     return workers.values();
   }
 
-  void startDispatch() {
+  void startDispatch(boolean isContended) {
+ reservesShortMemory = isContended;
     heldWorker = null;
   }
 
@@ -121,12 +123,13 @@ final class WorkerPool {
     WorkerState worker =
         task.kind() == TaskKind.STREAM
             ? chooseStreamWorker(flow, task)
-            : chooseSlotWorker(tiers, flow, task, usesReservedSlot, heldWorker);
+            : chooseSlotWorker(tiers, run, task, usesReservedSlot, heldWorker);
     boolean canStarve = task.taskId() != Grant.NEW_TASK || run.burst.slotCount == 0;
     if (worker == null && heldWorker == null && canStarve) {
       heldWorker =
           tiers.stream()
-              .flatMap(tier -> tier.listCandidates(usesReservedSlot).stream())
+              .flatMap(
+                  tier -> tier.listCandidates(run.burst.getSlotClass(), usesReservedSlot).stream())
               .map(WorkerTier.Entry::worker)
               .filter(candidate -> candidate.canRunWhenIdle(flow))
               .findFirst()
@@ -139,25 +142,29 @@ final class WorkerPool {
   @Nullable WorkerState chooseHedgeWorker(Placement attempt, Task copy, boolean usesReservedSlot) {
     FlowDescriptor flow = attempt.run.spec.flow();
     return chooseSlotWorker(
-        slowStart.selectTiers(flow, copy), flow, copy, usesReservedSlot, attempt.worker);
+        slowStart.selectTiers(flow, copy), attempt.run, copy, usesReservedSlot, attempt.worker);
   }
 
   private @Nullable WorkerState chooseSlotWorker(
       List<WorkerTier> tiers,
-      FlowDescriptor flow,
+      RunDemand run,
       Task task,
       boolean usesReservedSlot,
       @Nullable WorkerState excludedWorker) {
+    FlowDescriptor flow = run.spec.flow();
     int remainingLookupCount = task.kind() == TaskKind.RANGE ? MAX_CACHE_LOOKUP_COUNT : 0;
     WorkerState bestWorker = null;
     double bestCost = Double.POSITIVE_INFINITY;
     for (WorkerTier tier : tiers) {
-      for (WorkerTier.Entry candidate : tier.listCandidates(usesReservedSlot)) {
+      for (WorkerTier.Entry candidate :
+          tier.listCandidates(run.burst.getSlotClass(), usesReservedSlot)) {
         if (candidate.load() - (remainingLookupCount > 0 ? CACHE_WEIGHT : 0) >= bestCost) {
           break;
         }
         WorkerState worker = candidate.worker();
-        if (worker.equals(excludedWorker) || !worker.canRun(flow)) {
+        if (worker.equals(excludedWorker)
+            || !worker.canRun(flow)
+            || (reservesShortMemory && run.burst.getSlotClass() == SlotClass.LONG && !worker.hasMemoryForLongTask(flow))) {
           continue;
         }
         double cost = candidate.load() + computePenalty(worker, flow, task);

@@ -49,6 +49,7 @@ final class WorkerState {
   final WorkerDirectives directives = new WorkerDirectives(standbys);
   final PeerHealth health;
   final CachedWindows cachedWindows = new CachedWindows();
+  final SlotCounts usedSlots = new SlotCounts();
   long incarnation;
 
   private final Consumer<WorkerState> onChange;
@@ -61,13 +62,14 @@ final class WorkerState {
   private long drainStartNanos;
   private final Map<Lease, Placement> attempts = new LinkedHashMap<>();
   private final Map<ContentHash, Integer> streamCountByInput = new HashMap<>();
-  private int usedSlotCount;
+
   private int rollUpCount;
   private int streamCount;
   private long streamNanos;
   private long usedMemoryBytes;
   private long standbyMemoryBytes;
   private long slotMemoryBytes;
+  private long longMemoryBytes;
   private long standbysSuspendedUntilNanos = Long.MIN_VALUE;
 
   /** {@code onChange} runs after each change of the worker's availability, load or warmth. */
@@ -154,7 +156,7 @@ final class WorkerState {
   /** Returns whether it has nothing placed on it, and has not been heard of for long. */
   boolean isForgettable(long nowNanos) {
     return (health.isDisconnected() || !isRegistered)
-        && usedSlotCount + streamCount == 0
+        && usedSlots.getTotal() + streamCount == 0
         && health.getSilenceNanos(nowNanos) > POLL_TIMEOUT_NANOS;
   }
 
@@ -185,6 +187,13 @@ final class WorkerState {
   /** Returns whether the worker has a flow's kernel version and, without standbys, its memory. */
   boolean canRunStream(FlowDescriptor flow) {
     return canRunWithin(flow, getUsableMemoryBytes());
+  }
+
+  /** Returns whether a further long task would leave short ones a quarter of the tasks' memory. */
+  boolean hasMemoryForLongTask(FlowDescriptor flow) {
+    return longMemoryBytes == 0
+        || longMemoryBytes + flow.cost().memoryBytes()
+            <= (getUsableMemoryBytes() + slotMemoryBytes) / 4 * 3;
   }
 
   /** Like {@link #canRun}, once the tasks in its slots have ended. */
@@ -249,13 +258,14 @@ final class WorkerState {
     return capacity;
   }
 
+  /** Returns the used slots of the busier class. */
   int getUsedSlotCount() {
-    return usedSlotCount;
+    return Math.max(usedSlots.getCount(SlotClass.SHORT), usedSlots.getCount(SlotClass.LONG));
   }
 
   /** Returns the load of its slots, halfway through adding a task, and of its streams. */
   double getLoad() {
-    return (usedSlotCount + 0.5) / Math.max(1, capacity.slotCount())
+    return (usedSlots.getTotal() + 0.5) / Math.max(1, capacity.slotCount())
         + streamNanos / FULL_STREAM_NANOS;
   }
 
@@ -314,8 +324,10 @@ final class WorkerState {
     FlowDescriptor flow = placement.run.spec.flow();
     usedMemoryBytes += count * placement.getMemoryBytes();
     if (placement.usesSlot()) {
-      usedSlotCount += count;
+      usedSlots.addSlots(placement.slotClass, count);
       slotMemoryBytes += count * placement.getMemoryBytes();
+      longMemoryBytes +=
+          placement.slotClass == SlotClass.LONG ? count * placement.getMemoryBytes() : 0;
       rollUpCount += placement.kind == TaskKind.ROLL_UP ? count : 0;
     } else {
       streamCount += count;

@@ -1,8 +1,11 @@
 package io.fenceline.coordinator.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.protocol.gate.WorkerCapacity;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -13,27 +16,51 @@ import java.util.Map;
 final class WorkerTier {
   /** A worker's state at its last change. */
   record Entry(
-      WorkerState worker, double load, int slotCount, int freeSlotCount, int rollUpCount) {}
+      WorkerState worker,
+      double load,
+      int slotCount,
+      int shortSlotCount,
+      int longSlotCount,
+      int rollUpCount) {
+    int countFreeSlots(SlotClass slotClass) {
+      return slotCount - (slotClass == SlotClass.SHORT ? shortSlotCount : longSlotCount);
+    }
+  }
+
+  private record Availability(SlotClass slotClass, boolean usesReservedSlot) {
+    boolean holdsFor(Entry entry) {
+      return entry.countFreeSlots(slotClass)
+              + (usesReservedSlot ? WorkerCapacity.RESERVED_SLOT_COUNT : 0)
+          > 0;
+    }
+  }
 
   private static final Comparator<Entry> LOAD_ORDER =
       Comparator.comparingDouble(Entry::load).thenComparingLong(entry -> entry.worker().sequence);
 
   private final Map<WorkerState, Entry> entries = new LinkedHashMap<>();
-  private final SortedIndex<WorkerState, Entry> withFreeSlot = new SortedIndex<>(LOAD_ORDER);
-  private final SortedIndex<WorkerState, Entry> withReservedSlot = new SortedIndex<>(LOAD_ORDER);
+  private final Map<Availability, SortedIndex<WorkerState, Entry>> indexes = new HashMap<>();
+  private final SlotCounts freeSlots = new SlotCounts();
   private int slotCount;
-  private int freeSlotCount;
   private int rollUpCount;
+
+  WorkerTier() {
+    for (SlotClass slotClass : SlotClass.values()) {
+      indexes.put(new Availability(slotClass, false), new SortedIndex<>(LOAD_ORDER));
+      indexes.put(new Availability(slotClass, true), new SortedIndex<>(LOAD_ORDER));
+    }
+  }
 
   /** Adds {@code worker}, or records its change. */
   void putWorker(WorkerState worker) {
-    int freeCount = worker.getCapacity().slotCount() - worker.getUsedSlotCount();
+
     var entry =
         new Entry(
             worker,
             worker.getLoad(),
             worker.getCapacity().slotCount(),
-            Math.max(0, freeCount),
+            worker.usedSlots.getCount(SlotClass.SHORT),
+            worker.usedSlots.getCount(SlotClass.LONG),
             worker.getRollUpCount());
     Entry oldEntry = entries.put(worker, entry);
     if (entry.equals(oldEntry)) {
@@ -43,17 +70,15 @@ final class WorkerTier {
       addSlots(oldEntry, -1);
     }
     addSlots(entry, 1);
-    withFreeSlot.setEntry(worker, freeCount > 0 ? entry : null);
-    withReservedSlot.setEntry(
-        worker, freeCount + WorkerCapacity.RESERVED_SLOT_COUNT > 0 ? entry : null);
+    indexes.forEach((availability, index) ->
+        index.setEntry(worker, availability.holdsFor(entry) ? entry : null));
   }
 
   void removeWorker(WorkerState worker) {
     Entry entry = entries.remove(worker);
     if (entry != null) {
       addSlots(entry, -1);
-      withFreeSlot.setEntry(worker, null);
-      withReservedSlot.setEntry(worker, null);
+      indexes.values().forEach(index -> index.setEntry(worker, null));
     }
   }
 
@@ -63,21 +88,16 @@ final class WorkerTier {
   }
 
   /** Returns the workers that have a slot for a task, least loaded first. */
-  Collection<Entry> listCandidates(boolean usesReservedSlot) {
-    return (usesReservedSlot ? withReservedSlot : withFreeSlot).listEntries();
-  }
-
-  /** Counts the workers that have a free slot, ordinary or reserved. */
-  int countUsableWorkers() {
-    return withReservedSlot.listEntries().size();
+  Collection<Entry> listCandidates(SlotClass slotClass, boolean usesReservedSlot) {
+    return requireNonNull(indexes.get(new Availability(slotClass, usesReservedSlot))).listEntries();
   }
 
   int getSlotCount() {
     return slotCount;
   }
 
-  int getFreeSlotCount() {
-    return freeSlotCount;
+  int getFreeSlotCount(SlotClass slotClass) {
+    return freeSlots.getCount(slotClass);
   }
 
   int getRollUpCount() {
@@ -86,7 +106,9 @@ final class WorkerTier {
 
   private void addSlots(Entry entry, int sign) {
     slotCount += sign * entry.slotCount();
-    freeSlotCount += sign * entry.freeSlotCount();
+    for (SlotClass slotClass : SlotClass.values()) {
+      freeSlots.addSlots(slotClass, sign * Math.max(0, entry.countFreeSlots(slotClass)));
+    }
     rollUpCount += sign * entry.rollUpCount();
   }
 }

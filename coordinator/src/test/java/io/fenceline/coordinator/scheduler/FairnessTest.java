@@ -33,41 +33,37 @@ class FairnessTest {
   }
 
   @Test
-  void tinyRunStartsAtOnceWhileOneRunHoldsEverySlot() {
-    cluster.addWorkers(2, 4);
-    cluster.submitBatch("heavy", 1_000_000);
-
-    cluster.submitBatch("light", 30);
-
-    assertThat(listTasks("heavy")).hasSize(8);
-    assertThat(listTasks("light")).hasSize(1);
-  }
-
-  @Test
-  void runsThatWaitForBucketsTogetherTakeHalfOfSlots() {
-    cluster.addWorkers(2, 4);
-    var cost = new CostEstimate(0, 1000, 0, false, 10 * Times.SECOND, 0);
-    for (int index = 0; index < 20; index++) {
-      cluster.submitRun("user-" + index, RunMode.BATCH, new WindowRange(0, 100), "input", cost);
-    }
-
-    assertThat(cluster.listAssignments()).hasSize(4);
-
-    cluster.submitBatch("heavy", 100_000);
-
-    assertThat(listTasks("heavy")).isNotEmpty();
-  }
-
-  @Test
-  void competingLongRunsTogetherLeaveQuarterOfSlots() {
+  void shortRunGetsEverySlotWhileLongRunsHoldTheirs() {
     cluster.addWorkers(2, 4);
     for (int index = 0; index < 20; index++) {
       cluster.submitBatch("user-" + index, 100_000);
     }
 
-    cluster.listAssignments().forEach(cluster::finishTask);
+    cluster.submitBatch("light", 800);
 
-    assertThat(cluster.listAssignments()).hasSize(6);
+    assertThat(listTasks("light")).hasSize(8).noneMatch(Assignment::isLong);
+    assertThat(cluster.listAssignments()).filteredOn(Assignment::isLong).hasSize(8);
+  }
+
+  @Test
+  void longRunGetsSlotsWhileShortRunsQueue() {
+    cluster.addWorkers(2, 4);
+    for (int index = 0; index < 20; index++) {
+      cluster.submitBatch("user-" + index, 2_000);
+    }
+
+    cluster.submitBatch("heavy", 100_000);
+
+    assertThat(listTasks("heavy")).hasSize(4);
+  }
+
+  @Test
+  void longTasksLeaveMemoryToShortOnes() {
+    cluster.addWorkers(1, 8);
+    cluster.submitBatch("alice", 1);
+submitRun(RunMode.BATCH, new WindowRange(0, 100_000), 200);
+
+    assertThat(listTasks("carol")).hasSize(3);
   }
 
   @Test
@@ -87,7 +83,7 @@ class FairnessTest {
 
     assertThat(cluster.countEvents(AttemptEvent.Type.RELEASED)).isEqualTo(4);
     assertThat(listTasks("first")).hasSize(4);
-    assertThat(listTasks("second")).hasSize(2);
+    assertThat(listTasks("second")).hasSize(4);
   }
 
   @Test

@@ -159,6 +159,20 @@ class PlacementTest {
   }
 
   @Test
+  void oneFastGrantEndsTheEffectOfSlowOnes() {
+    cluster.addWorkers(4, 3);
+    for (int index = 0; index <= 40; index++) {
+      cluster.grantLatency = Duration.ofMillis(index < 40 ? 100 : 0);
+      cluster.submitBatch("alice", 1);
+      cluster.listAssignments().forEach(cluster::finishTask);
+    }
+
+    cluster.submitBatch("alice", 1_200);
+
+    assertThat(cluster.listAssignments()).hasSize(12);
+  }
+
+  @Test
   void shardsTogetherNeverExceedSlots() {
     cluster.addWorkers(3, 2);
 
@@ -182,14 +196,14 @@ class PlacementTest {
 
     assertThat(cluster.listAssignments())
         .filteredOn(task -> task.run().owner().equals("bob"))
-        .hasSize(5);
-    assertThat(cluster.listAssignments()).hasSize(9);
+        .hasSize(6);
+    assertThat(cluster.listAssignments()).hasSize(12);
     assertThat(cluster.scheduler.getLoad().activeRunCountByOwner())
         .isEqualTo(Map.of("sweeper", 50, "bob", 1));
   }
 
   @Test
-  void runDuringSweepStartsAtOnceAndIsSplitByItsOwnersShare() {
+  void runDuringSweepStartsAtOnceOnEverySlot() {
     cluster.addWorkers(4, 3);
     cluster.submitBatch("carol", 5);
     Assignment earlier = cluster.listAssignments().getFirst();
@@ -202,8 +216,8 @@ class PlacementTest {
 
     assertThat(cluster.listAssignments())
         .filteredOn(task -> task.run().owner().equals("bob"))
-        .hasSize(6)
-        .allMatch(task -> task.windows().getWindowCount() == 100);
+        .hasSize(12)
+        .allMatch(task -> task.windows().getWindowCount() == 50);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.fenceline.protocol.lease.Lease;
  * @param windows the task's unfinished windows, which the attempt must publish in order
  * @param isPublished whether all of them were published at the grant, so that none needs staging
  * @param attemptIndex the number of consecutive attempts that ended without progress
+ * @param isLong whether it belongs to a long run or to a sweep, and so yields the CPU to others
  */
 public record Assignment(
     Lease lease,
@@ -16,4 +17,15 @@ public record Assignment(
     RunSpec run,
     WindowRange windows,
     boolean isPublished,
-    int attemptIndex) {}
+    int attemptIndex,
+    boolean isLong) {
+  public Assignment(
+      Lease lease,
+      TaskKind kind,
+      RunSpec run,
+      WindowRange windows,
+      boolean isPublished,
+      int attemptIndex) {
+    this(lease, kind, run, windows, isPublished, attemptIndex, false);
+  }
+}

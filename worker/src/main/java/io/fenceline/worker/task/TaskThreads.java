@@ -1,6 +1,6 @@
 package io.fenceline.worker.task;
 
-import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.Assignment;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -19,11 +19,11 @@ public final class TaskThreads implements AutoCloseable {
   private final ExecutorService longRunThreads =
       Executors.newCachedThreadPool(BatchThreads.createLongRunFactory("long-task-"));
 
-  public Executor getExecutor(RunSpec run) {
-    if (run.isStream()) {
+  public Executor getExecutor(Assignment assignment) {
+    if (assignment.run().isStream()) {
       return streamThreads;
     }
-    return run.isLong() ? longRunThreads : shortRunThreads;
+    return assignment.isLong() ? longRunThreads : shortRunThreads;
   }
 
   @Override
