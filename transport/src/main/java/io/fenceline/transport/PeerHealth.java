@@ -88,6 +88,12 @@ public final class PeerHealth {
         || getDelayNanos(nowNanos) >= (hasSentMessage ? SLOW_DELAY_NANOS : SLOW_FIRST_DELAY_NANOS);
   }
 
+  /** Returns whether it is slow, and later than it has recently been. */
+  public boolean isUnusuallySlow(long nowNanos) {
+    return isDisconnected()
+        || (isSlow(nowNanos) && 2 * getDelayNanos(nowNanos) >= tolerance.getDelayNanos(nowNanos));
+  }
+
   /** Returns whether it is lost, or later than its own recent pauses explain. */
   public boolean isFailed(long nowNanos) {
     return isLost(nowNanos)

@@ -16,12 +16,22 @@ final class Hedges {
 
   private Hedges() {}
 
-  /** Returns the attempts whose windows only slow workers are computing. */
-  static List<Placement> listSilentAttempts(WorkerPool workers) {
+  /**
+   * Returns the attempts whose windows only slow workers are computing. An overloaded worker is
+   * often late, so only an unusual delay counts. A long task costs more to repeat, and waits
+   * longer.
+   */
+  static List<Placement> listSilentAttempts(WorkerPool workers, long nowNanos) {
     List<Placement> attempts = new ArrayList<>();
     for (WorkerState worker : workers.listWorkers()) {
-      if (worker.isSlow() && workers.isSlownessCredible()) {
-        worker.listAttempts().stream().filter(Hedges::canHedge).forEach(attempts::add);
+      if (worker.isSlow()
+          && worker.health.isUnusuallySlow(nowNanos)
+          && workers.isSlownessCredible()) {
+        worker.listAttempts().stream()
+            .filter(
+                attempt -> attempt.slotClass == SlotClass.SHORT || worker.health.isFailed(nowNanos))
+            .filter(Hedges::canHedge)
+            .forEach(attempts::add);
       }
     }
     return attempts;

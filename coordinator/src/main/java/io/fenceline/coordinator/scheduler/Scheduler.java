@@ -110,7 +110,8 @@ public final class Scheduler {
     long nowNanos = clock.getAsLong();
     workers.updateHealth(nowNanos);
     revoker.revokeLeases(nowNanos);
-    Hedges.listSilentAttempts(workers).forEach(attempt -> placeHedge(attempt, true, nowNanos));
+    Hedges.listSilentAttempts(workers, nowNanos)
+        .forEach(attempt -> placeHedge(attempt, true, nowNanos));
     Hedges.listLateAttempts(workers, nowNanos)
         .forEach(attempt -> placeHedge(attempt, false, nowNanos));
     for (SlotClass slotClass : SlotClass.values()) {

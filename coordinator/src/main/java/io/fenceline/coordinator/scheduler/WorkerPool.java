@@ -50,7 +50,7 @@ final class WorkerPool {
   private long nextSequence;
   private long lastRegistrationNanos;
   private boolean isSlownessCredible;
-private boolean reservesShortMemory;
+  private boolean reservesShortMemory;
 
   /**
    * Gets no further task in this dispatch, so that it frees the memory that an earlier one needs.
@@ -109,7 +109,7 @@ private boolean reservesShortMemory;
   }
 
   void startDispatch(boolean isContended) {
- reservesShortMemory = isContended;
+    reservesShortMemory = isContended;
     heldWorker = null;
   }
 
@@ -164,7 +164,9 @@ private boolean reservesShortMemory;
         WorkerState worker = candidate.worker();
         if (worker.equals(excludedWorker)
             || !worker.canRun(flow)
-            || (reservesShortMemory && run.burst.getSlotClass() == SlotClass.LONG && !worker.hasMemoryForLongTask(flow))) {
+            || (reservesShortMemory
+                && run.burst.getSlotClass() == SlotClass.LONG
+                && !worker.hasMemoryForLongTask(flow))) {
           continue;
         }
         double cost = candidate.load() + computePenalty(worker, flow, task);

@@ -61,7 +61,7 @@ class FairnessTest {
   void longTasksLeaveMemoryToShortOnes() {
     cluster.addWorkers(1, 8);
     cluster.submitBatch("alice", 1);
-submitRun(RunMode.BATCH, new WindowRange(0, 100_000), 200);
+    submitRun(RunMode.BATCH, new WindowRange(0, 100_000), 200);
 
     assertThat(listTasks("carol")).hasSize(3);
   }

@@ -21,6 +21,8 @@ class HedgeTest {
   @BeforeEach
   void occupyAllSlots() {
     cluster.addWorkers(10, 1);
+    // A new process is expected to pause for longer.
+    cluster.advanceMillis(60_000);
     runId = cluster.submitBatch("alice", 1_000);
     victim = cluster.workers.getFirst();
     original = victim.assignments.values().iterator().next();
@@ -51,6 +53,24 @@ class HedgeTest {
 
     assertThat(cluster.renewLease(copy.lease())).isFalse();
     assertThat(cluster.countRevocations()).isZero();
+  }
+
+  @Test
+  void workerThatIsOftenLateIsHedgedOnlyAfterALongerDelay() {
+    victim.isPaused = true;
+    cluster.advanceMillis(600);
+    victim.isPaused = false;
+    cluster.finishTask(original);
+    cluster.advanceMillis(100);
+    cluster.listAssignments().forEach(cluster::finishTask);
+    cluster.submitBatch("alice", 1_000);
+    original = victim.assignments.values().iterator().next();
+
+    victim.isPaused = true;
+    cluster.advanceMillis(400);
+    assertThat(listCopies()).isEmpty();
+    cluster.advanceMillis(400);
+    assertThat(listCopies()).hasSize(1);
   }
 
   @Test

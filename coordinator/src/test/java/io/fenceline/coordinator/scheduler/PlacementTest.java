@@ -289,7 +289,7 @@ class PlacementTest {
 
     assertThat(cluster.listAssignments())
         .extracting(task -> task.run().runId())
-        .hasSize(1 + 3)
+        .hasSize(1 + 2)
         .contains(largeRun);
   }
 

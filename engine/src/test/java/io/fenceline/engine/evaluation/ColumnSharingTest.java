@@ -244,7 +244,8 @@ class ColumnSharingTest {
                   assertThat(result.findDifference(expected.evaluateWindow(result.window())))
                       .as(description)
                       .isEmpty());
-      narrowedTaskCount += fragment.selectedFraction() < 1 && taskKeyCount < KEYS.size() / 2 ? 1 : 0;
+      narrowedTaskCount +=
+          fragment.selectedFraction() < 1 && taskKeyCount < KEYS.size() / 2 ? 1 : 0;
     }
   }
 
@@ -266,6 +267,10 @@ class ColumnSharingTest {
                         : bucketCount << (column.fragment().height() % 2)))
             .toList();
     return new Fragment(
-        fragment.plan(), columns, fragment.keyCount(), fragment.selectedFraction(), fragment.height());
+        fragment.plan(),
+        columns,
+        fragment.keyCount(),
+        fragment.selectedFraction(),
+        fragment.height());
   }
 }

@@ -33,7 +33,7 @@ public final class FragmentPlanner {
 
   private final long keyCount;
   private final Masks masks;
-private final double selectedFraction;
+  private final double selectedFraction;
   private final Set<ContentHash> sharedHashes;
   private final @Nullable String isolationKey;
   private final Map<ContentHash, Column> columnsById = new HashMap<>();
@@ -43,7 +43,7 @@ private final double selectedFraction;
     this.keyCount = Math.max(1, keyCount);
     this.sharedHashes = sharedHashes;
     masks = new Masks(plan);
-selectedFraction = Masks.estimateSelectedFraction(plan, this.keyCount);
+    selectedFraction = Masks.estimateSelectedFraction(plan, this.keyCount);
     this.isolationKey = isolationKey;
   }
 

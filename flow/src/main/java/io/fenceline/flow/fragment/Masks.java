@@ -40,7 +40,9 @@ final class Masks {
         .orElse(SELECTED_FRACTION);
   }
 
-  /** Returns the most keys for which a condition holds at one bar, or infinity if that is unknown. */
+  /**
+   * Returns the most keys for which a condition holds at one bar, or infinity if that is unknown.
+   */
   private static double findMaxTrueCount(Plan plan, int conditionId) {
     Node node = plan.getNodes().get(conditionId);
     Stream<Node> factors =
@@ -49,7 +51,9 @@ final class Masks {
             : Stream.of(node);
     return factors
         .mapToDouble(factor ->
-            factor instanceof Node.CrossSection top && top.operator().getName().equals("cs_top") && top.by().isEmpty()
+            factor instanceof Node.CrossSection top
+                    && top.operator().getName().equals("cs_top")
+                    && top.by().isEmpty()
                 ? top.options().getInt("n")
                 : Double.POSITIVE_INFINITY)
         .min()

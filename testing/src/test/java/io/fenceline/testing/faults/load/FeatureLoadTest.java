@@ -35,7 +35,8 @@ class FeatureLoadTest {
 
   @Test
   void universeFlowIsNarrowedOnceItsLiquidityIsShared() {
-    assertThat(planFlow(FeatureLoad.drawUniverseFlow("d", random)).selectedFraction()).isLessThan(1);
+    assertThat(planFlow(FeatureLoad.drawUniverseFlow("d", random)).selectedFraction())
+        .isLessThan(1);
   }
 
   private static Fragment planFlow(FlowSpec flow) {
