@@ -83,7 +83,7 @@ final class ResultRows {
   double[] gatherColumn(double[] row) {
     double[] column = new double[keys.getCount()];
     if (row.length == 1) {
-      Arrays.fill(column, row[0]);
+      Rows.fillValues(column, row[0]);
     } else {
       Rows.gatherValues(row, keys.getCodes(), column, column.length);
     }

@@ -2,7 +2,6 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Rows;
-import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 
 /** Multiplies the non-null values of the later bars, from the newest to the oldest. */
@@ -34,7 +33,7 @@ final class AdjustmentFactorState extends NodeState {
   @Override
   void loadBars(long firstBar, long step) {
     for (long bar = firstBar; bar <= step; bar++) {
-      Arrays.fill(getRow(bar), 1);
+      Rows.fillValues(getRow(bar), 1);
     }
     affected.clear();
     addSlotsWithRatios(firstBar + 1, step);

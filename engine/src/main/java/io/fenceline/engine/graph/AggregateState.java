@@ -1,7 +1,7 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.engine.bars.BarSource;
-import java.util.Arrays;
+import io.fenceline.flow.kernel.Rows;
 import java.util.stream.LongStream;
 
 /** Copies the bars and revisions of an aggregate or a column from the source. */
@@ -63,7 +63,7 @@ final class AggregateState extends NodeState {
   @Override
   void loadBars(long firstBar, long step) {
     for (long bar = firstBar; bar <= step && selection == context.keySelection; bar++) {
-      Arrays.fill(getRow(bar), context.keys.getKeyCount(), selection.getWidth(), Double.NaN);
+      Rows.fillValues(getRow(bar), context.keys.getKeyCount(), selection.getWidth(), Double.NaN);
     }
     if (firstBar == step) {
       context.source.readBar(aggregateIndex, step, getRow(step));

@@ -15,6 +15,9 @@ final class BlockCache {
     final SlotSet staleSlots;
     private long start = Long.MIN_VALUE;
 
+    /** The last step in which a revision changed many of its slots, as a count of steps. */
+    private long denseStepIndex = Long.MIN_VALUE;
+
     private Block(int rowCount, Selection selection) {
       rows = new double[rowCount][];
       Arrays.setAll(rows, _ -> selection.acquireRow());
@@ -26,6 +29,7 @@ final class BlockCache {
   private final int rowCount;
   private final int minLevel;
   private final @Nullable Block[][] blocksByLevel;
+  private long stepIndex;
 
   BlockCache(Lookback lookback, int retention, int rowCount, Selection selection) {
     this.selection = selection;
@@ -46,16 +50,28 @@ final class BlockCache {
     }
     if (block.start != start) {
       block.start = start;
+      block.denseStepIndex = Long.MIN_VALUE;
       block.staleSlots.addAllSlots();
     }
     return block;
   }
 
+  void startStep() {
+    stepIndex++;
+  }
+
+  /** Tells whether the next step will probably make most of a stale block stale again. */
+  boolean isVolatile(Block block) {
+    return block.staleSlots.isFull() && block.denseStepIndex >= stepIndex - 1;
+  }
+
   void markStale(SlotSet slots, long bar) {
+
     for (int level = minLevel; level < blocksByLevel.length; level++) {
       Block block = blocksByLevel[level][getBlockIndex(level, bar)];
       if (block != null && block.start >> level == bar >> level) {
         block.staleSlots.addSlots(slots);
+        block.denseStepIndex = slots.isFull() ? stepIndex : block.denseStepIndex;
       }
     }
   }

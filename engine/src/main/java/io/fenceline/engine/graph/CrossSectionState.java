@@ -8,7 +8,6 @@ import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /** Applies a cross-sectional kernel to each group of one bar. */
@@ -25,11 +24,11 @@ class CrossSectionState extends GroupedState {
   void computeRow(long bar, double[] result) {
     double[][] rows = updateMembers(bar);
     if (!isGrouped && kernel instanceof Statistic statistic) {
-      Arrays.fill(result, computeStatistic(statistic, members.gatherAllValues()));
+      Rows.fillValues(result, computeStatistic(statistic, members.gatherAllValues()));
     } else if (!isGrouped && kernel instanceof Fit fit) {
       applyFitToRows(fit, rows, result);
     } else {
-      Arrays.fill(result, Double.NaN);
+      Rows.fillValues(result, Double.NaN);
       for (int group = 1; group <= getGroupCount(); group++) {
         computeGroup(bar, group, result);
       }
@@ -45,8 +44,10 @@ class CrossSectionState extends GroupedState {
     }
     updateMembers(bar);
     revisedGroups.clear();
+    selection.selectSlots(changedSlots);
+    double[] groupValues = arguments[arguments.length - 1].readValues(bar, selection);
     for (int index = 0; index < changedSlots.getCount(); index++) {
-      revisedGroups.set(partition.getGroupsBySlot()[changedSlots.getSlot(index)]);
+      revisedGroups.set(partition.findGroup(groupValues[index]));
     }
     double[] row = getRow(bar);
     selection.selectAll();
@@ -69,7 +70,12 @@ class CrossSectionState extends GroupedState {
     double[] row = getRow(bar);
     if (Double.compare(row[slots.getInt(0)], value) != 0) {
       fillSlots(slots, value, row);
-      changes.openBar(bar).addSlots(slots.elements(), slots.size());
+      // A large group has a slot in many of the row's cache lines.
+      if (slots.size() > selection.getMaxSparseCount() / 4) {
+        changes.openBar(bar).addAllSlots();
+      } else {
+        changes.openBar(bar).addSlots(slots.elements(), slots.size());
+      }
     }
   }
 
@@ -130,7 +136,7 @@ class CrossSectionState extends GroupedState {
   private void applyFitToRows(Fit fit, double[][] rows, double[] result) {
     double[][] values = members.gatherAllValues();
     if (members.getCount() == 0) {
-      Arrays.fill(result, Double.NaN);
+      Rows.fillValues(result, Double.NaN);
     } else {
       fit.fitFunction(values, members.getCount()).apply(rows, result, result.length);
     }

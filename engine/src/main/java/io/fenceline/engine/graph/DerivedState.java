@@ -87,10 +87,15 @@ abstract class DerivedState extends NodeState {
   /** Visits the changes, with those of the regressors moved {@code horizon} bars forward. */
   final void forEachChangedObservation(int horizon, ObjLongConsumer<SlotSet> consumer) {
     for (int index = 0; index < arguments.length; index++) {
-      int age = index == 0 ? 0 : horizon;
-      arguments[index].changes.forEachBar(
-          retention + reach, (slots, bar) -> consumer.accept(slots, bar + age));
+      forEachChangedObservation(index, horizon, consumer);
     }
+  }
+
+  final void forEachChangedObservation(
+      int argument, int horizon, ObjLongConsumer<SlotSet> consumer) {
+    int age = argument == 0 ? 0 : horizon;
+    arguments[argument].changes.forEachBar(
+        retention + reach, (slots, bar) -> consumer.accept(slots, bar + age));
   }
 
   @Override

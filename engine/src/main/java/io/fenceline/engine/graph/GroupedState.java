@@ -3,6 +3,8 @@ package io.fenceline.engine.graph;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node that reads the members of each group of one bar. Groups are numbered from 1. */
 abstract class GroupedState extends DerivedState {
@@ -15,6 +17,14 @@ abstract class GroupedState extends DerivedState {
   /** Whether the last argument is {@code by}. */
   final boolean isGrouped;
 
+  /** The groups of a bar, as of one generation of the partition. */
+  private record Groups(long bar, int generation, List<IntArrayList> slotsByGroup) {}
+
+  /** By bar modulo their number, so that a revision need not read the groups of all keys again. */
+  private final @Nullable Groups[] retainedGroups = new Groups[retention + 1];
+
+  private @Nullable Groups groups;
+
   GroupedState(NodeSpec spec, Node.CrossSection node) {
     super(spec);
     isGrouped = node.by().isPresent();
@@ -24,16 +34,49 @@ abstract class GroupedState extends DerivedState {
   final double[][] updateMembers(long bar) {
     double[][] rows = getKeyRows(bar, 0);
     if (isGrouped) {
-      partition.assignGroups(rows[rows.length - 1]);
+      selectGroups(bar, rows[rows.length - 1]);
       rows = Arrays.copyOf(rows, rows.length - 1);
     }
     members.setRows(rows);
     return rows;
   }
 
+  @Override
+  void widenRows() {
+    super.widenRows();
+    Arrays.fill(retainedGroups, null);
+  }
+
+  @Override
+  void invalidateCaches() {
+    if (isGrouped) {
+      arguments[arguments.length - 1].changes.forEachBar(
+          retention, (_, bar) -> retainedGroups[Math.floorMod(bar, retainedGroups.length)] = null);
+    }
+  }
+
+  private void selectGroups(long bar, double[] groupValues) {
+    int index = Math.floorMod(bar, retainedGroups.length);
+    groups = retainedGroups[index];
+    if (groups == null || groups.bar != bar || groups.generation != partition.getGeneration()) {
+      partition.assignGroups(groupValues);
+      groups =
+          retention == 0
+              ? null
+              : new Groups(bar, partition.getGeneration(), partition.takeSnapshot());
+      retainedGroups[index] = groups;
+    }
+  }
+
   /** Returns the slots of the keys in {@code group}, members or not. */
   final IntArrayList getGroupSlots(int group) {
-    return isGrouped ? partition.getSlots(group) : IntArrayList.wrap(context.keys.getSortedSlots());
+    if (!isGrouped) {
+      return IntArrayList.wrap(context.keys.getSortedSlots());
+    }
+    if (groups == null) {
+      return partition.getSlots(group);
+    }
+    return group < groups.slotsByGroup.size() ? groups.slotsByGroup.get(group) : IntArrayList.of();
   }
 
   /** Returns whether the last step changed a key's group at {@code bar}. */

@@ -15,6 +15,7 @@ final class Members {
   private double[][] rows = {};
   private int[] slots = {};
   private int count;
+  private boolean hasPresence;
 
   Members(KeySlots keys, Selection scratch) {
     this.keys = keys;
@@ -24,7 +25,7 @@ final class Members {
   /** Starts a bar, whose arguments have {@code argumentRows}. At least one is key-bound. */
   void setRows(double[][] argumentRows) {
     rows = argumentRows;
-    presence.findValues(rows);
+    hasPresence = false;
     if (slots.length != keys.getWidth()) {
       slots = new int[keys.getWidth()];
     }
@@ -32,8 +33,14 @@ final class Members {
 
   /** Lists the members among {@code candidates}, and returns their values until the next call. */
   double[][] gatherValues(IntArrayList candidates) {
-    count = presence.filterIndexes(candidates.elements(), candidates.size(), slots);
     double[][] values = allocateValues();
+    if (rows.length == 1) {
+      count =
+          Rows.gatherPresentValues(
+              rows[0], candidates.elements(), candidates.size(), slots, values[0]);
+      return values;
+    }
+    count = findPresence().filterIndexes(candidates.elements(), candidates.size(), slots);
     for (int argument = 0; argument < rows.length; argument++) {
       Rows.gatherValues(rows[argument], slots, values[argument], count);
     }
@@ -47,9 +54,17 @@ final class Members {
     }
     double[][] values = allocateValues();
     for (int argument = 0; argument < rows.length; argument++) {
-      count = presence.compressRow(rows[argument], values[argument]);
+      count = findPresence().compressRow(rows[argument], values[argument]);
     }
     return values;
+  }
+
+  private PresenceBits findPresence() {
+    if (!hasPresence) {
+      presence.findValues(rows);
+      hasPresence = true;
+    }
+    return presence;
   }
 
   private double[][] allocateValues() {

@@ -92,7 +92,7 @@ public final class NodeGraph {
                     checkpoint.rows().get(state.index()));
             case Node.Prior(int index) ->
                 new PriorState(spec, () -> states.get(plan.getStateIds().get(index)));
-            default -> createState(node, spec, storage[id], sourceIndexes[originalId]);
+            default -> createState(plan, node, spec, storage[id], sourceIndexes[originalId]);
           });
       windowStates[originalId] = states.getLast();
       if (separation.stepIds().get(id)) {
@@ -119,7 +119,8 @@ public final class NodeGraph {
     return indexes;
   }
 
-  private NodeState createState(Node node, NodeSpec spec, RowStorage storage, int sourceIndex) {
+  private NodeState createState(
+      Plan plan, Node node, NodeSpec spec, RowStorage storage, int sourceIndex) {
     return switch (node) {
       case Node.Constant constant -> new ScalarState(spec, _ -> constant.value());
       case Node.Text text -> new ScalarState(spec, _ -> context.source.internString(text.value()));
@@ -151,7 +152,8 @@ public final class NodeGraph {
           new PanelState(
               spec,
               call.operator().createKernel(call.options(), PanelKernel.class),
-              call.options());
+              call.options(),
+              RowStorage.findCopiedArguments(plan, call));
       case Node.CrossSection call -> createCrossSectionState(call, spec);
       case Node.FirstRelease _ -> new FirstReleaseState(spec);
       case Node.AdjustmentFactor _ -> new AdjustmentFactorState(spec);
@@ -163,8 +165,8 @@ public final class NodeGraph {
   private static NodeState createTimeSeriesState(Node.TimeSeries call, NodeSpec spec) {
     Lookback lookback = Lookback.of(call.options());
     return switch (call.operator().createKernel(call.options(), TimeSeriesKernel.class)) {
-      case ForwardFillKernel kernel when lookback.scope() != Scope.TIME_OF_DAY ->
-          new ForwardFillState(spec, kernel, lookback);
+      case ForwardFillKernel _ when lookback.scope() != Scope.TIME_OF_DAY && !spec.isGlobal() ->
+          new ForwardFillState(spec, lookback);
       case ReductionKernel kernel when RunningExtremeState.isApplicable(spec, kernel, lookback) ->
           new RunningExtremeState(spec, kernel, lookback);
       case ReductionKernel kernel -> new ReductionState(spec, kernel, lookback);

@@ -3,14 +3,15 @@ package io.fenceline.engine.graph;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Regression;
+import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.WeightedRegressions;
 import io.fenceline.flow.kernel.Workspace;
-import io.fenceline.flow.kernel.panel.BarMoments;
-import io.fenceline.flow.kernel.panel.BucketSummarizer;
+import io.fenceline.flow.kernel.panel.BarSummarizer;
 import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.operator.Options;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The pooled forecast: merges the moments of each bar's cross-section, from the oldest bar on. */
@@ -22,57 +23,60 @@ final class PanelState extends DerivedState {
   private final Lookback lookback;
   private final Moments moments;
   private final Regression.Model model;
-  private final BucketSummarizer summarizer;
+  private final BarSummarizer summarizer;
+  private final BitSet copiedArguments;
 
-  // By bar modulo their length: the bar, its components unless they are stale, and its sums.
+  // By bar modulo their length: the bar, its components, whether they are current, and its sums.
   private final long[] bars;
   private final double[][] samples;
-  private final @Nullable BarMoments[] sums;
+  private final boolean[] isCurrent;
+  private final @Nullable PanelBar[] sums;
 
   // The newest fit and its last bar, until one of its bars changes.
   private @Nullable Regression fit;
   private long fittedBar = Long.MIN_VALUE;
 
-  PanelState(NodeSpec spec, PanelKernel kernel, Options options) {
+  PanelState(NodeSpec spec, PanelKernel kernel, Options options, BitSet copiedArguments) {
     super(spec);
     this.kernel = kernel;
     lookback = Lookback.of(options);
     moments = new Moments(arguments.length - (kernel == PanelKernel.WEIGHTED_SUMS ? 1 : 0));
     model = Regression.Model.of(options);
-    summarizer = new BucketSummarizer(arguments.length);
+    summarizer = new BarSummarizer(arguments.length);
+    this.copiedArguments = copiedArguments;
     coefficientPosition = options.contains("i") ? options.getInt("i") : FORECAST;
     bars = new long[retention + spec.getMaxFitAge() + lookback.barCount()];
-    samples = new double[bars.length][];
-    sums = new BarMoments[bars.length];
+    samples = new double[bars.length][moments.getComponentCount()];
+    isCurrent = new boolean[bars.length];
+    sums = new PanelBar[bars.length];
   }
 
   @Override
   void widenRows() {
     super.widenRows();
-    Arrays.fill(samples, null);
+    Arrays.fill(isCurrent, false);
     Arrays.fill(sums, null);
   }
 
   @Override
   void invalidateCaches() {
-    forEachChangedObservation(lookback.horizon(), this::markStale);
+    for (int index = 0; index < arguments.length; index++) {
+      int argument = index;
+      forEachChangedObservation(
+          argument, lookback.horizon(), (slots, bar) -> markStale(argument, slots, bar));
+    }
   }
 
-  private void markStale(SlotSet slots, long bar) {
+  private void markStale(int argument, SlotSet slots, long bar) {
     if (bar <= fittedBar) {
       fittedBar = Long.MIN_VALUE;
     }
     int index = Math.floorMod(bar, bars.length);
-    BarMoments barSums = sums[index];
-    if (bars[index] != bar) {
-      return;
-    }
-    Arrays.fill(samples, index, index + 1, null);
-    if (barSums != null && slots.isFull()) {
-      barSums.markAllStale();
-    } else if (barSums != null) {
-      for (int position = 0; position < slots.getCount(); position++) {
-        barSums.markStale(slots.getSlot(position), context.keys::compareSlots);
+    PanelBar barSums = sums[index];
+    if (bars[index] == bar) {
+      isCurrent[index] = false;
+      if (barSums != null) {
+        barSums.markStale(argument, slots);
       }
     }
   }
@@ -90,7 +94,7 @@ final class PanelState extends DerivedState {
       fittedBar = lastBar;
     }
     if (fit == null) {
-      Arrays.fill(result, Double.NaN);
+      Rows.fillValues(result, Double.NaN);
     } else if (coefficientPosition == FORECAST) {
       fit.predictFromFirstSample(getKeyRows(bar, 0), result, result.length);
     } else {
@@ -101,7 +105,13 @@ final class PanelState extends DerivedState {
   /** Returns null if there are too few rows. */
   private @Nullable Regression fitRegression(long lastBar) {
     double[][] barSamples = new double[lookback.barCount()][];
-    Arrays.setAll(barSamples, index -> getSample(lastBar - barSamples.length + 1 + index));
+    long bar = lastBar - barSamples.length + 1;
+    for (int position = 0, index = Math.floorMod(bar, bars.length);
+        position < barSamples.length;
+        position++) {
+      barSamples[position] = getSample(index, bar++);
+      index = index + 1 == bars.length ? 0 : index + 1;
+    }
     boolean isWeighted = kernel == PanelKernel.WEIGHTED_SUMS;
     double[] merged =
         isWeighted
@@ -120,14 +130,15 @@ final class PanelState extends DerivedState {
     return merged;
   }
 
-  private double[] getSample(long bar) {
-    int index = Math.floorMod(bar, bars.length);
-    if (bars[index] != bar || samples[index] == null) {
+  private double[] getSample(int index, long bar) {
+    if (bars[index] != bar || !isCurrent[index]) {
       double[][] rows = getKeyRows(bar, lookback.horizon());
-      samples[index] =
-          kernel == PanelKernel.INTEGER_SUMS
-              ? refreshSums(index, bar, rows)
-              : summarizeMembers(rows);
+      if (kernel == PanelKernel.INTEGER_SUMS) {
+        refreshSums(index, bar, rows);
+      } else {
+        samples[index] = summarizeMembers(rows);
+      }
+      isCurrent[index] = true;
       bars[index] = bar;
     }
     return samples[index];
@@ -142,15 +153,14 @@ final class PanelState extends DerivedState {
         : moments.summarizeSample(values, count);
   }
 
-  private double[] refreshSums(int index, long bar, double[][] rows) {
-    BarMoments barSums = sums[index];
+  private void refreshSums(int index, long bar, double[][] rows) {
+    PanelBar barSums = sums[index];
     if (barSums == null) {
-      barSums = new BarMoments(arguments.length, context.keys.getWidth());
+      barSums = new PanelBar(context, arguments.length, copiedArguments);
       sums[index] = barSums;
     } else if (bars[index] != bar) {
       barSums.markAllStale();
     }
-    barSums.refreshSums(rows, context.keys.getSortedSlots(), summarizer);
-    return barSums.getComponents();
+    barSums.refreshSums(rows, summarizer, samples[index]);
   }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -30,6 +31,14 @@ final class Partition {
   private int maxGroupCount;
 
   private int generation;
+
+  /**
+   * The groups whose lists the last snapshot does not have. The others are copied before they
+   * change.
+   */
+  private final BitSet unsharedGroups = new BitSet();
+
+  private List<IntArrayList> snapshot = List.of();
 
   Partition(KeySlots keys) {
     this.keys = keys;
@@ -61,10 +70,10 @@ final class Partition {
 
   private void moveSlot(int slot, int oldGroup, int newGroup) {
     if (oldGroup != NO_GROUP) {
-      getSlots(oldGroup).removeInt(findIndex(getSlots(oldGroup), slot));
+      getUnsharedSlots(oldGroup).removeInt(findIndex(getSlots(oldGroup), slot));
     }
     if (newGroup != NO_GROUP) {
-      getSlots(newGroup).add(findIndex(getSlots(newGroup), slot), slot);
+      getUnsharedSlots(newGroup).add(findIndex(getSlots(newGroup), slot), slot);
     }
   }
 
@@ -74,7 +83,9 @@ final class Partition {
   }
 
   private void listSlots() {
-    slotsByGroup.forEach(IntArrayList::clear);
+    for (int group = 0; group <= Math.max(getGroupCount(), slotsByGroup.size() - 1); group++) {
+      getUnsharedSlots(group).clear();
+    }
     for (int slot : keys.getSortedSlots()) {
       getSlots(groupsBySlot[slot]).add(slot);
     }
@@ -87,8 +98,22 @@ final class Partition {
     return slotsByGroup.get(group);
   }
 
-  int[] getGroupsBySlot() {
-    return groupsBySlot;
+  private IntArrayList getUnsharedSlots(int group) {
+    IntArrayList slots = getSlots(group);
+    if (!unsharedGroups.get(group)) {
+      unsharedGroups.set(group);
+      slotsByGroup.set(group, slots.clone());
+    }
+    return slotsByGroup.get(group);
+  }
+
+  /** Returns the slots of each group, in lists that never change. */
+  List<IntArrayList> takeSnapshot() {
+    if (!unsharedGroups.isEmpty()) {
+      unsharedGroups.clear();
+      snapshot = List.copyOf(slotsByGroup);
+    }
+    return snapshot;
   }
 
   private void resetGroups(int width) {

@@ -1,6 +1,7 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.RankKernel;
+import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.plan.Node;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -81,7 +82,7 @@ final class RankState extends GroupedState {
   }
 
   private void writeAllRanks(RankOrder order, double[] row) {
-    Arrays.fill(row, Double.NaN);
+    Rows.fillValues(row, Double.NaN);
     double[] scratch = allocateScratchRow();
     for (int group = 1; group <= order.getGroupCount(); group++) {
       order.writeRanks(group, order.getStart(group), order.getEnd(group), scratch, row);

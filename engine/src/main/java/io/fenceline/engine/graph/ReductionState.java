@@ -1,12 +1,19 @@
 package io.fenceline.engine.graph;
 
 import io.fenceline.engine.graph.BlockCache.Block;
+import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.Nulls;
+import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.Parts;
 import io.fenceline.flow.kernel.series.ReductionKernel;
 import io.fenceline.flow.operator.Scope;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces the last n bars by merging O(log n) parts, from the oldest to the newest. A part is a
@@ -21,9 +28,16 @@ class ReductionState extends DerivedState {
   private final int firstCachedComponent;
 
   private final int minBlockLevel;
+  private final boolean readsBarsInPlace;
   private final BlockCache blocks;
   private final Parts parts;
   private final double[][] state;
+
+  /**
+   * Whether the last {@link #prepareRow} left blocks stale, which each tile of the row then
+   * computes for itself.
+   */
+  private boolean hasVolatileBlocks;
 
   ReductionState(NodeSpec spec, ReductionKernel kernel, Lookback lookback) {
     this(spec, kernel, lookback, spec.retention() + spec.getMaxFitAge());
@@ -36,6 +50,7 @@ class ReductionState extends DerivedState {
     this.lookback = lookback;
     firstCachedComponent = kernel.needsCounts(lookback) ? 0 : 1;
     minBlockLevel = lookback.getMinBlockLevel();
+    readsBarsInPlace = kernel.readsBarsInPlace(arguments.length);
     state = new double[kernel.getComponentCount(arguments.length)][];
     parts = new Parts(arguments.length, state.length);
     blocks = new BlockCache(lookback, maxMergedAge, state.length - firstCachedComponent, selection);
@@ -55,6 +70,7 @@ class ReductionState extends DerivedState {
   @Override
   void invalidateCaches() {
     if (lookback.scope() != Scope.TIME_OF_DAY) {
+      blocks.startStep();
       forEachChangedObservation(lookback.horizon(), blocks::markStale);
     }
   }
@@ -63,12 +79,32 @@ class ReductionState extends DerivedState {
   void prepareRow(long bar) {
     if (lookback.scope() != Scope.TIME_OF_DAY) {
       long lastBar = findLastFittedBar(bar);
-      refreshBlocks(findFirstBarInScope(lastBar, lookback), lastBar + 1, Integer.SIZE);
+      hasVolatileBlocks = false;
+      // With a retention, a step computes several rows from the same blocks.
+      refreshBlocks(
+          findFirstBarInScope(lastBar, lookback),
+          lastBar + 1,
+          Integer.SIZE,
+          readsBarsInPlace && retention == 0 && selection.getTileLength() > 0);
     }
   }
 
   @Override
   void computeRow(long bar, double[] result) {
+    if (!hasVolatileBlocks) {
+      computeSelectedSlots(bar, result);
+      return;
+    }
+    for (int start = 0; start < selection.getWidth(); start += selection.getTileLength()) {
+      selection.selectTile(start);
+      double[] values = selection.allocateRow();
+      computeSelectedSlots(bar, values);
+      selection.scatterRow(values, result);
+    }
+    selection.selectAll();
+  }
+
+  private void computeSelectedSlots(long bar, double[] result) {
     if (lookback.scope() == Scope.TIME_OF_DAY) {
       parts.clear();
       for (int age = lookback.barCount() - 1; age >= 0; age--) {
@@ -77,7 +113,7 @@ class ReductionState extends DerivedState {
     } else {
       long lastBar = findLastFittedBar(bar);
       if (lastBar < context.schedule.getFirstBar()) {
-        Arrays.fill(result, 0, selection.getCount(), Double.NaN);
+        Rows.fillValues(result, 0, selection.getCount(), Double.NaN);
         return;
       }
       listParts(findFirstBarInScope(lastBar, lookback), lastBar + 1, Integer.SIZE);
@@ -94,13 +130,21 @@ class ReductionState extends DerivedState {
     return level < minBlockLevel ? 0 : level;
   }
 
-  /** Recomputes the stale slots of the blocks up to {@code maxLevel} that cover [start, end). */
-  private void refreshBlocks(long start, long end, int maxLevel) {
+  /**
+   * Recomputes the stale slots of the blocks up to {@code maxLevel} that cover [start, end).
+   * Storing a volatile block would cost more than computing it, so {@code skipsVolatile} refreshes
+   * only its other parts.
+   */
+  private void refreshBlocks(long start, long end, int maxLevel, boolean skipsVolatile) {
     for (long bar = start; bar < end; ) {
       int level = findLevel(bar, end, maxLevel);
       if (level > 0 && !blocks.getBlock(level, bar).staleSlots.isEmpty()) {
-        refreshBlocks(bar, bar + (1 << level), level - 1);
-        refreshBlock(level, bar);
+        boolean isSkipped = skipsVolatile && blocks.isVolatile(blocks.getBlock(level, bar));
+        hasVolatileBlocks |= isSkipped;
+        refreshBlocks(bar, bar + (1 << level), level - 1, isSkipped);
+        if (!isSkipped) {
+          refreshBlock(level, bar);
+        }
       }
       bar += 1 << level;
     }
@@ -124,35 +168,74 @@ class ReductionState extends DerivedState {
   }
 
   private void listParts(long start, long end, int maxLevel) {
+    // Computing a block uses the parts, so those that are stale come first.
+    Iterator<double[][]> computedBlocks =
+        hasVolatileBlocks ? computeStaleBlocks(start, end, maxLevel) : Collections.emptyIterator();
     parts.clear();
     for (long bar = start; bar < end; ) {
       int level = findLevel(bar, end, maxLevel);
       if (level == 0) {
         addBar(bar);
       } else {
-        addBlock(blocks.getBlock(level, bar), 1 << level);
+        Block block = blocks.getBlock(level, bar);
+        addBlock(block, block.staleSlots.isEmpty() ? null : computedBlocks.next(), 1 << level);
       }
       bar += 1 << level;
     }
   }
 
+  /** Returns the selected slots of the stale blocks' states, in scratch rows. */
+  private Iterator<double[][]> computeStaleBlocks(long start, long end, int maxLevel) {
+    List<double[][]> states = new ArrayList<>();
+    for (long bar = start; bar < end; ) {
+      int level = findLevel(bar, end, maxLevel);
+      if (level > 0 && !blocks.getBlock(level, bar).staleSlots.isEmpty()) {
+        states.add(selection.allocateRows(state.length));
+        int usedRowCount = selection.getUsedRowCount();
+        listParts(bar, bar + (1 << level), level - 1);
+        parts.mergeInto(states.getLast(), kernel, lookback.skipsNulls(), selection);
+        selection.setUsedRowCount(usedRowCount);
+      }
+      bar += 1 << level;
+    }
+    return states.iterator();
+  }
+
   private void addBar(long bar) {
     int part = parts.addPart(1);
     for (int index = 0; index < arguments.length; index++) {
-      parts.setRow(
-          part,
-          index,
-          arguments[index].readValues(index == 0 ? bar : bar - lookback.horizon(), selection));
+      parts.setRow(part, index, readBar(index, index == 0 ? bar : bar - lookback.horizon()));
     }
   }
 
-  private void addBlock(Block block, int barCount) {
+  private double[] readBar(int argument, long bar) {
+    double[] row = arguments[argument].getRow(bar);
+    if (!readsBarsInPlace) {
+      return selection.gatherRow(row);
+    }
+    int firstSlot = row.length == 1 ? -1 : selection.getFirstSlot();
+    parts.setBarLayout(argument, Math.max(0, firstSlot), row.length == 1);
+    if (row.length > 1) {
+      return firstSlot < 0 ? selection.gatherRow(row) : row;
+    }
+    double[] vector = selection.allocateRow();
+    Rows.fillValues(vector, 0, Lanes.MAX_COUNT, row[0]);
+    return vector;
+  }
+
+  private void addBlock(Block block, double @Nullable [][] computedState, int barCount) {
     int part = parts.addPart(barCount);
     if (firstCachedComponent > 0) {
       parts.setRow(part, 0, selection.getConstantRow(barCount));
     }
     for (int cached = 0; cached < block.rows.length; cached++) {
-      parts.setRow(part, firstCachedComponent + cached, selection.gatherRow(block.rows[cached]));
+      int component = firstCachedComponent + cached;
+      parts.setRow(
+          part,
+          component,
+          computedState == null
+              ? selection.gatherRow(block.rows[cached])
+              : computedState[component]);
     }
   }
 

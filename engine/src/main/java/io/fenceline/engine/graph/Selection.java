@@ -19,6 +19,12 @@ final class Selection implements Workspace {
   private static final int MAX_CONSTANT_ROW_COUNT = 16;
 
   private final Int2ObjectMap<RowPool.Lease> leasesByWidth = new Int2ObjectArrayMap<>();
+
+  /** The blocks of narrower rows stay in the cache. */
+  private static final int MIN_TILE_LENGTH = 384;
+
+  private static final int MAX_TILE_LENGTH = 1024;
+
   private final List<double[]> denseRows = new ArrayList<>();
   private final List<double[]> sparseRows = new ArrayList<>();
   private final Int2ObjectMap<double[]> constantRows = new Int2ObjectOpenHashMap<>();
@@ -27,6 +33,9 @@ final class Selection implements Workspace {
   private int[] slots = {};
   private int usedRowCount;
   private int count;
+
+  /** The first slot of a tile, or -1 if the selection is none. */
+  private int tileStart = -1;
 
   Selection(int width) {
     setWidth(width);
@@ -91,6 +100,7 @@ final class Selection implements Workspace {
 
   void selectAll() {
     usedRowCount = 0;
+    tileStart = -1;
     count = getWidth();
   }
 
@@ -102,10 +112,31 @@ final class Selection implements Workspace {
     }
   }
 
+  /**
+   * Returns the greatest length of a tile, which is 0 if the rows are too narrow for tiles to be of
+   * use.
+   */
+  int getTileLength() {
+    return slots.length < MIN_TILE_LENGTH
+        ? 0
+        : Math.min(MAX_TILE_LENGTH, slots.length & -Lanes.MAX_COUNT);
+  }
+
+  /** Selects the consecutive slots from {@code start} on, whose scratch rows stay in the cache. */
+  void selectTile(int start) {
+    selectCells(Math.min(getTileLength(), getWidth() - start));
+    tileStart = start;
+  }
+
   /** Selects scratch rows for at most {@link #getMaxSparseCount} cells of a {@link CellList}. */
   void selectCells(int cellCount) {
-    usedRowCount = 0;
+    selectAll();
     count = cellCount;
+  }
+
+  /** Returns the first slot if the selected slots are consecutive, and otherwise -1. */
+  int getFirstSlot() {
+    return isDense() ? 0 : tileStart;
   }
 
   boolean isDense() {
@@ -118,7 +149,7 @@ final class Selection implements Workspace {
   }
 
   int getSlot(int index) {
-    return isDense() ? index : slots[index];
+    return isDense() ? index : tileStart < 0 ? slots[index] : tileStart + index;
   }
 
   @Override
@@ -151,15 +182,19 @@ final class Selection implements Workspace {
       return row;
     }
     double[] values = allocateRow();
-    Rows.gatherValues(row, slots, values, count);
+    if (tileStart < 0) {
+      Rows.gatherValues(row, slots, values, count);
+    } else {
+      System.arraycopy(row, tileStart, values, 0, count);
+    }
     return values;
   }
 
   void scatterRow(double[] values, double[] row) {
-    if (!isDense()) {
+    if (!isDense() && tileStart < 0) {
       Rows.scatterValues(values, slots, 0, row, count);
     } else {
-      System.arraycopy(values, 0, row, 0, count);
+      System.arraycopy(values, 0, row, Math.max(0, tileStart), count);
     }
   }
 }

@@ -105,7 +105,7 @@ public final class ResumedSource implements BarSource {
       source.readBar(aggregateIndex, bar, row);
     } else if (hasSourceSlots) {
       source.readBar(aggregateIndex, bar, row);
-      Arrays.fill(row, slotsBySourceSlot.size(), keys.size(), Double.NaN);
+      Rows.fillValues(row, slotsBySourceSlot.size(), keys.size(), Double.NaN);
     } else {
       source.readBar(aggregateIndex, bar, sourceRow);
       scatterSourceRow(row);
@@ -141,7 +141,7 @@ public final class ResumedSource implements BarSource {
 
   /** Writes the values of the source's slots to these slots of {@code row}. */
   private void scatterSourceRow(double[] row) {
-    Arrays.fill(row, 0, keys.size(), Double.NaN);
+    Rows.fillValues(row, 0, keys.size(), Double.NaN);
     Rows.scatterValues(sourceRow, slotsBySourceSlot.elements(), 0, row, slotsBySourceSlot.size());
   }
 }

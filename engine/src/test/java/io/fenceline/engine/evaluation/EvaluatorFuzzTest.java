@@ -38,6 +38,9 @@ class EvaluatorFuzzTest {
         "ts_sum(ts_max(x, 90, min_count = 1, scope = \"session\"), 95, min_count = 1)",
         "ts_sum(ts_min(x, 90, min_count = 1, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
         "ts_sum(ffill(x, 4, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
+        "ffill(x, 6)",
+        "ts_sum(ffill(cs_demean(x), 3), 5, min_count = 1)",
+        "ts_sum(cs_mean(x, by = sign(last(trades.size))), 20, min_count = 1)",
         "ts_sum(cs_top(x, 12, by = sign(last(trades.size))), 30, min_count = 1)",
         "panel_forecast(x, [last(trades.size)], 30, min_count = 3)",
         "panel_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size)) + x",
@@ -45,12 +48,31 @@ class EvaluatorFuzzTest {
       })
   void revisedValuesEqualThoseFromScratch(String expression) {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 10; seed++) {
-      String text =
-          "input trades\ncalendar TEST\nbar 1m\nwindow %sm\nlet x = last(trades.price)\noutput y = %s"
-              .formatted(1 + seed % 3, expression);
-      NestedCase test = NestedCase.generate(seed, _ -> text);
-      assertTasksEqual(test, test.evaluateLive(), new SplittableRandom(seed));
+      assertExpressionIsRevised(expression, seed, 1);
     }
+  }
+
+  /** Only wide rows are computed in tiles, without storing the blocks that each step revises. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ts_beta(x, cs_mean(x), 70, min_count = 3)",
+        "ts_corr(x, cs_mean(x, by = sign(last(trades.size))), 40)",
+        "ts_std(x - cs_mean(x), 50, min_count = 2, scope = \"session\")",
+        "ts_forecast(x, [cs_mean(x)], 35, min_count = 3, horizon = 2)"
+      })
+  void denseRevisionsOfWideRowsEqualThoseFromScratch(String expression) {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(SEED_COUNT, 100); seed++) {
+      assertExpressionIsRevised(expression, seed, 3_200);
+    }
+  }
+
+  private static void assertExpressionIsRevised(String expression, long seed, int minKeyCount) {
+    String text =
+        "input trades\ncalendar TEST\nbar 1m\nwindow %sm\nlet x = last(trades.price)\noutput y = %s"
+            .formatted(1 + seed % 3, expression);
+    NestedCase test = NestedCase.generate(seed, _ -> text, minKeyCount);
+    assertTasksEqual(test, test.evaluateLive(), new SplittableRandom(seed));
   }
 
   private static void assertTasksEqual(

@@ -27,6 +27,10 @@ record NestedCase(String text, Plan plan, RandomBars bars, long[] windows) {
   }
 
   static NestedCase generate(long seed, UnaryOperator<String> flowEditor) {
+    return generate(seed, flowEditor, 1);
+  }
+
+  static NestedCase generate(long seed, UnaryOperator<String> flowEditor, int minKeyCount) {
     var random = new SplittableRandom(seed);
     var catalog =
         new TestCatalog(
@@ -34,7 +38,8 @@ record NestedCase(String text, Plan plan, RandomBars bars, long[] windows) {
             Map.of("TEST", generateCalendar(random)));
     String text = flowEditor.apply(FlowGenerator.generateNestedFlow(random, catalog));
     Plan plan = catalog.compileFlow(text);
-    int keyCount = 1 + random.nextInt(MAX_KEY_COUNTS[random.nextInt(MAX_KEY_COUNTS.length)]);
+    int keyCount =
+        minKeyCount + random.nextInt(MAX_KEY_COUNTS[random.nextInt(MAX_KEY_COUNTS.length)]);
     // An evaluator must also be able to skip windows.
     long[] windows =
         LongStream.iterate(

@@ -54,6 +54,7 @@ public final class IndexSorter {
     } else {
       sortByComparison(values, count);
     }
+    hasTies = Rows.findNonDescending(sortedValues, 0, count) < count;
     return order;
   }
 
@@ -80,7 +81,6 @@ public final class IndexSorter {
     }
     Rows.gatherValues(values, order, sortedValues, count);
     sortByInsertion(0, count);
-    hasTies = Rows.findNonDescending(sortedValues, 0, count) < count;
   }
 
   private void sortByKeys(double[] values, int count) {
@@ -181,12 +181,11 @@ public final class IndexSorter {
     }
   }
 
-  /** Sorts each run of equal keys whose values do not descend strictly. */
+  /** Sorts each run of equal keys whose values do not descend. */
   private void sortEqualKeys(int count) {
-    hasTies = false;
-    for (int start = Rows.findNonDescending(sortedValues, 0, count), end;
+    for (int start = Rows.findAscending(sortedValues, 0, count), end;
         start < count;
-        start = Rows.findNonDescending(sortedValues, end, count)) {
+        start = Rows.findAscending(sortedValues, end, count)) {
       int key = keys[order[start]];
       end = start + 2;
       while (end < count && keys[order[end]] == key) {
@@ -196,14 +195,13 @@ public final class IndexSorter {
         start--;
       }
       sortRun(start, end);
-      hasTies |= Rows.findNonDescending(sortedValues, start, end) < end;
     }
   }
 
   private void sortRun(int start, int end) {
     if (end - start <= MAX_INSERTION_SORT_COUNT) {
       sortByInsertion(start, end);
-    } else if (!Arrays.equals(sortedValues, start, end - 1, sortedValues, start + 1, end)) {
+    } else {
       if (runSorter == null) {
         runSorter = new IndexSorter(depth + 1);
       }

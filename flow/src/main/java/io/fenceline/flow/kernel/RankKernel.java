@@ -27,7 +27,7 @@ public final class RankKernel implements Kernel {
   /** Gives the equal members {@code [start, end)} of {@link #computeRanks} their average rank. */
   public void averageRanks(int firstPosition, int groupSize, double[] ranks, int start, int end) {
     double meanPosition = firstPosition + 0.5 * (start + end - 1);
-    Arrays.fill(ranks, start, end, (groupSize - meanPosition) / groupSize);
+    Rows.fillValues(ranks, start, end, (groupSize - meanPosition) / groupSize);
   }
 
   /** Returns the position of a member that has {@code rank}. */

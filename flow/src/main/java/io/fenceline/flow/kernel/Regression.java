@@ -143,7 +143,7 @@ public final class Regression {
    * Applies the first sample's fit to {@code rowCount} elements of the variables after the first.
    */
   public void predictFromFirstSample(double[][] variables, double[] result, int rowCount) {
-    Arrays.fill(result, 0, rowCount, getCenter(0));
+    Rows.fillValues(result, 0, rowCount, getCenter(0));
     for (int variable = 1; variable < means.length; variable++) {
       addTerm(result, getSlope(variable), variables[variable], 0, getCenter(variable), rowCount);
     }
@@ -151,7 +151,7 @@ public final class Regression {
 
   /** Computes the residuals of {@code rowCount} observations from the first sample's fit. */
   void computeResiduals(double[][] variables, double[] result, int rowCount) {
-    Arrays.fill(result, 0, rowCount, 0);
+    Rows.fillValues(result, 0, rowCount, 0);
     for (int variable = 0; variable < means.length; variable++) {
       double pivot = moments.getPivots(state, variable)[0];
       double center =

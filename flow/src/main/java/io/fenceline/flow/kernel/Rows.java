@@ -4,6 +4,8 @@ import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /** The loops over the first {@code count} elements of rows that several kernels share. */
 public final class Rows {
@@ -13,6 +15,25 @@ public final class Rows {
     for (int index = 0; index < count; index++) {
       sums[index] += addends[index];
     }
+  }
+
+  /**
+   * Equals {@link Arrays#fill}. The JIT does not vectorize that one once short arrays have set its
+   * profile, which makes it five times slower.
+   */
+  public static void fillValues(double[] row, int start, int end, double value) {
+    DoubleVector values = DoubleVector.broadcast(SPECIES, value);
+    int index = start;
+    for (; index <= end - SPECIES.length(); index += SPECIES.length()) {
+      values.intoArray(row, index);
+    }
+    for (; index < end; index++) {
+      row[index] = value;
+    }
+  }
+
+  public static void fillValues(double[] row, double value) {
+    fillValues(row, 0, row.length, value);
   }
 
   static void subtractValue(double[] values, double subtrahend, int count) {
@@ -54,6 +75,23 @@ public final class Rows {
     }
   }
 
+  /**
+   * Copies the first {@code count} of {@code indexes} whose values are not null, and the values.
+   * Returns their number.
+   */
+  public static int gatherPresentValues(
+      double[] row, int[] indexes, int count, int[] presentIndexes, double[] values) {
+    int presentCount = 0;
+    for (int position = 0; position < count; position++) {
+      int index = indexes[position];
+      double value = row[index];
+      presentIndexes[presentCount] = index;
+      values[presentCount] = value;
+      presentCount += Nulls.countValueAsInt(value);
+    }
+    return presentCount;
+  }
+
   /** Writes {@code values[i]} to the element {@code indexes[offset + i]} of {@code row}. */
   public static void scatterValues(
       double[] values, int[] indexes, int offset, double[] row, int count) {
@@ -70,8 +108,36 @@ public final class Rows {
 
   /** Returns the first index whose value is at most the next one, or else {@code end}. */
   public static int findNonDescending(double[] x, int start, int end) {
-    for (int index = start; index < end - 1; index++) {
+    int index = start;
+    for (; index < end - SPECIES.length(); index += SPECIES.length()) {
+      VectorMask<Double> isFound =
+          DoubleVector.fromArray(SPECIES, x, index)
+              .compare(VectorOperators.LE, DoubleVector.fromArray(SPECIES, x, index + 1));
+      if (isFound.anyTrue()) {
+        return index + isFound.firstTrue();
+      }
+    }
+    for (; index < end - 1; index++) {
       if (x[index] <= x[index + 1]) {
+        return index;
+      }
+    }
+    return end;
+  }
+
+  /** Returns the first index whose value is below the next one, or else {@code end}. */
+  public static int findAscending(double[] x, int start, int end) {
+    int index = start;
+    for (; index < end - SPECIES.length(); index += SPECIES.length()) {
+      VectorMask<Double> isFound =
+          DoubleVector.fromArray(SPECIES, x, index)
+              .lt(DoubleVector.fromArray(SPECIES, x, index + 1));
+      if (isFound.anyTrue()) {
+        return index + isFound.firstTrue();
+      }
+    }
+    for (; index < end - 1; index++) {
+      if (x[index] < x[index + 1]) {
         return index;
       }
     }

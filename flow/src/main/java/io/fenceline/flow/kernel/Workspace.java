@@ -1,7 +1,5 @@
 package io.fenceline.flow.kernel;
 
-import java.util.Arrays;
-
 /** The scratch memory of one kernel call, whose rows have an element for each selected key. */
 public interface Workspace {
   /** Returns a workspace for one element, such as the state of a cross-section. */
@@ -41,7 +39,7 @@ public interface Workspace {
 
   default double[] allocateFilledRow(double value) {
     double[] row = allocateRow();
-    Arrays.fill(row, 0, getCount(), value);
+    Rows.fillValues(row, 0, getCount(), value);
     return row;
   }
 

@@ -1,7 +1,7 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.flow.kernel.RankKernel;
-import io.fenceline.flow.kernel.panel.BucketSummarizer;
+import io.fenceline.flow.kernel.series.ForwardFillKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.QuantileKernel;
 import io.fenceline.flow.kernel.series.ReductionKernel;
@@ -27,6 +27,8 @@ record NodeDemand(
   private static final double MEMBER_NANOS = 2.4;
 
   private static final double RANK_NANOS = 12;
+  private static final double PANEL_ARGUMENT_NANOS = 1.6;
+  private static final double PANEL_REVISION_NANOS = 0.4;
 
   /** Merging one component of a reduction's state, for each level of its blocks. */
   private static final double MERGE_NANOS = 0.35;
@@ -40,23 +42,20 @@ record NodeDemand(
     return switch (node) {
       case Node.TimeSeries call -> estimateTimeSeries(call, retention);
       case Node.CrossSection call -> estimateCrossSection(call, retention);
-      case Node.Panel panel -> estimatePanel(panel, retention);
+      case Node.Panel panel -> estimatePanel(panel);
       case Node.Aggregate _, Node.Column _ -> new NodeDemand(0, 0, 3 * CELL_NANOS);
       default -> new NodeDemand(0, argumentCount, CELL_NANOS);
     };
   }
 
-  /** A revision sums only its bucket again. */
-  private static NodeDemand estimatePanel(Node.Panel panel, int retention) {
+  /** {@link PlanEstimates} adds the rows that it copies. */
+  private static NodeDemand estimatePanel(Node.Panel panel) {
     int argumentCount = panel.arguments().size();
-    long productCount = BucketSummarizer.countProducts(argumentCount);
-    long barCount = (long) retention + Lookback.of(panel.options()).barCount();
     return new NodeDemand(
-        Math.ceilDiv(
-            barCount * (productCount + argumentCount / 4 + 1), BucketSummarizer.SLOT_COUNT),
+        0,
         argumentCount,
-        MEMBER_NANOS * argumentCount,
-        CELL_NANOS * argumentCount);
+        PANEL_ARGUMENT_NANOS * argumentCount,
+        PANEL_REVISION_NANOS * argumentCount);
   }
 
   private static NodeDemand estimateCrossSection(Node.CrossSection call, int retention) {
@@ -76,6 +75,8 @@ record NodeDemand(
     long n = lookback.barCount();
     int argumentCount = call.arguments().size();
     return switch (call.operator().createKernel(call.options(), TimeSeriesKernel.class)) {
+      case ForwardFillKernel _ when lookback.scope() != Scope.TIME_OF_DAY ->
+          new NodeDemand(2, 0, 2 * CELL_NANOS);
       case ReductionKernel kernel -> estimateReduction(kernel, argumentCount, lookback, retention);
       case QuantileKernel _ -> {
         double nanos = lookback.scope() == Scope.TIME_OF_DAY ? 20.0 * n : Math.min(5.0 + n, 100);

@@ -65,6 +65,7 @@ final class PlanEstimates {
       long storedRowCount = storage[id] == RowStorage.STORED ? retentions[id] / period + 1L : 1;
       byteCounts[id] =
           (storedRowCount + demand.cachedRowCount()) * rowBytes
+              + countCopiedRows(plan, id, retentions[id]) * getRowBytes(keyCount)
               + (retentions[id] + plan.getReach(id) + 1L)
                   * countPanelComponents(plan, id)
                   * PANEL_COMPONENT_BYTES;
@@ -145,6 +146,13 @@ final class PlanEstimates {
     return plan.getReach(id) == 0
         ? barCount * demand.barNanos() / REVISED_BAR_COUNT
         : (0.5 + barCount / 8.0) * demand.barNanos();
+  }
+
+  private static long countCopiedRows(Plan plan, int nodeId, int retention) {
+    return plan.getNodes().get(nodeId) instanceof Node.Panel panel
+        ? (retention + plan.getReach(nodeId) + 1L)
+            * RowStorage.findCopiedArguments(plan, panel).cardinality()
+        : 0;
   }
 
   /** Returns 0 unless the node is a panel. */

@@ -1,6 +1,7 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.flow.operator.Scope;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 
@@ -36,28 +37,52 @@ public enum RowStorage {
     return storage;
   }
 
+  /**
+   * Returns the indexes of the arguments whose rows a panel copies, in order to subtract their
+   * revised values.
+   */
+  public static BitSet findCopiedArguments(Plan plan, Node.Panel panel) {
+    var indexes = new BitSet();
+    for (int index = 0; index < panel.arguments().size(); index++) {
+      int id = panel.arguments().get(index);
+      indexes.set(index, plan.getRevisions(id) == Revisions.SPARSE && !plan.getTyping(id).global());
+    }
+    return indexes;
+  }
+
   static boolean isConsecutiveLag(Node node) {
     return node instanceof Node.TimeSeries call
         && call.operator().getCanonicalName().equals("lag")
         && call.options().getScope() != Scope.TIME_OF_DAY;
   }
 
+  /** Tells whether only a change of {@code argument} can make {@code reader} read it again. */
+  private static boolean isOnlyVariable(Plan plan, Node reader, int argument) {
+    return reader.arguments().stream()
+        .allMatch(id -> id == argument || plan.getRevisions(id) == Revisions.NONE);
+  }
+
   private static boolean[] findInlinableNodes(Plan plan) {
     List<Node> nodes = plan.getNodes();
-    boolean[] isInlinable = new boolean[nodes.size()];
     int[] readCounts = new int[nodes.size()];
+    nodes.forEach(node -> node.arguments().forEach(argument -> readCounts[argument]++));
+    plan.getOutputs().forEach(output -> readCounts[output.node()]++);
+    plan.getFilter().ifPresent(id -> readCounts[id]++);
+    boolean[] isInlinable = new boolean[nodes.size()];
+    boolean[] isCheap = new boolean[nodes.size()];
     for (int id = 0; id < nodes.size(); id++) {
-      Node node = nodes.get(id);
-      isInlinable[id] =
-          node instanceof Node.Elementwise call
-              && INLINED_OPERATORS.contains(call.operator().getName())
-              && !plan.getTyping(id).global();
-      for (int argument : node.arguments()) {
-        isInlinable[argument] &= ++readCounts[argument] == 1 && node instanceof Node.Elementwise;
+      if (nodes.get(id) instanceof Node.Elementwise call) {
+        isCheap[id] = INLINED_OPERATORS.contains(call.operator().getName());
+        for (int argument : call.arguments()) {
+          isInlinable[argument] =
+              readCounts[argument] == 1
+                  && nodes.get(argument) instanceof Node.Elementwise
+                  && !plan.getTyping(argument).global()
+                  && (isCheap[argument] || isOnlyVariable(plan, call, argument));
+          isCheap[id] &= isCheap[argument] || !isInlinable[argument];
+        }
       }
     }
-    plan.getOutputs().forEach(output -> isInlinable[output.node()] = false);
-    plan.getFilter().ifPresent(id -> isInlinable[id] = false);
     return isInlinable;
   }
 }

@@ -1,7 +1,10 @@
 package io.fenceline.flow.kernel.panel;
 
+import static io.fenceline.flow.kernel.panel.BarSummarizer.SCALED_BIT_COUNT;
+import static io.fenceline.flow.kernel.panel.BarSummarizer.SCALED_ONE;
+
 import io.fenceline.flow.kernel.Moments;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.function.IntBinaryOperator;
 
 /**
@@ -9,117 +12,86 @@ import java.util.function.IntBinaryOperator;
  *
  * <p>The pivots are the first member's values. Each product of deviations is rounded to 2^-50 of
  * the product of the powers of 2 that bound the two variables' deviations in this bar, and the
- * resulting integers are summed exactly. So the moments depend only on the members, and not on the
- * slots that divide them into buckets. Not thread-safe.
+ * resulting integers are summed exactly. So the moments depend only on the members, and a member's
+ * products can be subtracted again. Not thread-safe.
  */
 public final class BarMoments {
   private static final int NO_SLOT = -1;
   private static final int LOW_BIT_COUNT = 32;
   private static final long LOW_MASK = (1L << LOW_BIT_COUNT) - 1;
 
-  private final Moments moments;
-  private final int argumentCount;
-  private final int productCount;
-  private final int bucketCount;
+  /** The least exponent whose scale is finite. */
+  private static final int MIN_EXPONENT = Double.MIN_EXPONENT + SCALED_BIT_COUNT;
+
   private final double[] pivots;
   private final double[] scales;
-  private final short[] exponents;
-  private final short[] exponentsByBucket;
-  private final long[] sumsByBucket;
+  private final int[] exponents;
 
-  // The totals of the high and of the low bits of the buckets' sums.
-  private final long[] highTotals;
-  private final long[] lowTotals;
+  /** For each argument, the number of members whose deviation needs its exponent. */
+  private final int[] largeCounts;
 
-  private final BitSet staleBuckets = new BitSet();
-  private final double[] components;
-  private boolean areAllStale = true;
+  /**
+   * For the lower triangle of the products, row by row, the sums of their high and of their low
+   * bits.
+   */
+  private final long[] totals;
 
-  /** The first member, unless a revision may have replaced it. */
   private int pivotSlot = NO_SLOT;
 
-  public BarMoments(int argumentCount, int width) {
-    this.argumentCount = argumentCount;
-    moments = new Moments(argumentCount);
-    productCount = BucketSummarizer.countProducts(argumentCount);
-    bucketCount = Math.ceilDiv(width, BucketSummarizer.SLOT_COUNT);
+  public BarMoments(int argumentCount) {
     pivots = new double[argumentCount];
     scales = new double[argumentCount];
-    exponents = new short[argumentCount];
-    exponentsByBucket = new short[bucketCount * argumentCount];
-    sumsByBucket = new long[bucketCount * productCount];
-    highTotals = new long[productCount];
-    lowTotals = new long[productCount];
-    components = new double[moments.getComponentCount()];
+    exponents = new int[argumentCount];
+    largeCounts = new int[argumentCount];
+    totals = new long[(argumentCount + 1) * (argumentCount + 2)];
   }
 
-  /** {@code keyOrder} compares two slots by their keys. */
-  public void markStale(int slot, IntBinaryOperator keyOrder) {
-    staleBuckets.set(slot / BucketSummarizer.SLOT_COUNT);
-    if (pivotSlot != NO_SLOT && keyOrder.applyAsInt(slot, pivotSlot) <= 0) {
-      pivotSlot = NO_SLOT;
+  /** Sums all members of the padded {@code rows}. */
+  public void summarizeRows(double[][] rows, int[] sortedSlots, BarSummarizer summarizer) {
+    Arrays.fill(totals, 0);
+    Arrays.fill(largeCounts, 0);
+    Arrays.fill(exponents, MIN_EXPONENT);
+    findPivots(rows, sortedSlots);
+    if (pivotSlot == NO_SLOT) {
+      return;
+    }
+    findScales(rows, summarizer);
+    for (int start = 0; start < rows[0].length; start += BarSummarizer.TILE_LENGTH) {
+      summarizer.selectTile(rows, start);
+      for (int argument = 0; argument < rows.length; argument++) {
+        largeCounts[argument] +=
+            summarizer.loadDeviations(
+                1 + argument, rows[argument], pivots[argument], scales[argument]);
+      }
+      for (int first = 0, product = 0; first <= rows.length; first++) {
+        for (int second = 0; second <= first; second++) {
+          addToTotal(product++, summarizer.sumProducts(first, second));
+        }
+      }
     }
   }
 
-  public void markAllStale() {
-    areAllStale = true;
+  private void findPivots(double[][] rows, int[] sortedSlots) {
     pivotSlot = NO_SLOT;
-  }
-
-  /** Returns the components of the sample as of the last refresh. */
-  public double[] getComponents() {
-    return components;
-  }
-
-  /** Reads the stale buckets of the padded {@code rows}, or all if the pivots or scales change. */
-  public void refreshSums(double[][] rows, int[] sortedSlots, BucketSummarizer summarizer) {
-    if (areAllStale) {
-      updatePivots(rows, sortedSlots);
-      for (int bucket = 0; bucket < bucketCount; bucket++) {
-        loadBucket(rows, bucket, summarizer);
-      }
-      updateScales();
-      staleBuckets.set(0, bucketCount);
-    }
-    do {
-      for (int bucket = staleBuckets.nextSetBit(0);
-          bucket >= 0;
-          bucket = staleBuckets.nextSetBit(bucket + 1)) {
-        loadBucket(rows, bucket, summarizer);
-        addToTotals(bucket, -1);
-        summarizer.sumProducts(sumsByBucket, bucket * productCount);
-        addToTotals(bucket, 1);
-      }
-      staleBuckets.set(0, bucketCount);
-    } while ((pivotSlot == NO_SLOT && hasMembers() && updatePivots(rows, sortedSlots))
-        || updateScales());
-    staleBuckets.clear();
-    areAllStale = false;
-    convertTotals();
-  }
-
-  private boolean hasMembers() {
-    return highTotals[0] > 0;
-  }
-
-  private void loadBucket(double[][] rows, int bucket, BucketSummarizer summarizer) {
-    summarizer.loadBucket(rows, bucket, pivots, scales, exponentsByBucket, bucket * argumentCount);
-  }
-
-  /** Returns whether a pivot has changed. Without members, the pivots have no effect. */
-  private boolean updatePivots(double[][] rows, int[] sortedSlots) {
+    Arrays.fill(pivots, 0);
     for (int slot : sortedSlots) {
       if (isMember(rows, slot)) {
         pivotSlot = slot;
-        boolean isChanged = false;
-        for (int argument = 0; argument < argumentCount; argument++) {
-          isChanged |= pivots[argument] != rows[argument][slot];
-          pivots[argument] = rows[argument][slot];
-        }
-        return isChanged;
+        Arrays.setAll(pivots, argument -> rows[argument][slot]);
+        return;
       }
     }
-    return false;
+  }
+
+  private void findScales(double[][] rows, BarSummarizer summarizer) {
+    for (int start = 0; start < rows[0].length; start += BarSummarizer.TILE_LENGTH) {
+      summarizer.selectTile(rows, start);
+      for (int argument = 0; argument < rows.length; argument++) {
+        double max = summarizer.findMaxDeviation(rows[argument], pivots[argument]);
+        exponents[argument] = Math.max(exponents[argument], Math.getExponent(max) + 1);
+      }
+    }
+    Arrays.setAll(scales, argument -> Math.scalb(1.0, SCALED_BIT_COUNT - exponents[argument]));
   }
 
   private static boolean isMember(double[][] rows, int slot) {
@@ -131,37 +103,65 @@ public final class BarMoments {
     return true;
   }
 
-  /** Returns whether a scale has changed. */
-  private boolean updateScales() {
-    boolean isChanged = false;
-    for (int argument = 0; argument < argumentCount; argument++) {
-      int max = BucketSummarizer.MIN_EXPONENT;
-      for (int index = argument; index < exponentsByBucket.length; index += argumentCount) {
-        max = Math.max(max, exponentsByBucket[index]);
+  /**
+   * Replaces the values of {@code slot} in {@code oldRows} with those in {@code rows}. Returns
+   * false if that can change a pivot or a scale. The sums are then undefined until {@link
+   * #summarizeRows}.
+   *
+   * @param keyOrder compares two slots by their keys
+   */
+  public boolean reviseSlot(
+      int slot, double[][] oldRows, double[][] rows, IntBinaryOperator keyOrder) {
+    boolean wasMember = isMember(oldRows, slot);
+    boolean isMember = isMember(rows, slot);
+    if (!wasMember && !isMember) {
+      return true;
+    }
+    return pivotSlot != NO_SLOT
+        && keyOrder.applyAsInt(slot, pivotSlot) > 0
+        && (!isMember || addMember(rows, slot, 1))
+        && (!wasMember || addMember(oldRows, slot, -1));
+  }
+
+  /** {@code sign} is -1 to remove the member. Returns false if a scale no longer fits. */
+  private boolean addMember(double[][] rows, int slot, int sign) {
+    addToTotal(0, sign * BarSummarizer.roundProduct(SCALED_ONE, SCALED_ONE));
+    for (int first = 0, product = 1; first < rows.length; first++) {
+      double x = scaleDeviation(rows, first, slot);
+      largeCounts[first] += Math.abs(x) >= SCALED_ONE / 2 ? sign : 0;
+      if (!(Math.abs(x) < SCALED_ONE)
+          || (largeCounts[first] == 0 && exponents[first] > MIN_EXPONENT)) {
+        return false;
       }
-      isChanged |= exponents[argument] != max;
-      exponents[argument] = (short) max;
-      scales[argument] = Math.scalb(1.0, BucketSummarizer.SCALED_BIT_COUNT - max);
+      addToTotal(product++, sign * BarSummarizer.roundProduct(x, SCALED_ONE));
+      for (int second = 0; second <= first; second++) {
+        addToTotal(
+            product++, sign * BarSummarizer.roundProduct(x, scaleDeviation(rows, second, slot)));
+      }
     }
-    return isChanged;
+    return true;
   }
 
-  private void addToTotals(int bucket, long sign) {
-    for (int product = 0; product < productCount; product++) {
-      long sum = sumsByBucket[bucket * productCount + product];
-      highTotals[product] += sign * (sum >> LOW_BIT_COUNT);
-      lowTotals[product] += sign * (sum & LOW_MASK);
-    }
+  private double scaleDeviation(double[][] rows, int argument, int slot) {
+    return (rows[argument][slot] - pivots[argument]) * scales[argument];
   }
 
-  private void convertTotals() {
+  private void addToTotal(int product, long addend) {
+    long low = totals[2 * product + 1] + (addend & LOW_MASK);
+    totals[2 * product] += (addend >> LOW_BIT_COUNT) + (low >> LOW_BIT_COUNT);
+    totals[2 * product + 1] = low & LOW_MASK;
+  }
+
+  /** Writes the components of the sample. */
+  public void copyComponents(double[] components) {
+    var moments = new Moments(pivots.length);
     int product = 0;
     components[0] = convertTotal(product++, 0);
-    for (int first = 0; first < argumentCount; first++) {
+    for (int first = 0; first < pivots.length; first++) {
       // A deviation that overflows has the exponent of infinity.
       boolean isFinite = exponents[first] <= Double.MAX_EXPONENT + 1;
       double sum = convertTotal(product++, exponents[first]);
-      components[Moments.getPivotIndex(first)] = hasMembers() ? pivots[first] : 0;
+      components[Moments.getPivotIndex(first)] = pivots[first];
       components[moments.getSumIndex(first)] = isFinite ? sum : Double.NaN;
       for (int second = 0; second <= first; second++) {
         components[moments.getProductIndex(first, second)] =
@@ -172,7 +172,7 @@ public final class BarMoments {
 
   /** Both parts are exact as doubles, so their sum is the total, rounded once. */
   private double convertTotal(int product, int exponent) {
-    double total = highTotals[product] * (LOW_MASK + 1.0) + lowTotals[product];
-    return Math.scalb(total, exponent - 2 * BucketSummarizer.SCALED_BIT_COUNT);
+    double total = totals[2 * product] * (LOW_MASK + 1.0) + totals[2 * product + 1];
+    return Math.scalb(total, exponent - 2 * SCALED_BIT_COUNT);
   }
 }

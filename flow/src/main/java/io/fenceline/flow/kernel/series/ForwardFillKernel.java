@@ -4,6 +4,8 @@ import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
 import io.fenceline.flow.kernel.Workspace;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /** The newest observation. It needs no counts, because the state of a part without one is null. */
 public final class ForwardFillKernel implements ReductionKernel {
@@ -34,5 +36,32 @@ public final class ForwardFillKernel implements ReductionKernel {
   @Override
   public double[] computeValues(double[][] state, History history, Workspace workspace) {
     return state[1];
+  }
+
+  /**
+   * Records the observations of {@code row}, which is that of {@code bar}, and writes the newest
+   * values from {@code firstBar} on to {@code result}. All rows are padded.
+   */
+  public static void foldBar(
+      double[] row,
+      long bar,
+      long firstBar,
+      double[] newestValues,
+      double[] newestBars,
+      double[] result) {
+    DoubleVector nulls = DoubleVector.broadcast(SPECIES, Double.NaN);
+    for (int index = 0; index < row.length; index += SPECIES.length()) {
+      DoubleVector x = DoubleVector.fromArray(SPECIES, row, index);
+      VectorMask<Double> isPresent = x.eq(x);
+      DoubleVector values =
+          DoubleVector.fromArray(SPECIES, newestValues, index).blend(x, isPresent);
+      DoubleVector bars =
+          DoubleVector.fromArray(SPECIES, newestBars, index).blend((double) bar, isPresent);
+      values.intoArray(newestValues, index);
+      bars.intoArray(newestBars, index);
+      nulls
+          .blend(values.add(0.0), bars.compare(VectorOperators.GE, (double) firstBar))
+          .intoArray(result, index);
+    }
   }
 }

@@ -7,7 +7,7 @@ import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.PresenceBits;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.panel.BarMoments;
-import io.fenceline.flow.kernel.panel.BucketSummarizer;
+import io.fenceline.flow.kernel.panel.BarSummarizer;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -30,11 +30,13 @@ public final class KernelWarmUp {
         IntStream.range(0, WIDTH)
             .mapToDouble(index -> index % 5 == 0 ? Double.NaN : index)
             .toArray();
+    double[] descending =
+        IntStream.range(0, WIDTH).mapToDouble(index -> -Math.min(index, WIDTH - 2)).toArray();
     double[][] arguments = {row, row, row};
     double[][] state = new double[MAX_COMPONENT_COUNT][WIDTH];
 
-    List<Parts> partsByArity =
-        List.of(createParts(1, row), createParts(2, row), createParts(3, row));
+    Parts simpleParts = createParts(1, row);
+    List<Parts> momentParts = List.of(simpleParts, createParts(2, row), createParts(3, row));
     List<ReductionKernel> kernels =
         List.of(
             new ForwardFillKernel(),
@@ -43,28 +45,32 @@ public final class KernelWarmUp {
             new ExtremeAgeKernel(1));
     List<SimpleReduction> simpleKernels = List.of(SimpleReduction.values());
     var presence = new PresenceBits();
-    var barMoments = new BarMoments(arguments.length, WIDTH);
-    var summarizer = new BucketSummarizer(arguments.length);
+    var barMoments = new BarMoments(arguments.length);
+    var summarizer = new BarSummarizer(arguments.length);
     var network = new SortingNetwork(4);
     long[][] ordinals = new long[4][WIDTH];
     var logarithm = new LogarithmKernel();
     for (int round = 0; round < ROUND_COUNT; round++) {
       boolean skipsNulls = round % 4 < 2;
       SimpleReduction simple = simpleKernels.get(round % simpleKernels.size());
-      simple.mergeParts(partsByArity.getFirst(), skipsNulls, state, 0, WIDTH);
+      simple.mergeParts(simpleParts, skipsNulls, state, 0, WIDTH);
 
       network.sortColumns(ordinals);
-      kernels.forEach(
-          kernel -> kernel.mergeParts(partsByArity.getFirst(), skipsNulls, state, 0, WIDTH));
-      partsByArity.forEach(parts -> MomentMerger.mergeParts(parts, skipsNulls, state, 0, WIDTH));
+      kernels.forEach(kernel -> kernel.mergeParts(simpleParts, skipsNulls, state, 0, WIDTH));
+      momentParts.forEach(parts -> MomentMerger.mergeParts(parts, skipsNulls, state, 0, WIDTH));
       for (int count = WIDTH - 3; count <= WIDTH; count++) {
         SimpleReduction.nullifyEmptySums(state[1], WIDTH);
         Rows.canonicalizeValues(new double[count]);
-        barMoments.markAllStale();
-        barMoments.refreshSums(arguments, new int[] {1}, summarizer);
+        barMoments.summarizeRows(arguments, new int[] {1}, summarizer);
         logarithm.apply(arguments, state[0], count);
         LogicKernels.selectBranch(arguments, state[0], count);
         LogicKernels.coalesce(arguments, state[0], count);
+        Rows.fillValues(state[0], 0, count, 0);
+        Rows.findNonDescending(round % 2 == 0 ? row : descending, count % 2, count);
+        Rows.findNonDescending(descending, WIDTH - 4, WIDTH);
+        Rows.findAscending(round % 2 == 0 ? row : descending, count % 2, count);
+        Rows.findAscending(row, WIDTH - 4, WIDTH);
+        ForwardFillKernel.foldBar(row, 1, 0, state[0], state[1], state[2]);
         presence.findValues(arguments);
         presence.compressRow(row, state[0]);
       }
@@ -73,12 +79,14 @@ public final class KernelWarmUp {
 
   private static Parts createParts(int argumentCount, double[] row) {
     var parts = new Parts(argumentCount, MAX_COMPONENT_COUNT);
-    for (int barCount : new int[] {1, 8, 1, 1, 8, 1}) {
+    for (int barCount : new int[] {1, 8, 8, 1, 1, 1, 1, 1, 1, 1, 1}) {
       int part = parts.addPart(barCount);
       for (int index = 0; index < MAX_COMPONENT_COUNT; index++) {
         parts.setRow(part, index, row);
       }
     }
+
+    parts.findRuns();
     return parts;
   }
 }

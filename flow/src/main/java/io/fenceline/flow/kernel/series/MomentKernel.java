@@ -40,6 +40,11 @@ public abstract class MomentKernel implements ReductionKernel {
   }
 
   @Override
+  public boolean readsBarsInPlace(int argumentCount) {
+    return argumentCount <= 2;
+  }
+
+  @Override
   public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
     MomentMerger.mergeParts(parts, skipsNulls, state, start, end);
   }

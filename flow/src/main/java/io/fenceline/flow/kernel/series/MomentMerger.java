@@ -39,14 +39,16 @@ final class MomentMerger {
     VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+    double[][] rows = parts.getBarRows(0);
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = zero;
       DoubleVector pivots = zero;
       DoubleVector sums = zero;
       DoubleVector squares = zero;
+      int barIndex = parts.getBarIndex(0, index);
       for (int part = 0; part < parts.getPartCount(); part++) {
-        DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
-        if (parts.isBar(part)) {
+        for (int runEnd = parts.getRunEnd(part); part < runEnd; part++) {
+          DoubleVector x = DoubleVector.fromArray(SPECIES, rows[part], barIndex);
           VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
           DoubleVector weight = one.blend(zero, isNull);
           x = x.blend(zero, isNull);
@@ -55,7 +57,9 @@ final class MomentMerger {
           sums = sums.add(deviation);
           squares = squares.add(deviation.mul(deviation));
           counts = counts.add(weight);
-        } else {
+        }
+        if (part < parts.getPartCount()) {
+          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
           DoubleVector newerPivots = DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index);
           DoubleVector newerSums = DoubleVector.fromArray(SPECIES, parts.getRow(part, 2), index);
           DoubleVector newerSquares = DoubleVector.fromArray(SPECIES, parts.getRow(part, 3), index);
@@ -99,8 +103,10 @@ final class MomentMerger {
     VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
-    // With two arguments, any row of the pair can stand for the row of nulls.
-    int nullRow = parts.getArgumentCount() > 2 ? parts.getArgumentCount() : 0;
+    boolean hasNullRows = parts.getArgumentCount() > 2;
+    double[][] xRows = parts.getBarRows(pair.x.argument);
+    double[][] yRows = parts.getBarRows(pair.y.argument);
+    double[][] nullRows = parts.getBarRows(parts.getArgumentCount());
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = zero;
       DoubleVector xPivots = zero;
@@ -110,19 +116,22 @@ final class MomentMerger {
       DoubleVector xSquares = zero;
       DoubleVector ySquares = zero;
       DoubleVector products = zero;
+      int xIndex = parts.getBarIndex(pair.x.argument, index);
+      int yIndex = parts.getBarIndex(pair.y.argument, index);
       for (int part = 0; part < parts.getPartCount(); part++) {
-        VectorMask<Double> isEmpty = counts.eq(zero);
-        if (parts.isBar(part)) {
-          DoubleVector x =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.argument), index);
-          DoubleVector y =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.argument), index);
-          DoubleVector other = DoubleVector.fromArray(SPECIES, parts.getRow(part, nullRow), index);
+        for (int runEnd = parts.getRunEnd(part); part < runEnd; part++) {
+          DoubleVector x = DoubleVector.fromArray(SPECIES, xRows[part], xIndex);
+          DoubleVector y = DoubleVector.fromArray(SPECIES, yRows[part], yIndex);
           VectorMask<Double> isXNull = x.compare(VectorOperators.NE, x).and(skipped);
-          DoubleVector weight =
-              one.blend(zero, other.compare(VectorOperators.NE, other).and(skipped).or(isXNull));
+          VectorMask<Double> isYNull = y.compare(VectorOperators.NE, y).and(skipped);
+          DoubleVector weight = one.blend(zero, isXNull.or(isYNull));
+          if (hasNullRows) {
+            DoubleVector other = DoubleVector.fromArray(SPECIES, nullRows[part], index);
+            weight = weight.blend(zero, other.compare(VectorOperators.NE, other).and(skipped));
+          }
           x = x.blend(zero, isXNull);
-          y = y.blend(zero, y.compare(VectorOperators.NE, y).and(skipped));
+          y = y.blend(zero, isYNull);
+          VectorMask<Double> isEmpty = counts.eq(zero);
           xPivots = xPivots.blend(x, isEmpty);
           yPivots = yPivots.blend(y, isEmpty);
           x = x.sub(xPivots).mul(weight);
@@ -133,7 +142,9 @@ final class MomentMerger {
           ySquares = ySquares.add(y.mul(y));
           products = products.add(x.mul(y));
           counts = counts.add(weight);
-        } else {
+        }
+        if (part < parts.getPartCount()) {
+          VectorMask<Double> isEmpty = counts.eq(zero);
           DoubleVector newerCounts = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
           DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.pivot), index);
           DoubleVector y = DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.pivot), index);

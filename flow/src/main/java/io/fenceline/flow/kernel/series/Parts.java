@@ -24,6 +24,17 @@ public final class Parts {
 
   private int[] barCounts = {};
   private double[][] rows = {};
+
+  /** See {@link #getRunEnd}. */
+  private int[] runEnds = {};
+
+  // A bar's value of an argument for the element i of a state is at the index offset + (i & mask).
+  private final int[] barOffsets;
+  private final int[] barMasks;
+
+  /** The rows of the single bars by argument, and those of their nulls. */
+  private final double[][][] barRows;
+
   private int partCount;
   private int rowCount;
 
@@ -33,6 +44,10 @@ public final class Parts {
   public Parts(int argumentCount, int componentCount) {
     this.argumentCount = argumentCount;
     stride = componentCount;
+    barOffsets = new int[argumentCount + 1];
+    barMasks = new int[argumentCount + 1];
+    Arrays.fill(barMasks, -1);
+    barRows = new double[argumentCount + 1][0][];
   }
 
   public void clear() {
@@ -45,7 +60,11 @@ public final class Parts {
     if (partCount == barCounts.length) {
       barCounts = Arrays.copyOf(barCounts, 2 * partCount + 8);
       rows = Arrays.copyOf(rows, barCounts.length * stride);
+      runEnds = Arrays.copyOf(runEnds, barCounts.length);
+
+      Arrays.setAll(barRows, argument -> Arrays.copyOf(barRows[argument], barCounts.length));
     }
+
     barCounts[partCount] = barCount;
     rowCount += barCount == 1 ? argumentCount : stride;
     return partCount++;
@@ -53,6 +72,18 @@ public final class Parts {
 
   public void setRow(int part, int index, double[] row) {
     rows[part * stride + index] = row;
+    if (isBar(part) && index < barRows.length) {
+      barRows[index][part] = row;
+    }
+  }
+
+  /**
+   * Tells where the values of {@code argument} start in the rows of single bars. If it is global,
+   * one vector serves all keys. See {@link ReductionKernel#readsBarsInPlace}.
+   */
+  public void setBarLayout(int argument, int offset, boolean isGlobal) {
+    barOffsets[argument] = offset;
+    barMasks[argument] = isGlobal ? 0 : -1;
   }
 
   /** Merges the parts of the workspace's keys into the padded rows of {@code state}. */
@@ -63,6 +94,7 @@ public final class Parts {
       addNullRows(workspace);
     }
 
+    findRuns();
     if (rowCount <= MAX_STREAM_COUNT || count < MIN_PREFETCHED_LENGTH) {
       kernel.mergeParts(this, skipsNulls, state, 0, count);
       return;
@@ -74,13 +106,23 @@ public final class Parts {
     }
   }
 
+  /** Completes the parts for {@link #getRunEnd}. */
+  void findRuns() {
+    for (int part = partCount - 1, end = partCount; part >= 0; part--) {
+      end = isBar(part) ? end : part;
+      runEnds[part] = end;
+    }
+  }
+
   /** Loads a tile of one row after another, which is 1.6 times as fast as all side by side. */
   private void prefetchRows(int start, int end) {
     long bits = 0;
     for (int part = 0; part < partCount; part++) {
       for (int row = 0; row < (isBar(part) ? argumentCount : stride); row++) {
         double[] values = getRow(part, row);
-        for (int index = start; index < end; index += VALUES_PER_CACHE_LINE) {
+        for (int index = start;
+            index < end && (!isBar(part) || barMasks[row] != 0);
+            index += VALUES_PER_CACHE_LINE) {
           bits ^= Double.doubleToRawLongBits(values[index]);
         }
       }
@@ -121,6 +163,20 @@ public final class Parts {
 
   boolean isBar(int part) {
     return barCounts[part] == 1;
+  }
+
+  /** Returns the first part from {@code part} on that is a block, or else the number of parts. */
+  int getRunEnd(int part) {
+    return runEnds[part];
+  }
+
+  /** Returns the rows of an argument by part. Only those of single bars are defined. */
+  double[][] getBarRows(int argument) {
+    return barRows[argument];
+  }
+
+  int getBarIndex(int argument, int index) {
+    return barOffsets[argument] + (index & barMasks[argument]);
   }
 
   double[] getRow(int part, int index) {

@@ -21,6 +21,14 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel {
   }
 
   /**
+   * Returns true if the kernel follows {@link Parts#setBarLayout} . The engine then need not store
+   * the blocks that each step revises.
+   */
+  default boolean readsBarsInPlace(int argumentCount) {
+    return false;
+  }
+
+  /**
    * Merges {@code parts} from the first to the last into the elements [start, end) of {@code
    * state}. It may round {@code end} up to a whole vector.
    *

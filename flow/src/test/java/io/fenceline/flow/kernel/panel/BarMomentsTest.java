@@ -12,31 +12,37 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BarMomentsTest {
-  private static final int WIDTH = 200;
+  private static final int WIDTH = 600;
   private static final int[] SLOTS = IntStream.range(0, WIDTH).toArray();
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final BucketSummarizer summarizer = new BucketSummarizer(2);
+  private final BarSummarizer summarizer = new BarSummarizer(2);
 
   @Test
   void revisionsGiveTheBitsOfANewSummaryInAnySlotOrder() {
     double[][] rows = generateRows(1);
-    var revised = new BarMoments(2, WIDTH);
+    var revised = new BarMoments(2);
+    revised.summarizeRows(rows, SLOTS, summarizer);
+    int summaryCount = 0;
     int[] reversedSlots = IntStream.range(0, WIDTH).map(slot -> WIDTH - 1 - slot).toArray();
-    for (int revision = 0; revision < 2_000; revision++) {
+    for (int revision = 0; revision < 3_000; revision++) {
       // Low slots hold the pivots, and a rare large value changes a scale.
       int slot = random.nextInt(random.nextBoolean() ? 4 : WIDTH);
+      double[][] oldRows = {rows[0].clone(), rows[1].clone()};
       rows[random.nextInt(2)][slot] =
           random.nextInt(4) == 0 ? Double.NaN : 1 / random.nextGaussian();
-      revised.markStale(slot, Integer::compare);
-      revised.refreshSums(rows, SLOTS, summarizer);
+      if (!revised.reviseSlot(slot, oldRows, rows, Integer::compare)) {
+        revised.summarizeRows(rows, SLOTS, summarizer);
+        summaryCount++;
+      }
 
       double[][] reversed =
           Arrays.stream(rows)
               .map(row -> Arrays.stream(reversedSlots).mapToDouble(each -> row[each]).toArray())
               .toArray(double[][]::new);
-      assertThat(revised.getComponents()).isEqualTo(summarizeRows(reversed, reversedSlots));
+      assertThat(getComponents(revised)).isEqualTo(summarizeRows(reversed, reversedSlots));
     }
+    assertThat(summaryCount).isBetween(100, 700);
   }
 
   @ParameterizedTest
@@ -61,8 +67,14 @@ class BarMomentsTest {
   }
 
   private double[] summarizeRows(double[][] rows, int[] sortedSlots) {
-    var sums = new BarMoments(2, WIDTH);
-    sums.refreshSums(rows, sortedSlots, summarizer);
-    return sums.getComponents();
+    var sums = new BarMoments(2);
+    sums.summarizeRows(rows, sortedSlots, summarizer);
+    return getComponents(sums);
+  }
+
+  private static double[] getComponents(BarMoments sums) {
+    double[] components = new double[new Moments(2).getComponentCount()];
+    sums.copyComponents(components);
+    return components;
   }
 }
