@@ -17,7 +17,7 @@ public record WorkerSize(int slotCount, int heapMegabytes, int blockMegabytes) {
   public static final int MIN_DEFAULT_HEAP_MEGABYTES = 950;
 
   /** A larger heap would only hold more garbage. */
-  private static final int MAX_HEAP_MEGABYTES_PER_SLOT = 640;
+  private static final int MAX_HEAP_MEGABYTES_PER_SLOT = 1024;
 
   /** The rest is for the page cache, which holds the segments, and for live lookbacks. */
   private static final int NODE_MEMORY_PERCENT = 75;

@@ -11,7 +11,7 @@ class WorkerSizeTest {
     assertThat(computeSize(createTopology(2), 4, 16_384))
         .isEqualTo(new WorkerSize(4, 2_047, 2_047));
     assertThat(computeSize(createTopology(4), 8, 65_536))
-        .isEqualTo(new WorkerSize(8, 5_120, 6_018));
+        .isEqualTo(new WorkerSize(8, 5_569, 5_569));
   }
 
   @Test

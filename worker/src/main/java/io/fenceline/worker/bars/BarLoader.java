@@ -86,9 +86,7 @@ public final class BarLoader {
   public CorePool.Permit openCorePermit(TaskContext task) {
     return service
         .getCorePool()
-        .openPermit(
-            task.getRun().isLong() && !task.getRun().isStream(),
-            future -> task.awaitWork(future, service::getProgressCount));
+        .openPermit(task.isLong(), future -> task.awaitWork(future, service::getProgressCount));
   }
 
   /** Loads the bars that the task's whole plan reads for one sealed window, on all workers. */

@@ -23,7 +23,7 @@ enum BlockPriority {
 
   MemoryPool.Use selectMemoryUse(MemoryPool.Use batchUse) {
     return switch (this) {
-      case LONG -> MemoryPool.Use.LONG;
+      case LONG -> MemoryPool.Use.LONG_BLOCK;
       case BATCH -> batchUse;
       case URGENT, LOCAL -> MemoryPool.Use.URGENT;
     };

@@ -34,12 +34,17 @@ public final class MemoryPool {
     COLUMN,
     REPLAY,
     TASK,
-    /** A scan, column or task of a long run. It is served last, and so delays no other request. */
-    LONG;
+    /** A scan or column of a long run. Long runs are served last, and so delay no other request. */
+    LONG_BLOCK,
+    LONG_TASK;
 
     /** Tells whether a holder can keep its memory indefinitely, or ask for more. */
     boolean isLasting() {
       return this == LIVE || this == REPLAY;
+    }
+
+    boolean isLong() {
+      return this == LONG_BLOCK || this == LONG_TASK;
     }
 
     /** Tells whether it computes blocks, of which one cold run can ask for thousands. */
@@ -52,7 +57,7 @@ public final class MemoryPool {
         case LIVE -> 0;
         case URGENT -> 1;
         case SCAN, COLUMN, REPLAY, TASK -> 2;
-        case LONG -> 3;
+        case LONG_BLOCK, LONG_TASK -> 3;
       };
     }
   }
@@ -158,7 +163,7 @@ public final class MemoryPool {
 
   /**
    * No request overtakes an earlier one, except that a stream never waits for another, and that
-   * tasks pass the block computations that are over their share.
+   * those over their share are passed.
    */
   private void serveRequests() {
     isBlocked = false;
@@ -175,14 +180,14 @@ public final class MemoryPool {
       } else if (reservation.use.computesBlocks()
           && (areBlocksOverShare || exceedsBlockShare(growth, maxGrowth))) {
         areBlocksOverShare = true;
-      } else if (reservation.use == Use.LONG && exceedsLongShare(growth, maxGrowth)) {
-        isBlocked = true;
-      } else if ((isLive || !isBlocked) && growth <= computeFreeBytes(isLive, false)) {
-        requests.remove(request);
-        reservation.resize(Math.max(request.byteCount, reservation.byteCount));
-        request.grant.complete(null);
-      } else {
-        isBlocked = true;
+      } else if (!exceedsLongShare(reservation.use, growth, maxGrowth)) {
+        if ((isLive || !isBlocked) && growth <= computeFreeBytes(isLive, false)) {
+          requests.remove(request);
+          reservation.resize(Math.max(request.byteCount, reservation.byteCount));
+          request.grant.complete(null);
+        } else {
+          isBlocked = true;
+        }
       }
     }
   }
@@ -196,11 +201,12 @@ public final class MemoryPool {
   }
 
   /**
-   * Long runs leave half of {@code researchByteCount} to short ones, unless one holder is alone.
+   * Long runs leave a quarter of {@code researchByteCount} to short ones. One task and one block
+   * computation can always run, so that neither waits for the other's end.
    */
-  private boolean exceedsLongShare(long growth, long researchByteCount) {
-    long byteCount = getByteCount(Use.LONG);
-    return byteCount > 0 && byteCount + growth > researchByteCount / 2;
+  private boolean exceedsLongShare(Use use, long growth, long researchByteCount) {
+    long byteCount = getByteCount(Use.LONG_BLOCK) + getByteCount(Use.LONG_TASK);
+    return use.isLong() && getByteCount(use) > 0 && byteCount + growth > researchByteCount * 3 / 4;
   }
 
   private long computeFreeBytes(boolean isLive, boolean countsOnlyLasting) {

@@ -53,6 +53,11 @@ public final class TaskContext {
     return flow.getRun();
   }
 
+  /** Tells whether it is a task of a long run or of a sweep. */
+  public boolean isLong() {
+    return attempt.getAssignment().isLong();
+  }
+
   /** Returns the cursor that all evaluators of the task share. */
   public StateCursor getStates() {
     return states;

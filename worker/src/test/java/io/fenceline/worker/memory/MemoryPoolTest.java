@@ -51,16 +51,28 @@ class MemoryPoolTest {
   }
 
   @Test
-  void longRunsShareHalfAndDelayNoOtherRequest() {
-    Reservation alone = reserve(Use.LONG, 300);
-    CompletableFuture<?> second = open(Use.LONG).requestGrowth(150);
-    CompletableFuture<?> third = open(Use.LONG).requestGrowth(150);
+  void longRunsLeaveAQuarterAndDelayNoOtherRequest() {
+    Reservation alone = reserve(Use.LONG_TASK, 300);
+    CompletableFuture<?> second = open(Use.LONG_TASK).requestGrowth(200);
+    CompletableFuture<?> third = open(Use.LONG_TASK).requestGrowth(200);
 
     assertThat(open(Use.TASK).requestGrowth(100)).isCompleted();
     assertThat(second).isNotDone();
     alone.close();
     assertThat(second).isCompleted();
     assertThat(third).isNotDone();
+  }
+
+  @Test
+  void aLongTaskDoesNotKeepAllBlocksWaiting() {
+    reserve(Use.LONG_TASK, 380);
+    Reservation first = open(Use.LONG_BLOCK);
+
+    assertThat(first.requestGrowth(50)).isCompleted();
+    CompletableFuture<?> second = open(Use.LONG_BLOCK).requestGrowth(50);
+    assertThat(second).isNotDone();
+    first.close();
+    assertThat(second).isCompleted();
   }
 
   @Test
