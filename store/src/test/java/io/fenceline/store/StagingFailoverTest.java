@@ -86,23 +86,6 @@ class StagingFailoverTest {
   }
 
   @Test
-  void waitsForABusyDiskThatMakesProgress() {
-    List<FakeStore> ranked = startStores(4, 4);
-    ranked.get(2).stallDisk(0);
-
-    assertWaitsForThirdStore(ranked);
-  }
-
-  @Test
-  void waitsWhenAllDisksAreSlow() {
-    List<FakeStore> ranked = startStores(4, 4);
-    ranked.getFirst().stall = new DiskStall(0, Times.HOUR);
-    ranked.subList(1, 4).forEach(store -> store.stallDisk(Times.HOUR));
-
-    assertWaitsForThirdStore(ranked);
-  }
-
-  @Test
   void findsASubstituteAmongManyStoresAndSkipsALostFailureDomain() {
     List<FakeStore> ranked = startStores(90, 3);
     List<FakeStore> lastDomain =
@@ -117,16 +100,6 @@ class StagingFailoverTest {
     for (int writeCount = 0; writeCount < 2; writeCount++) {
       assertThat(stageBlob().receipts()).hasSize(2);
     }
-  }
-
-  private void assertWaitsForThirdStore(List<FakeStore> ranked) {
-    CompletableFuture<StagedBlob> blob =
-        CompletableFuture.supplyAsync(this::stageBlob, Thread::startVirtualThread);
-    waitUntil(() -> ranked.get(2).probeCount.get() >= 3);
-    ranked.reversed().forEach(FakeStore::resumeDisk);
-
-    assertThat(blob.join().receipts()).hasSize(3);
-    assertThat(ranked.getLast().writeCount).hasValue(0);
   }
 
   /** Returns the stores in the order in which the blob prefers them. */
@@ -158,7 +131,7 @@ class StagingFailoverTest {
   private static final class FakeStore {
     final NodeContext context;
     final AtomicInteger writeCount = new AtomicInteger();
-    final AtomicInteger probeCount = new AtomicInteger();
+
     volatile DiskStall stall = new DiskStall(0, 0);
     private volatile CompletableFuture<?> sync = CompletableFuture.completedFuture(null);
 
@@ -172,14 +145,7 @@ class StagingFailoverTest {
                 writeCount.incrementAndGet();
                 return sync.thenApply(_ -> List.of(signReceipt(request)));
               });
-      context
-          .getRouter()
-          .register(
-              GetDiskStall.class,
-              _ -> {
-                probeCount.incrementAndGet();
-                return stall;
-              });
+      context.getRouter().register(GetDiskStall.class, _ -> stall);
     }
 
     void stallDisk(long reportedNanos) {

@@ -6,9 +6,11 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
+import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
@@ -19,11 +21,13 @@ import io.fenceline.transport.Payload;
 import io.fenceline.transport.Request;
 import io.fenceline.transport.Transport;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,15 +36,39 @@ class BlobStagerTest {
   private static final byte[] CONTENT = {1};
   private static final ClusterSecret SECRET = new ClusterSecret(ClusterSecret.generateText());
 
+  /** In the order in which the blob prefers them. */
+  private static final List<NodeInfo> STORES =
+      BlobPlacement.rankStores(
+          BLOB_ID, IntStream.range(0, 4).mapToObj(BlobStagerTest::createStore).toList());
+
   /** Covers each observation of the store, before and after the other two have signed. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void usesTheSubstituteWheneverAStoreTurnsUnresponsive(int responsiveAnswerCount) {
-    List<NodeInfo> stores =
-        BlobPlacement.rankStores(
-            BLOB_ID, IntStream.range(0, 4).mapToObj(BlobStagerTest::createStore).toList());
-    var transport =
-        new ScriptedTransport(stores, stores.get(2), new AtomicInteger(responsiveAnswerCount));
+    var transport = new ScriptedTransport(STORES.get(2), new AtomicInteger(responsiveAnswerCount));
+
+    assertThat(stageBlob(transport).receipts())
+        .extracting(Receipt::storeId)
+        .containsExactly(STORES.get(0).nodeId(), STORES.get(1).nodeId(), STORES.get(3).nodeId());
+  }
+
+  @Test
+  void waitsForABusyDiskThatMakesProgress() {
+    assertWaitsForThirdStore(new SlowDisks(2, new DiskStall(0, 0), new DiskStall(0, 0)));
+  }
+
+  @Test
+  void waitsWhenAllDisksAreSlow() {
+    assertWaitsForThirdStore(
+        new SlowDisks(1, new DiskStall(0, Times.HOUR), new DiskStall(Times.HOUR, Times.HOUR)));
+  }
+
+  private static void assertWaitsForThirdStore(SlowDisks transport) {
+    assertThat(stageBlob(transport).receipts()).hasSize(3);
+    assertThat(transport.writtenStores).containsExactlyElementsOf(STORES.subList(0, 3));
+  }
+
+  private static StagedBlob stageBlob(Transport transport) {
     var stager =
         new BlobStager(
             transport,
@@ -48,18 +76,26 @@ class BlobStagerTest {
             new StagingPolicy(3, 2, false),
             SECRET,
             new StageBlobs(List.of(BLOB_ID), List.of(Payload.of(CONTENT)), SpacePriority.BULK));
+    return stager
+        .stageBlobs(
+            STORES.stream().map(store -> new NodeStatus(store, true, false, 0, Map.of())).toList())
+        .getFirst();
+  }
 
-    StagedBlob blob =
-        stager
-            .stageBlobs(
-                stores.stream()
-                    .map(store -> new NodeStatus(store, true, false, 0, Map.of()))
-                    .toList())
-            .getFirst();
+  private static NodeInfo findStore(Address address) {
+    return STORES.stream().filter(node -> node.address().equals(address)).findFirst().orElseThrow();
+  }
 
-    assertThat(blob.receipts())
-        .extracting(Receipt::storeId)
-        .containsExactly(stores.get(0).nodeId(), stores.get(1).nodeId(), stores.get(3).nodeId());
+  private static List<Receipt> signReceipts(NodeInfo store) {
+    return List.of(
+        Receipt.sign(
+            SECRET,
+            store.nodeId(),
+            store.failureDomain(),
+            1,
+            BLOB_ID,
+            ContentHash.of(CONTENT),
+            CONTENT.length));
   }
 
   private static NodeInfo createStore(int index) {
@@ -72,8 +108,7 @@ class BlobStagerTest {
   }
 
   /** Opens no socket. All stores sign at once, except {@code silentStore}, which never answers. */
-  private record ScriptedTransport(
-      List<NodeInfo> stores, NodeInfo silentStore, AtomicInteger responsiveAnswerCount)
+  private record ScriptedTransport(NodeInfo silentStore, AtomicInteger responsiveAnswerCount)
       implements Transport {
     @Override
     @SuppressWarnings("unchecked")
@@ -81,24 +116,52 @@ class BlobStagerTest {
       if (address.equals(silentStore.address()) || !(request instanceof StageBlobs)) {
         return new CompletableFuture<>();
       }
-      NodeInfo store =
-          stores.stream().filter(node -> node.address().equals(address)).findFirst().orElseThrow();
-      return CompletableFuture.completedFuture(
-          (R)
-              List.of(
-                  Receipt.sign(
-                      SECRET,
-                      store.nodeId(),
-                      store.failureDomain(),
-                      1,
-                      BLOB_ID,
-                      ContentHash.of(CONTENT),
-                      CONTENT.length)));
+      return CompletableFuture.completedFuture((R) signReceipts(findStore(address)));
     }
 
     @Override
     public boolean isResponsive(Address address) {
       return !address.equals(silentStore.address()) || responsiveAnswerCount.getAndDecrement() > 0;
+    }
+  }
+
+  /**
+   * Opens no socket, so no pause of the test makes a store unresponsive. The first {@code
+   * promptCount} stores sign at once, and the others once the third has answered three probes.
+   */
+  private static final class SlowDisks implements Transport {
+    final List<NodeInfo> writtenStores = new ArrayList<>();
+    private final int promptCount;
+    private final DiskStall promptStall;
+    private final DiskStall lateStall;
+    private final CompletableFuture<?> sync = new CompletableFuture<>();
+    private int probeCount;
+
+    SlowDisks(int promptCount, DiskStall promptStall, DiskStall lateStall) {
+      this.promptCount = promptCount;
+      this.promptStall = promptStall;
+      this.lateStall = lateStall;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <R> CompletableFuture<R> send(Address address, Request<R> request) {
+      NodeInfo store = findStore(address);
+      boolean isPrompt = STORES.indexOf(store) < promptCount;
+      if (request instanceof StageBlobs) {
+        writtenStores.add(store);
+        return (isPrompt ? CompletableFuture.completedFuture(null) : sync)
+            .thenApply(_ -> (R) signReceipts(store));
+      }
+      if (store.equals(STORES.get(2)) && ++probeCount == 3) {
+        sync.complete(null);
+      }
+      return CompletableFuture.completedFuture((R) (isPrompt ? promptStall : lateStall));
+    }
+
+    @Override
+    public boolean isResponsive(Address address) {
+      return true;
     }
   }
 }
