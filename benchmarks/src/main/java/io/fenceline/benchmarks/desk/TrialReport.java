@@ -70,6 +70,9 @@ record TrialReport(
             formatRow(
                 loadClass.toString(), selectOutcomes(loadClass).mapToDouble(Outcome::seconds)));
       }
+      if (!byRange.isEmpty()) {
+        lines.add(formatRow("  until published", selectOutcomes(loadClass).mapToDouble(outcome -> outcome.seconds() - outcome.readSeconds())));
+      }
       if (byRange.size() > 1) {
         byRange.forEach((sessionCount, group) ->
             lines.add(
