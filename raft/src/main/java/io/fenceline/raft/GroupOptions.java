@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import io.fenceline.raft.storage.VerifyingSnapshotStorage;
 import java.nio.file.Path;
 
 /** JRaft's settings for one group; journal/raft-adapter.md gives the reasons. */
@@ -16,7 +16,7 @@ final class GroupOptions extends NodeOptions {
   private static final int HEARTBEAT_INTERVAL_MILLIS = 1_000;
 
   private final RaftEndpoint endpoint;
-  private final SnapshotStorage snapshots;
+  private final VerifyingSnapshotStorage snapshots;
 
   GroupOptions(
       RaftEndpoint endpoint, LogStorage log, RaftMetaStorage meta, Path snapshotDirectory) {
@@ -28,7 +28,7 @@ final class GroupOptions extends NodeOptions {
     setRpcProcessorThreadPoolSize(6);
     setSnapshotIntervalSecs(600);
     setSnapshotUri(snapshotDirectory.toString());
-    snapshots = new LocalSnapshotStorage(getSnapshotUri(), null, getRaftOptions());
+    snapshots = new VerifyingSnapshotStorage(snapshotDirectory, getRaftOptions());
     setLogUri("shared");
     setRaftMetaUri("shared");
     setServiceFactory(
@@ -59,7 +59,7 @@ final class GroupOptions extends NodeOptions {
     raft.setSyncMeta(true);
   }
 
-  SnapshotStorage getSnapshotStorage() {
+  VerifyingSnapshotStorage getSnapshotStorage() {
     return snapshots;
   }
 

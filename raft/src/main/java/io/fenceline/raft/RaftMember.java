@@ -211,6 +211,11 @@ public final class RaftMember implements LocalReplica {
     node.transferLeadershipTo(toPeerId(successor));
   }
 
+  /** Returns how many damaged files this replica has refused in its peers' snapshots. */
+  long getRejectedFileCount() {
+    return options.getSnapshotStorage().getRejectedFileCount();
+  }
+
   /** Starts a snapshot if {@code commandCount} commands were applied since the last one. */
   void takeSnapshotIfDue(int commandCount) {
     // JRaft can skip a request, such as one during its first batch, so the next round repeats it.

@@ -2,6 +2,7 @@ package io.fenceline.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
 import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftDamageTest {
   private static final String METADATA_FILE_NAME = "__raft_snapshot_meta";
@@ -64,6 +67,40 @@ class RaftDamageTest {
         raft.awaitAcknowledgedValues(0);
         raft.stopNode(0);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", "OPTIONS"})
+  void refusesADamagedSnapshotOfTheLeaderAndCatchesUpFromItsSuccessor(String namePart)
+      throws IOException {
+    try (var raft = new RaftFixture(directory, 3)) {
+      // Node 0 has a log, and the leader has discarded the entries that follow it.
+      raft.commitValues(5);
+      raft.awaitAcknowledgedValues(0);
+      raft.stopNode(0);
+      raft.commitValues(150);
+      int leader = raft.awaitLeader();
+      Path snapshots = raft.getDataDirectory(leader).resolve("raft", "catalog.snapshots");
+      raft.takeSnapshot(leader);
+      try (Stream<Path> paths = Files.walk(snapshots)) {
+        for (Path file :
+            paths.filter(path -> path.getFileName().toString().contains(namePart)).toList()) {
+          // The file is a hard link to one of the running database, which must stay intact.
+          byte[] content = Files.readAllBytes(file);
+          Files.delete(file);
+          Files.write(file, flipBit(content, 80));
+        }
+      }
+
+      raft.startNode(0, false);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> raft.getGroup(0).getMember().getRejectedFileCount() > 0);
+      raft.stopNode(leader);
+
+      raft.awaitAcknowledgedValues(0);
+      assertThat(raft.getDataDirectory(0)).isDirectoryNotContaining("glob:**/raft.corrupt-*");
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -134,6 +135,17 @@ final class RaftFixture implements AutoCloseable {
     await()
         .atMost(TIMEOUT)
         .untilAsserted(() -> assertThat(snapshots).isDirectoryContaining("glob:**/snapshot_*"));
+  }
+
+  /** Returns once a replica's snapshot covers all its entries, so that it starts no other. */
+  void takeSnapshot(int index) {
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> {
+          var result = new CompletableFuture<Boolean>();
+          getGroup(index).getMember().getNode().snapshot(status -> result.complete(status.isOk()));
+          return Futures.await(result);
+        });
   }
 
   void commitValues(int count) {

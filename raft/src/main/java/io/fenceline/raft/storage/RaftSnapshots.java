@@ -38,7 +38,7 @@ public final class RaftSnapshots {
   private static void addFiles(SnapshotWriter writer, SnapshotMeta meta, Path checkpoint) {
     for (Path file : RaftDirectory.listFiles(checkpoint)) {
       LocalFileMeta.Builder fileMeta = LocalFileMeta.newBuilder();
-      if (!file.toString().endsWith(".sst")) {
+      if (!isTable(file)) {
         fileMeta.setChecksum(computeChecksum(meta, file));
       }
       writer.addFile(getEntryName(file), fileMeta.build());
@@ -82,12 +82,30 @@ public final class RaftSnapshots {
         RaftDirectory.listFiles(checkpoint).stream().map(RaftSnapshots::getEntryName).toList();
     requireIntact(names.equals(expectedNames), checkpoint);
     for (LocalSnapshotPbMeta.File entry : metadata.getFilesList()) {
-      Path file = snapshot.resolve(entry.getName());
-      if (entry.getMeta().hasChecksum()) {
-        requireIntact(
-            entry.getMeta().getChecksum().equals(computeChecksum(metadata.getMeta(), file)), file);
-      }
+      verifyChecksum(metadata.getMeta(), entry, snapshot);
     }
+  }
+
+  /** Verifies one file of a snapshot, including a table's content. */
+  static void verifyDownloadedFile(
+      SnapshotMeta meta, LocalSnapshotPbMeta.File entry, Path snapshot) {
+    verifyChecksum(meta, entry, snapshot);
+    Path file = snapshot.resolve(entry.getName());
+    if (isTable(file)) {
+      RocksDatabases.verifyTable(file);
+    }
+  }
+
+  private static void verifyChecksum(
+      SnapshotMeta meta, LocalSnapshotPbMeta.File entry, Path snapshot) {
+    if (entry.getMeta().hasChecksum()) {
+      Path file = snapshot.resolve(entry.getName());
+      requireIntact(entry.getMeta().getChecksum().equals(computeChecksum(meta, file)), file);
+    }
+  }
+
+  private static boolean isTable(Path file) {
+    return file.toString().endsWith(".sst");
   }
 
   /** The file holds a message's type name and then the message, each after its length. */

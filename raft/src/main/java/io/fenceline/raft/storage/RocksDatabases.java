@@ -15,6 +15,7 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 
 /** The native library, settings and error mapping that all RocksDB databases here share. */
@@ -84,6 +85,17 @@ final class RocksDatabases {
         database.close();
       }
       throw describeFailure(directory, e);
+    }
+  }
+
+  /** Verifies all checksums of one table file. */
+  static void verifyTable(Path file) {
+    try (var options = new Options();
+        var reader = new SstFileReader(options)) {
+      reader.open(file.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw describeFailure(file, e);
     }
   }
 
