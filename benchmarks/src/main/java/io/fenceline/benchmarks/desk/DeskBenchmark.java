@@ -90,7 +90,11 @@ public final class DeskBenchmark implements Callable<Integer> {
   /** Returns whether every run, stream and check succeeded. */
   private boolean runTrial(ClientConfig config) {
     var admin = new FencelineClient(config);
-    ContentHash snapshotId = DeskOptions.sealTables(admin, options.listBatchClasses());
+    List<LoadClass> batchClasses = new ArrayList<>(options.listBatchClasses());
+    if (hasWholeHistoryRun) {
+      batchClasses.add(LoadClass.LARGE);
+    }
+    ContentHash snapshotId = DeskOptions.sealTables(admin, batchClasses);
     var analysts = new Analysts(config, options.serialNumber);
     var generator = new FlowGenerator(options.data, options.seed, options.serialNumber);
     var random = new SplittableRandom(~options.seed);
