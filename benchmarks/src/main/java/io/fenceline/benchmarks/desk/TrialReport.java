@@ -71,7 +71,11 @@ record TrialReport(
                 loadClass.toString(), selectOutcomes(loadClass).mapToDouble(Outcome::seconds)));
       }
       if (!byRange.isEmpty()) {
-        lines.add(formatRow("  until published", selectOutcomes(loadClass).mapToDouble(outcome -> outcome.seconds() - outcome.readSeconds())));
+        lines.add(
+            formatRow(
+                "  until published",
+                selectOutcomes(loadClass)
+                    .mapToDouble(outcome -> outcome.seconds() - outcome.readSeconds())));
       }
       if (byRange.size() > 1) {
         byRange.forEach((sessionCount, group) ->

@@ -35,6 +35,7 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
 
   private final ReplicatedGroup<CatalogEntry, CatalogMachine> group;
   private final ScheduledExecutorService timer;
+  private final ManifestPages largePages = new ManifestPages();
   private final List<Poll> polls = new ArrayList<>();
   private final Set<Long> scheduledFrontiers = new HashSet<>();
 
@@ -55,13 +56,15 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
           && group.isLeader()
           && datasets.hasGeneration(request.datasetId())) {
         if (isSatisfied(request, datasets)) {
-          return CompletableFuture.completedFuture(machine.readManifest(request));
+          return CompletableFuture.completedFuture(largePages.readManifest(machine, request));
         }
         if (datasets.getGeneration(request.datasetId()).isLive()) {
           return addPoll(request, now);
         }
       }
-      return group.read((current, _) -> current.readManifest(request));
+      return group
+          .read((current, _) -> largePages.readManifest(current, request))
+          .thenCompose(ManifestPolls::leaveRaftThread);
     });
   }
 
@@ -97,6 +100,16 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
       // Encoding a thousand replies must not delay the next entry.
       poll.reply().completeAsync(() -> page, Thread::startVirtualThread);
     }
+  }
+
+  /**
+   * A read completes on the thread that receives Raft's replies, which must not encode a large
+   * page.
+   */
+  private static CompletableFuture<Manifest> leaveRaftThread(Manifest page) {
+    return page.segments().size() < ManifestPages.MIN_LARGE_SEGMENT_COUNT
+        ? CompletableFuture.completedFuture(page)
+        : CompletableFuture.supplyAsync(() -> page, Thread::startVirtualThread);
   }
 
   private CompletableFuture<Manifest> addPoll(ReadManifest request, LogTime now) {

@@ -22,8 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 
 /**
  * The leader's view of which nodes are up. After an election a registered node is presumed up until
@@ -90,13 +92,29 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
     while (request.role() == null && group.readLocal((_, now) -> isAwaitingHeartbeats(now))) {
       Futures.sleep(FIRST_HEARTBEAT_POLL_INTERVAL);
     }
-    return Futures.await(
-        group.read((machine, now) ->
-            machine.getNodeTable().listNodes().stream()
-                .filter(registration ->
-                    request.role() == null || request.role() == registration.node().role())
-                .map(registration -> getStatus(registration, now))
-                .toList()));
+    List<NodeStatus> nodes =
+        Futures.await(
+            group.read((machine, now) ->
+                machine.getNodeTable().listNodes().stream()
+                    .filter(registration ->
+                        request.role() == null || request.role() == registration.node().role())
+                    .map(registration -> getStatus(registration, now))
+                    .toList()));
+    Set<String> metricNames = request.metricNames();
+    return metricNames == null
+        ? nodes
+        : nodes.stream().map(node -> selectMetrics(node, metricNames)).toList();
+  }
+
+  private static NodeStatus selectMetrics(NodeStatus status, Set<String> names) {
+    return new NodeStatus(
+        status.node(),
+        status.isUp(),
+        status.isDraining(),
+        status.silenceMillis(),
+        names.stream()
+            .filter(status.metrics()::containsKey)
+            .collect(Collectors.toMap(name -> name, status.metrics()::get)));
   }
 
   private static PeerHealth expectHeartbeat(LogTime now) {

@@ -6,6 +6,7 @@ import io.fenceline.transport.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The messages by which nodes find each other. Coordinators serve all but {@link GetMetrics}. */
@@ -41,8 +42,17 @@ public final class MembershipProtocol {
   /** Tells a node whether an operator is draining it, and where the coordinators are. */
   public record HeartbeatReply(boolean isDraining, List<Address> coordinatorAddresses) {}
 
-  /** Lists the registered nodes of {@code role}, or of all roles if it is null. */
-  public record ListNodes(@Nullable NodeRole role) implements GroupRequest<List<NodeStatus>> {
+  /**
+   * Lists the registered nodes of {@code role}, or of all roles if it is null.
+   *
+   * @param metricNames the metrics to include; null for all
+   */
+  public record ListNodes(@Nullable NodeRole role, @Nullable Set<String> metricNames)
+      implements GroupRequest<List<NodeStatus>> {
+    public ListNodes(@Nullable NodeRole role) {
+      this(role, null);
+    }
+
     @Override
     public GroupId groupId() {
       return GroupId.CATALOG;
