@@ -213,7 +213,11 @@ public final class Segment {
   /** Returns null if the segment has no such column, which means that all its values are null. */
   public @Nullable SegmentColumn findColumn(String name) {
     int index = schema.indexOf(name);
-    return index < 0 ? null : requirePart(columns.get(index));
+    return index < 0 ? null : getColumn(index);
+  }
+
+  SegmentColumn getColumn(int index) {
+    return requirePart(columns.get(index));
   }
 
   /**

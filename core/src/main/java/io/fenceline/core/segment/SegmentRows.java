@@ -1,11 +1,10 @@
 package io.fenceline.core.segment;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.core.record.RecordBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Decodes whole rows of a {@link Segment} onto the heap. Scans read its columns in place instead.
@@ -35,9 +34,8 @@ final class SegmentRows {
             new long[rowCount],
             new long[rowCount],
             segment.getDeletedRows().toArray(fromRow, toRow),
-            segment.getSchema().columns().stream()
-                .map(column ->
-                    requireNonNull(segment.findColumn(column.name())).readValues(fromRow, toRow))
+            IntStream.range(0, segment.getSchema().columns().size())
+                .mapToObj(index -> segment.getColumn(index).readValues(fromRow, toRow))
                 .toList());
     segment.getEventTimes().read(fromRow, toRow, batch.eventTimes(), 0);
     segment.getRecordIds().read(fromRow, toRow, batch.recordIds(), 0);

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a dataset's record versions from its segments, with bounded heap. Each method passes
@@ -35,6 +36,12 @@ public final class DatasetReader {
   private final List<Segment> cursorSegments = new ArrayList<>();
   private RecordBatchBuilder output;
   private long heapBytes;
+
+  /** Consecutive rows of one batch that are not copied to {@link #output} yet. */
+  private @Nullable RecordBatch runBatch;
+
+  private int runStart;
+  private int runEnd;
 
   /** Creates a reader that moves open segments to {@code scratchMemory} once they pass 32 MiB. */
   public DatasetReader(
@@ -183,12 +190,26 @@ public final class DatasetReader {
   }
 
   private void emitRow(RecordBatch batch, int row, Consumer<RecordBatch> consumer) {
-    if (output.addRows(batch, row, row + 1).getRowCount() == OUTPUT_ROW_COUNT) {
+    if (batch != runBatch || row != runEnd) {
+      copyRun();
+      runBatch = batch;
+      runStart = row;
+    }
+    runEnd = row + 1;
+    if (output.getRowCount() + runEnd - runStart == OUTPUT_ROW_COUNT) {
       flushOutput(consumer);
     }
   }
 
+  private void copyRun() {
+    if (runBatch != null) {
+      output.addRows(runBatch, runStart, runEnd);
+      runBatch = null;
+    }
+  }
+
   private void flushOutput(Consumer<RecordBatch> consumer) {
+    copyRun();
     RecordBatch batch = output.build();
     output = new RecordBatchBuilder(schema);
     if (batch.rowCount() > 0) {

@@ -29,6 +29,8 @@ final class VersionCursor {
   private final PrimitiveIterator.OfInt keyIndexes;
   private int nextSegmentRow;
   private int endSegmentRow;
+  private int rangeStart;
+  private int rangeEnd;
   private @Nullable RecordBatch chunk;
   private int nextChunkRow;
 
@@ -55,14 +57,29 @@ final class VersionCursor {
     return null;
   }
 
-  private boolean readChunk() {
-    while (nextSegmentRow >= endSegmentRow) {
-      if (!keyIndexes.hasNext()) {
-        return false;
-      }
+  /** Makes [rangeStart, rangeEnd) the selected rows of the next key that has any. */
+  private boolean findNextRange() {
+    while (rangeStart >= rangeEnd && keyIndexes.hasNext()) {
       int keyIndex = keyIndexes.nextInt();
-      nextSegmentRow = segment.findFirstRowAfter(keyIndex, query.afterEventTime());
-      endSegmentRow = segment.findFirstRowAfter(keyIndex, query.throughEventTime());
+      rangeStart = segment.findFirstRowAfter(keyIndex, query.afterEventTime());
+      rangeEnd = segment.findFirstRowAfter(keyIndex, query.throughEventTime());
+    }
+    return rangeStart < rangeEnd;
+  }
+
+  private boolean readChunk() {
+    // A chunk spans keys whose rows are adjacent, since each chunk has a cost for each column.
+    while (endSegmentRow - nextSegmentRow < CHUNK_ROW_COUNT && findNextRange()) {
+      if (nextSegmentRow >= endSegmentRow) {
+        nextSegmentRow = rangeStart;
+      } else if (rangeStart != endSegmentRow) {
+        break;
+      }
+      endSegmentRow = rangeEnd;
+      rangeStart = rangeEnd;
+    }
+    if (nextSegmentRow >= endSegmentRow) {
+      return false;
     }
     chunk =
         segment.readBatch(
