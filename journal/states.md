@@ -44,4 +44,4 @@ Both were taken on a shared machine with a load of about 70 on 32 cores.
 
 ## Not done
 
-A flow with states is not cut, so it shares no columns, and its lookback must fit one worker. A verification or preview that loses its worker starts again from the start or from the last stored checkpoint.
+Only the expressions that read no state are cut into columns, so the lookbacks over states must fit one worker. A verification or preview that loses its worker starts again from the start or from the last stored checkpoint.

@@ -9,6 +9,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.engine.fixture.LocalBlocks;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
@@ -148,6 +149,7 @@ public final class DeskFlowBenchmark implements Runnable {
               bounds,
               start,
               Math.min(last, start + taskWindowCount - 1),
+              new StateCursor(),
               _ -> {});
     }
     double seconds = (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e9;

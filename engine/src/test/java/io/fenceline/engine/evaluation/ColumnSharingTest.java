@@ -10,6 +10,7 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.engine.fixture.LocalBlocks;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
@@ -96,6 +97,22 @@ class ColumnSharingTest {
     assertThat(narrowedTaskCount).isPositive();
     assertThat(hitCount).isPositive();
     assertThat(continuationCount).isPositive();
+  }
+
+  @Test
+  void fragmentsOfFlowsWithStatesEqualTheWholePlan() {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 2; seed++) {
+      GeneratedCase test = StatePropertyTest.generateCase(seed);
+      TestSegments segments = TestSegments.partitionRandomly(test.catalog(), test.random());
+      var blocks = new LocalBlocks(test.random()::nextBoolean);
+      for (int run = 0; run < 3; run++) {
+        assertRunIsUnchanged(
+            test.toString(), test.plan(), segments, blocks, test.random(), run == 0);
+      }
+      hitCount += blocks.getColumnHitCount();
+    }
+    assertThat(testedPurposes).containsExactly(Column.Purpose.SHARING, Column.Purpose.SPLITTING);
+    assertThat(hitCount).isPositive();
   }
 
   /** Each variant differs from the first flow in one part of a block's identity. */
@@ -209,7 +226,10 @@ class ColumnSharingTest {
     long earliest =
         Math.max(
             schedule.getFirstWindow(), schedule.findWindowAtOrBefore(DataGenerator.START_TIME));
-    long first = sharesAll ? earliest : random.nextLong(earliest, last + 1);
+    long first =
+        plan.hasStates()
+            ? plan.getStartWindow()
+            : sharesAll ? earliest : random.nextLong(earliest, last + 1);
     List<Integer> sharedIds =
         IntStream.range(0, plan.getNodes().size())
             .filter(_ -> sharesAll || random.nextInt(4) == 0)
@@ -229,6 +249,7 @@ class ColumnSharingTest {
     BarSource wholeSource =
         BlockBarSource.compute(plan, segments.getManifests(), segments, first, last);
     var expected = new Evaluator(plan, wholeSource);
+    var states = new StateCursor();
     for (long start = first, end; start <= last; start = end + 1) {
       end = Math.min(last, start + random.nextInt(25));
       blocks.setPrefixWindowCount(random.nextInt(1, 25));
@@ -240,6 +261,7 @@ class ColumnSharingTest {
               bounds,
               start,
               end,
+              states,
               result ->
                   assertThat(result.findDifference(expected.evaluateWindow(result.window())))
                       .as(description)

@@ -82,7 +82,7 @@ class StatePropertyTest {
         expected.stream().map(WindowRows::fromResult).toList());
   }
 
-  private static GeneratedCase generateCase(long seed) {
+  static GeneratedCase generateCase(long seed) {
     GeneratedCase base = GeneratedCase.generate(seed, Precision.QUANTIZED);
     SplittableRandom random = base.random();
     // A state cannot keep a multiple of the factor itself.

@@ -17,7 +17,9 @@ final class Cones {
   final Plan plan;
   private final int[] retentions;
   private final BitSet[] cones;
-  private final BitSet upstreamReaders = new BitSet();
+
+  /** The nodes that no column can contain. */
+  private final BitSet uncuttableIds = new BitSet();
 
   Cones(Plan plan) {
     this.plan = plan;
@@ -28,10 +30,15 @@ final class Cones {
       cone.set(id);
       plan.getNodes().get(id).arguments().forEach(argument -> cone.or(cones[argument]));
       cones[id] = cone;
-      if (plan.getNodes().get(id) instanceof Node.Aggregate aggregate
-          && aggregate.streamInputs().anyMatch(input -> input.upstream() != null)) {
-        upstreamReaders.set(id);
-      }
+      uncuttableIds.set(
+          id,
+          switch (plan.getNodes().get(id)) {
+            case Node.State _, Node.Prior _ -> true;
+            // A block can reach beyond a run, where an upstream flow need not be published.
+            case Node.Aggregate aggregate ->
+                aggregate.streamInputs().anyMatch(input -> input.upstream() != null);
+            default -> false;
+          });
     }
   }
 
@@ -55,10 +62,9 @@ final class Cones {
   boolean canCut(int id, int retention) {
     Typing typing = plan.getTyping(id);
     // A column's block has no value for the keys that it lacks, and no strings.
-    // It can also reach beyond a run, where an upstream flow need not be published.
+
     return !plan.getNodes().get(id).arguments().isEmpty()
-        && !plan.hasStates()
-        && !cones[id].intersects(upstreamReaders)
+        && !cones[id].intersects(uncuttableIds)
         && typing.type() == ValueType.NUMBER
         && typing.keyBound() != typing.global()
         && (retention == 0 || plan.getRevisions(id) != Revisions.DENSE);
@@ -72,13 +78,14 @@ final class Cones {
     Arrays.fill(ages, -1);
     plan.getOutputs().forEach(output -> ages[output.node()] = plan.getOutputRetention());
     plan.getFilter().ifPresent(id -> ages[id] = 0);
+    plan.getStateIds().forEach(id -> ages[id] = 0);
     List<Integer> cuts = new ArrayList<>();
     for (int id = cones.length - 1; id >= 0; id--) {
       Node node = plan.getNodes().get(id);
       if (ages[id] >= 0 && canCut(id, ages[id]) && isSelected.test(id, ages[id])) {
         cuts.add(id);
       } else if (ages[id] >= 0) {
-        int age = node instanceof Node.FirstRelease ? 0 : ages[id] + plan.getReach(id);
+        int age = node instanceof Node.Release ? 0 : ages[id] + plan.getReach(id);
         node.arguments().forEach(argument -> ages[argument] = Math.max(ages[argument], age));
       }
     }

@@ -69,12 +69,9 @@ public final class FragmentPlanner {
 
   private record PlannedFragment(Fragment fragment, int bucketCount) {}
 
-  /**
-   * {@code depth} is 0 for the flow itself. A column's own node is never cut, nor is a flow with
-   * states.
-   */
+  /** {@code depth} is 0 for the flow itself. A column's own node is never cut. */
   private PlannedFragment planFragment(Plan whole, int depth) {
-    if (depth == MAX_DEPTH || whole.hasStates()) {
+    if (depth == MAX_DEPTH) {
       return new PlannedFragment(Fragment.of(whole, keyCount), 1);
     }
     Map<ContentHash, Column.Purpose> purposes = new HashMap<>();
@@ -91,7 +88,8 @@ public final class FragmentPlanner {
             isSplit ? splitting.findGlobalCuts() : splitting.findLargeCuts(),
             Column.Purpose.SPLITTING,
             purposes);
-    if (isolationKey == null && !isSplit) {
+    // A key outside a mask still has states to continue.
+    if (isolationKey == null && !isSplit && !whole.hasStates()) {
       plan = cutNodes(plan, masks.findCuts(plan, keyCount), Column.Purpose.MASKING, purposes);
     }
     List<Column> columns = new ArrayList<>();
@@ -103,7 +101,11 @@ public final class FragmentPlanner {
               plan, id, retention, requireNonNull(purposes.get(plan.getNodeHash(id))), depth + 1));
     }
     return new PlannedFragment(
-        new Fragment(plan, columns, keyCount, masks.isNarrow(plan) ? selectedFraction : 1),
+        new Fragment(
+            plan,
+            columns,
+            keyCount,
+            !whole.hasStates() && masks.isNarrow(plan) ? selectedFraction : 1),
         isSplit ? KeySplitting.chooseBucketCount(plan, keyCount) : 1);
   }
 

@@ -135,6 +135,7 @@ public final class Plan {
             Stream.concat(listColumnIds().stream(), nodeIds.stream())
                 .map(this::getNodeHash)
                 .collect(Collectors.toSet()));
+    stateIds.forEach(id -> builder.addState(terms.get(id)));
     outputs.forEach(output -> builder.addOutput(output.name(), terms.get(output.node())));
     filter.ifPresent(id -> builder.setFilter(terms.get(id)));
     return builder.buildFragment(header, outputRetention);

@@ -188,9 +188,10 @@ public final class BarLoader {
         task.getRun().isStream()
             ? new WindowRange(firstWindow, maxLastWindow + 1)
             : task.getRun().windows();
+    // A task with states can begin at a checkpoint before its run.
     var bounds =
         new FragmentLoader.Bounds(
-            schedule.getLastBarOfWindow(runWindows.start()),
+            schedule.getLastBarOfWindow(Math.min(firstWindow, runWindows.start())),
             schedule.getLastBarOfWindow(runWindows.end() - 1));
     return new FragmentLoader(
             fetcher,
