@@ -189,6 +189,7 @@ public final class DatasetReader {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // A run lies in one batch.
   private void emitRow(RecordBatch batch, int row, Consumer<RecordBatch> consumer) {
     if (batch != runBatch || row != runEnd) {
       copyRun();
