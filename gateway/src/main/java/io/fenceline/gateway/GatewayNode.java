@@ -103,16 +103,11 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
     routeGroups.add(new AliasRoutes(cluster, flowRegistry, binder.getStoredFlows()));
     routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry, guard));
+    var previews = new Previews(cluster, binder.getStoredFlows());
     routeGroups.add(
-        new RunRoutes(cluster, binder, calendars, flowRegistry, guard, inputTimes, usage));
-    routeGroups.add(
-        new ResultRoutes(
-            cluster,
-            calendars,
-            flowRegistry,
-            scanner,
-            guard,
-            new Previews(cluster, binder.getStoredFlows())));
+        new RunRoutes(
+            cluster, binder, calendars, flowRegistry, guard, inputTimes, usage, previews));
+    routeGroups.add(new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard, previews));
   }
 
   public static GatewayNode start(NodeContext context, GatewayOptions options) {

@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Loads the flows that earlier runs define, and describes them as inputs. Thread-safe. */
 public final class StoredFlows {
@@ -60,9 +61,18 @@ public final class StoredFlows {
   }
 
   public StoredFlow getFlow(String runId) {
+    return getFlow(runId, () -> cluster.gate().getRunSpec(RunId.parse(runId)));
+  }
+
+  /** Returns the flow of a run that need not be submitted yet. */
+  public StoredFlow getFlow(RunSpec run) {
+    return getFlow(run.runId().text(), () -> run);
+  }
+
+  private StoredFlow getFlow(String runId, Supplier<RunSpec> specReader) {
     StoredFlow flow = flowsByRunId.getIfPresent(runId);
     if (flow == null || !cluster.calendars().isCurrent(flow.definition().countCalendarChanges())) {
-      RunSpec spec = cluster.gate().getRunSpec(RunId.parse(runId));
+      RunSpec spec = specReader.get();
       CompiledFlow compiled = compileFlow(cluster, spec);
       ColumnChoice columns = spec.flow().columns();
       flow =

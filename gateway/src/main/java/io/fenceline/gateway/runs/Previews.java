@@ -1,9 +1,12 @@
 package io.fenceline.gateway.runs;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
@@ -25,8 +28,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +43,23 @@ import org.jspecify.annotations.Nullable;
 public final class Previews {
   private static final int MAX_SESSION_COUNT = 512;
 
+  /** How long a computation that a submission started waits for its reader. */
+  private static final Executor AFTER_READ_TIMEOUT =
+      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS, Thread::startVirtualThread);
+
+  private record EarlySession(WindowRange windows, CompletableFuture<PreviewSession> session) {
+    void close() {
+      var _ = session.thenAccept(PreviewSession::close);
+    }
+  }
+
   private final ClusterClients cluster;
   private final FlowClient flows;
   private final StoredFlows storedFlows;
   private final Semaphore sessionPermits = new Semaphore(MAX_SESSION_COUNT);
   private final Map<RunId, PreviewSession> sessionsByRun = new ConcurrentHashMap<>();
+
+  private final Map<RunId, EarlySession> earlySessions = new ConcurrentHashMap<>();
 
   public Previews(ClusterClients cluster, StoredFlows storedFlows) {
     this.cluster = cluster;
@@ -73,8 +92,37 @@ public final class Previews {
             .formatted(run.runId()));
   }
 
-  /** Starts to compute those of the preview's {@code windows} that are not published. */
+  /** Starts to compute a preview while it is submitted, for the read that usually follows. */
+  void startEarlySession(RunSpec preview) {
+    WindowRange windows = requireNonNull(RunLinks.decode(preview.metadata()).previewWindows());
+    EarlySession early =
+        earlySessions.computeIfAbsent(
+            preview.runId(),
+            _ ->
+                new EarlySession(
+                    windows,
+                    CompletableFuture.supplyAsync(
+                        () -> startSession(preview, windows), Thread::startVirtualThread)));
+    AFTER_READ_TIMEOUT.execute(() -> {
+      if (earlySessions.remove(preview.runId(), early)) {
+        early.close();
+      }
+    });
+  }
+
+  /** Returns the computation of those of the preview's {@code windows} that are not published. */
   public PreviewSession openSession(RunStatus preview, WindowRange windows) {
+    EarlySession early = earlySessions.remove(preview.runId());
+    if (early != null && early.windows.equals(windows)) {
+      return Futures.await(early.session);
+    }
+    if (early != null) {
+      early.close();
+    }
+    return startSession(cluster.gate().getRunSpec(preview.runId()), windows);
+  }
+
+  private PreviewSession startSession(RunSpec preview, WindowRange windows) {
     List<RunSpec> runs = planRuns(preview, windows);
     if (!sessionPermits.tryAcquire()) {
       throw new FencelineException(
@@ -98,22 +146,24 @@ public final class Previews {
   }
 
   /** Visits each flow after all its readers, and returns the runs in the opposite order. */
-  private List<RunSpec> planRuns(RunStatus preview, WindowRange windows) {
+  private List<RunSpec> planRuns(RunSpec preview, WindowRange windows) {
+    ContentHash flowId = preview.flow().flowId();
+    StoredFlows.StoredFlow own = storedFlows.getFlow(preview);
+    Function<UpstreamLink, StoredFlows.StoredFlow> flowFinder =
+        link -> link.flowId().equals(flowId) ? own : storedFlows.getFlow(link.sourceRunId());
     var runs = new ArrayList<RunSpec>();
     var pending = new HashMap<ContentHash, UpstreamLink>();
-    pending.put(
-        preview.flowId(), new UpstreamLink("", preview.runId().text(), preview.flowId(), windows));
+    pending.put(flowId, new UpstreamLink("", preview.runId().text(), flowId, windows));
     while (!pending.isEmpty()) {
       UpstreamLink link =
           Collections.max(
-              pending.values(),
-              Comparator.comparingInt(each -> storedFlows.getFlow(each.sourceRunId()).getLevel()));
+              pending.values(), Comparator.comparingInt(each -> flowFinder.apply(each).getLevel()));
       pending.remove(link.flowId());
       List<WindowRange> gaps = flows.getFlowState(link.flowId(), link.windows()).gaps();
       if (!gaps.isEmpty()) {
         WindowRange missing = gaps.getFirst().span(gaps.getLast());
         runs.addFirst(createSpec(preview, link, missing));
-        Plan plan = storedFlows.getFlow(link.sourceRunId()).plan();
+        Plan plan = flowFinder.apply(link).plan();
         for (UpstreamLink input : RunLinks.listUpstreams(plan, missing, RunMode.BATCH)) {
           pending.merge(input.flowId(), input, UpstreamLink::span);
         }
@@ -122,12 +172,13 @@ public final class Previews {
     return runs;
   }
 
-  private RunSpec createSpec(RunStatus preview, UpstreamLink link, WindowRange windows) {
-    RunSpec source = cluster.gate().getRunSpec(RunId.parse(link.sourceRunId()));
+  private RunSpec createSpec(RunSpec preview, UpstreamLink link, WindowRange windows) {
+    boolean isOwn = link.flowId().equals(preview.flow().flowId());
+    RunSpec source = isOwn ? preview : cluster.gate().getRunSpec(RunId.parse(link.sourceRunId()));
     return new RunSpec(
         cluster.gate().createRunId(link.flowId(), preview.owner(), UUID.randomUUID().toString()),
         preview.owner(),
-        link.flowId().equals(preview.flowId())
+        isOwn
             ? source.flow()
             : storedFlows
                 .bindCurrentInputs(link.sourceRunId())

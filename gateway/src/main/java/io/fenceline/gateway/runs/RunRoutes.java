@@ -53,6 +53,7 @@ public final class RunRoutes implements RouteGroup {
   private final FlowRegistry flowRegistry;
   private final DatasetGuard guard;
   private final RunPlanner planner;
+  private final Previews previews;
   private final VerificationPlanner verifications;
   private final RunSubmitter submitter;
   private final RunSupervisor supervisor;
@@ -64,7 +65,9 @@ public final class RunRoutes implements RouteGroup {
       FlowRegistry flowRegistry,
       DatasetGuard guard,
       InputTimes inputTimes,
-      StorageUsage usage) {
+      StorageUsage usage,
+      Previews previews) {
+    this.previews = previews;
     this.guard = guard;
     this.cluster = cluster;
     this.calendars = calendars;
@@ -165,6 +168,9 @@ public final class RunRoutes implements RouteGroup {
     var load = CompletableFuture.supplyAsync(gate::getClusterLoad, Thread::startVirtualThread);
     List<RunSpec> specs = planner.planRuns(user.name(), guard.createReadCheck(user), request, grid);
     submitter.checkAdmission(user, specs, Futures.await(load));
+    if (request.preview() && grid.isEmpty()) {
+      previews.startEarlySession(specs.getFirst());
+    }
     return specs.stream()
         .gather(Gatherers.mapConcurrent(SUBMISSION_CONCURRENCY, this::submitRun))
         .toList();

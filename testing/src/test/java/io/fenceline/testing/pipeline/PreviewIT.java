@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ContentHash;
@@ -104,6 +105,24 @@ class PreviewIT {
     assertThat(hashes)
         .hasSizeGreaterThan(200)
         .isEqualTo(client.readHashes(pipelines.runFlow(third).runId()));
+  }
+
+  @Test
+  void cancelsAPreviewThatNobodyReads() {
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    workers.forEach(NodeProcess::pause);
+    try {
+      submitPreview(FLOW.formatted("unread", 5));
+      var request = new RunApi.ListRunsRequest(null, Run.State.CANCELLED, null, null);
+
+      waitUntil(() ->
+          client.getConnection().call(RunApi.LIST_RUNS, request).runs().stream()
+              .anyMatch(run -> run.flowName().equals("unread")));
+
+      assertThat(pipelines.listRunningRuns()).isEmpty();
+    } finally {
+      workers.forEach(NodeProcess::resume);
+    }
   }
 
   @Test
