@@ -20,6 +20,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Stage 1: from segments to versioned bars](segment-scan.md)
 - [Folding batches of keys](batched-folds.md)
 - [Vector instructions in stage 1](vector-scans.md)
+- [Scans of short cells, and narrow vectors](short-cells.md)
 - [Sharing stage 1 between tasks and workers](shared-bar-blocks.md)
 - [Late rows in compacted segments](late-rows.md)
 - [A worker's memory](worker-memory.md)

@@ -60,3 +60,44 @@ make the JVM compile eagerly.
 The launcher keeps the upgrade, turns the replay off, and uses C1 only for commands that transfer
 little data. The fixed address again gained nothing. Of what remains, about 100 ms pass between
 picocli's initialization and the end of its first `CommandLine` constructor.
+
+## Halving it again
+
+A profile of `run` had 1,030 CPU-ms: 54% in C1's threads, 27% in the main thread and 18% in the two preloading threads.
+I had taken C1 for cheap. With one compiler thread for each few cores it compiled a long queue that the process never used,
+and its threads contended for their queue's lock.
+
+`run` of a tiny flow on 32 shared vCPUs, alternating, as medians of 11 or 15. Rows compare only within a trial.
+
+| Trial | Variant | Wall ms | CPU ms |
+| --- | --- | --- | --- |
+| load average 30 | the launcher as above | 339 | 848 |
+| | the JVM alone, with only the client's jars | 303 | 747 |
+| | and without the module options, and a cache without profiles | 320 | 778 |
+| | and reflection through the JVM instead of method handles | 329 | 761 |
+| | and a larger metaspace and young generation | 300 | 766 |
+| | or one compiler thread | 242 | 478 |
+| | or no compiler | 345 | 493 |
+| | or two threads and five times the thresholds | 275 | 455 |
+| | and a fixed archive address; and huge pages | 264; 277 | 440; 453 |
+| load average 13 | the launcher as above | 258 | 709 |
+| | short class path, one compiler thread, three preloading threads, fewer forks in the script | 158 | 412 |
+| | the same with C2 | 184 | 560 |
+| | the same with three times the thresholds | 165 | 399 |
+| load average 25 | the launcher as above | 334 | 786 |
+| | the second row of the last trial | 188 | 474 |
+| | and `RecordInstantiator`, and TLS in the training (ec1382b4) | 159 | 391 |
+| `runs list` over TLS, load average 80 | the launcher as above | 1,231 | 1,450 |
+| | the second row of the second trial | 874 | 1,034 |
+| | ec1382b4 | 617 | 824 |
+| load average 150 | ec1382b4 | 525 | 619 |
+| | the same without `ClassVersionUpgrade`, which therefore stays | 687 | 735 |
+
+The class path matters because `URL` and the platform's logger search it for service providers, which opens all 110 jars.
+Jackson calls a constructor through a method handle, and adapting one to the 26 parameters of `Run` took 40 ms after the
+response had arrived. The script itself went from 18 to 10 ms in a release, and takes 11 more in a checkout, where it
+looks for changed sources.
+
+Of the 133 ms of the best call, about 45 pass before `main`, and about 60 are picocli's reflection, half of it the proxy
+classes of annotations. Not built: a parser and a JSON binding of our own, for perhaps 50 ms, and a resident process that
+the script talks to, which would need its own authentication, working directories and signals.
