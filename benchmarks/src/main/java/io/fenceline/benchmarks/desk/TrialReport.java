@@ -1,11 +1,14 @@
 package io.fenceline.benchmarks.desk;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import io.fenceline.benchmarks.desk.RunExecutor.Outcome;
 import io.fenceline.benchmarks.live.LatencyLog;
+import io.fenceline.client.runs.Run;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -194,13 +197,14 @@ record TrialReport(
 
   private static String describeRun(Outcome outcome) {
     GeneratedRun run = outcome.submission();
-    return "Slow %s run %s at %.1f s: %.2f s (%.2f s to read), %d sessions, %s, %s"
+    return "Slow %s run %s at %.1f s: %.2f s (%.2f s to read; %s), %d sessions, %s, %s"
         .formatted(
             run.loadClass(),
             outcome.runs().getLast().runId(),
             outcome.dueSecond(),
             outcome.seconds(),
             outcome.readSeconds(),
+            describeTimes(outcome.runs().getLast()),
             run.sessionCount(),
             new TreeMap<>(run.params()),
             run.flow()
@@ -208,6 +212,18 @@ record TrialReport(
                 .lines()
                 .filter(line -> line.matches("(output|let (position|range|trend|features)) .*"))
                 .collect(joining("; ")));
+  }
+
+  private static String describeTimes(Run run) {
+    Run.TaskTimes times = run.taskTimes();
+    return times == null
+        ? "no task times"
+        : "%d ms in the cluster, tasks %d inputs %d evaluation %d staging"
+            .formatted(
+                Duration.between(run.submitTime(), requireNonNull(run.finishTime())).toMillis(),
+                times.inputMillis(),
+                times.evaluationMillis(),
+                times.stagingMillis());
   }
 
   private static String formatRow(String name, DoubleStream seconds) {
