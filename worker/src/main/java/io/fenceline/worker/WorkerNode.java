@@ -67,12 +67,17 @@ public final class WorkerNode implements AutoCloseable {
 
     memory = new WorkerMemory(context, options);
     memory.getDiskCache().adjustLimit();
-    InputServices inputs = createInputServices(context, memory.getDiskCache());
+    InputServices inputs =
+        createInputServices(context, memory.getDiskCache(), SMALL_SEGMENT_BYTE_COUNT);
+    // Downloads for the feed must not queue behind those of research. They share the disk cache.
+    InputServices feedInputs =
+        createInputServices(context, memory.getDiskCache(), SMALL_SEGMENT_BYTE_COUNT / 4);
     blockService = new BlockService(context, plans, inputs, memory, options.slotCount());
     var barLoader =
         new BarLoader(blockService, inputs, memory.getBlockByteLimit() / 2 / options.slotCount());
     liveInputs =
-        new LiveInputs(context, inputs, plans, new ViewMemory(VIEW_BYTE_COUNT), memory.getPool());
+        new LiveInputs(
+            context, feedInputs, plans, new ViewMemory(VIEW_BYTE_COUNT), memory.getPool());
     var batchDriver = new BatchDriver(barLoader);
     runner =
         new TaskRunner(
@@ -92,7 +97,11 @@ public final class WorkerNode implements AutoCloseable {
             this::startAttempt);
     context
         .getMetrics()
-        .registerGauge("downloaded_segment_bytes", inputs.segments()::getDownloadedByteCount);
+        .registerGauge(
+            "downloaded_segment_bytes",
+            () ->
+                inputs.segments().getDownloadedByteCount()
+                    + feedInputs.segments().getDownloadedByteCount());
     context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()
@@ -123,7 +132,8 @@ public final class WorkerNode implements AutoCloseable {
     taskThreads.getExecutor(attempt.getAssignment()).execute(() -> runner.runAttempt(attempt));
   }
 
-  private static InputServices createInputServices(NodeContext context, DiskCache disk) {
+  private static InputServices createInputServices(
+      NodeContext context, DiskCache disk, long heapByteLimit) {
     var catalog = new CatalogClient(context);
     var blobs = new BlobClient(context);
     var flowSegments = new FlowSegments(new GateClient(context), blobs, context.getTransport());
@@ -131,7 +141,7 @@ public final class WorkerNode implements AutoCloseable {
         catalog,
         blobs,
         new ManifestCache(catalog::getManifest),
-        new SegmentCache(flowSegments::readBlob, blobs::readRanges, disk, SMALL_SEGMENT_BYTE_COUNT),
+        new SegmentCache(flowSegments::readBlob, blobs::readRanges, disk, heapByteLimit),
         flowSegments);
   }
 

@@ -67,7 +67,8 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
     if (task.getOutput().isComplete()) {
       return;
     }
-    try (StepSubscription subscription = liveInputs.subscribe(task, isShared)) {
+    try (StepSubscription subscription =
+        liveInputs.subscribe(task, isShared, supply == BarSupply.PARTITIONS)) {
       if (supply == BarSupply.PARTITIONS) {
         if (task.isStandby() && task.getRun().flow().cost().hasSmallState()) {
           awaitPromotion(task, subscription);
@@ -132,6 +133,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
   private static void followPartitions(TaskContext task, StepSubscription subscription) {
     Plan plan = task.getPlan();
     long windowBar = getNextWindowBar(task);
+    subscription.retainLookback(windowBar);
     var source = new LiveBarSource(plan);
     followSteps(
         task,

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class FeedMirror {
   private final FlowDescriptor flow;
+  private final StepBudget budget;
   private final AggregatorKeys keys = new AggregatorKeys(KeyPartition.ALL);
   private final List<PartitionClient> partitions = new ArrayList<>();
   private final Map<Series, MirroredSeries> mirroredSeries = new LinkedHashMap<>();
@@ -34,7 +35,9 @@ final class FeedMirror {
   private volatile boolean isClosed;
 
   /** {@code flow} is one that has the group's datasets. */
-  FeedMirror(ContentHash feedId, int partitionCount, FlowDescriptor flow, Peers peers) {
+  FeedMirror(
+      ContentHash feedId, int partitionCount, FlowDescriptor flow, Peers peers, StepBudget budget) {
+    this.budget = budget;
     this.flow = flow;
     times = new long[partitionCount];
     Arrays.fill(times, Long.MIN_VALUE);
@@ -69,10 +72,14 @@ final class FeedMirror {
   }
 
   synchronized MirroredSeries.Reader addReader(
-      Series series, FlowDescriptor readerFlow, int aggregateIndex, Demand demand) {
+      Series series,
+      FlowDescriptor readerFlow,
+      int aggregateIndex,
+      Demand demand,
+      int retainedStepCount) {
     return mirroredSeries
         .computeIfAbsent(series, _ -> new MirroredSeries(series, times.length))
-        .addReader(readerFlow, aggregateIndex, demand);
+        .addReader(readerFlow, aggregateIndex, demand, retainedStepCount);
   }
 
   synchronized void removeReader(MirroredSeries.Reader reader) {
@@ -85,8 +92,14 @@ final class FeedMirror {
     return mirroredSeries.values().stream().map(MirroredSeries::getRequest).toList();
   }
 
-  synchronized long getByteCount() {
-    return mirroredSeries.values().stream().mapToLong(MirroredSeries::getByteCount).sum();
+  synchronized List<StepLog<?>> listLogs() {
+    return mirroredSeries.values().stream()
+        .<StepLog<?>>flatMap(each -> each.listLogs().stream())
+        .toList();
+  }
+
+  long getLogByteLimit() {
+    return budget.getLogByteLimit();
   }
 
   synchronized long getTime(int partitionIndex) {

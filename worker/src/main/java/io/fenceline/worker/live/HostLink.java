@@ -66,7 +66,12 @@ final class HostLink {
       KeyMap known = keyMap;
       var interest =
           new Interest(
-              partition, messages, List.copyOf(flows.values()), known.hostId, known.slots.length);
+              partition,
+              messages,
+              series.stream().map(each -> each.first().mirrored.findUnreadStep()).toList(),
+              List.copyOf(flows.values()),
+              known.hostId,
+              known.slots.length);
       Reply reply = transport.call(node.address(), requestFactory.apply(interest));
       if (reply.missingFlowIds().isEmpty()) {
         addSteps(series, reply, extendKeyMap(known, reply));

@@ -24,6 +24,7 @@ record HostServices(
     InputServices inputs,
     RecordingCache recordings,
     ViewMemory memory,
+    StepBudget stepBudget,
     Executor stepPool,
     Executor loadPool,
     Semaphore loadPermits) {

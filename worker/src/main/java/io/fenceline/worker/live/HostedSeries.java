@@ -1,6 +1,7 @@
 package io.fenceline.worker.live;
 
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One series of a hosted partition. Its host's monitor guards it. */
 final class HostedSeries {
+  /** Longer than the interval of a caller's polls. */
+  private static final long UNREAD_PERIOD_NANOS = 5 * Times.SECOND;
+
   final Series series;
   final StepLog<Payload> log = new StepLog<>();
 
@@ -22,8 +26,28 @@ final class HostedSeries {
   /** The newest computation of its past steps. */
   CompletableFuture<?> pastSteps = CompletableFuture.completedFuture(true);
 
+  /** The oldest step that callers have reported as unread, in this period and the one before. */
+  private long unreadStep = Long.MAX_VALUE;
+
+  private long earlierUnreadStep = Long.MAX_VALUE;
+  private long periodStartNanos = System.nanoTime();
+
   HostedSeries(Series series) {
     this.series = series;
+  }
+
+  void markUnread(long step) {
+    unreadStep = Math.min(unreadStep, step);
+  }
+
+  /** Returns the oldest step that some stream has recently been waiting to read, or the maximum. */
+  long findUnreadStep() {
+    if (System.nanoTime() - periodStartNanos > UNREAD_PERIOD_NANOS) {
+      periodStartNanos = System.nanoTime();
+      earlierUnreadStep = unreadStep;
+      unreadStep = Long.MAX_VALUE;
+    }
+    return Math.min(unreadStep, earlierUnreadStep);
   }
 
   void addUpdate(BarUpdate update, Demand demand, InputState inputs) {

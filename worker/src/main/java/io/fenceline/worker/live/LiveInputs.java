@@ -30,6 +30,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A worker's part in live streams: it hosts partitions for the cluster, and mirrors the series that
@@ -74,13 +76,14 @@ public final class LiveInputs implements AutoCloseable {
             inputs,
             new RecordingCache(inputs, peers),
             memory,
+            new StepBudget(pool.getLimit() / 2),
             createPool("live-step", threadCount),
             createPool("live-load", Math.ceilDiv(threadCount, 2)),
             new Semaphore(MAX_LOAD_COUNT, true));
     partitions = new PartitionService(context.getRouter(), services, plans);
     context.getMetrics().registerGauge("live_partition_count", partitions::getPartitionCount);
     context.getMetrics().registerGauge("live_record_bytes", memory::getUsedByteCount);
-    context.getMetrics().registerGauge("live_bar_bytes", this::getByteCount);
+    context.getMetrics().registerGauge("live_bar_bytes", () -> LongStream.of(measureLogs()).sum());
     reservation = pool.openReservation(MemoryPool.Use.LIVE, "The live feed");
     reserver = PeriodicTask.start("live-memory", Duration.ofSeconds(1), this::reserveMemory);
   }
@@ -116,17 +119,31 @@ public final class LiveInputs implements AutoCloseable {
     return reservedByteCount;
   }
 
-  /** Subscribes the task's stream. Unless {@code isShared}, it gets aggregators of its own. */
-  public synchronized StepSubscription subscribe(TaskContext task, boolean isShared) {
+  /**
+   * Subscribes the task's stream.
+   *
+   * @param isShared otherwise it gets aggregators of its own
+   * @param readsLookback whether its lookback comes from the partitions too
+   */
+  public synchronized StepSubscription subscribe(
+      TaskContext task, boolean isShared, boolean readsLookback) {
     Plan plan = task.getPlan();
     FlowDescriptor flow = task.getRun().flow();
     ContentHash feedId = FeedIds.computeFeedId(plan, isShared);
     FeedMirror mirror =
-        mirrors.computeIfAbsent(feedId, _ -> new FeedMirror(feedId, PARTITION_COUNT, flow, peers));
+        mirrors.computeIfAbsent(
+            feedId,
+            _ -> new FeedMirror(feedId, PARTITION_COUNT, flow, peers, services.stepBudget()));
     List<Reader> readers = new ArrayList<>();
     for (Demand demand : Demand.listDemands(plan)) {
       int index = readers.size();
-      readers.add(mirror.addReader(Series.of(plan, index, isShared), flow, index, demand));
+      readers.add(
+          mirror.addReader(
+              Series.of(plan, index, isShared),
+              flow,
+              index,
+              demand,
+              readsLookback ? demand.horizon() : 0));
     }
     if (streamCounts.merge(mirror, 1, Integer::sum) == 1) {
       mirror.start();
@@ -152,9 +169,11 @@ public final class LiveInputs implements AutoCloseable {
     }
   }
 
-  /** Keeps research from the heap that the logs of steps take. They are bounded by themselves. */
+  /** Bounds the logs of steps, and keeps research from the heap that they take. */
   private void reserveMemory() {
-    long byteCount = getByteCount();
+    long[] logByteCounts = measureLogs();
+    services.stepBudget().updateLimit(logByteCounts);
+    long byteCount = LongStream.of(logByteCounts).sum();
     if (byteCount > reservedByteCount || byteCount < reservedByteCount / 2) {
       reservedByteCount = byteCount + byteCount / 8;
       reservation.close();
@@ -162,9 +181,12 @@ public final class LiveInputs implements AutoCloseable {
     }
   }
 
-  private synchronized long getByteCount() {
-    return partitions.getByteCount()
-        + mirrors.values().stream().mapToLong(FeedMirror::getByteCount).sum();
+  private synchronized long[] measureLogs() {
+    return Stream.concat(
+            partitions.listLogs().stream(),
+            mirrors.values().stream().flatMap(mirror -> mirror.listLogs().stream()))
+        .mapToLong(StepLog::getByteCount)
+        .toArray();
   }
 
   /** Its threads end when they are idle, so it needs no shutdown. */

@@ -24,11 +24,19 @@ final class MirroredSeries {
     final int aggregateIndex;
     final Demand demand;
 
+    /** The past steps that it, or a stream like it, reads from a log when it starts. */
+    final int retainedStepCount;
+
     /** The oldest step that it has not read. */
     volatile long unreadStep = Long.MAX_VALUE;
 
     private Reader(
-        MirroredSeries mirrored, FlowDescriptor flow, int aggregateIndex, Demand demand) {
+        MirroredSeries mirrored,
+        FlowDescriptor flow,
+        int aggregateIndex,
+        Demand demand,
+        int retainedStepCount) {
+      this.retainedStepCount = retainedStepCount;
       this.mirrored = mirrored;
       this.flow = flow;
       this.aggregateIndex = aggregateIndex;
@@ -52,8 +60,9 @@ final class MirroredSeries {
     fetchLocks = Stream.<Lock>generate(ReentrantLock::new).limit(partitionCount).toList();
   }
 
-  synchronized Reader addReader(FlowDescriptor flow, int aggregateIndex, Demand demand) {
-    readers.add(new Reader(this, flow, aggregateIndex, demand));
+  synchronized Reader addReader(
+      FlowDescriptor flow, int aggregateIndex, Demand demand, int retainedStepCount) {
+    readers.add(new Reader(this, flow, aggregateIndex, demand, retainedStepCount));
     updateRequest();
     return readers.getLast();
   }
@@ -80,14 +89,22 @@ final class MirroredSeries {
     return fetchLocks.get(partitionIndex);
   }
 
-  synchronized void trimLog(int partitionIndex) {
-    long unreadStep =
-        readers.stream().mapToLong(reader -> reader.unreadStep).min().orElse(Long.MAX_VALUE);
-    getLog(partitionIndex).trimEntries(getRequest().message.horizon(), unreadStep);
+  /** Returns the oldest step that a reader has yet to read, or the maximum. */
+  synchronized long findUnreadStep() {
+    long unreadStep = Long.MAX_VALUE;
+    for (Reader reader : readers) {
+      unreadStep = Math.min(unreadStep, reader.unreadStep);
+    }
+    return unreadStep;
   }
 
-  long getByteCount() {
-    return logs.stream().mapToLong(StepLog::getByteCount).sum();
+  synchronized void trimLog(int partitionIndex, long maxByteCount) {
+    getLog(partitionIndex)
+        .trimEntries(getRequest().message.retainedStepCount(), findUnreadStep(), maxByteCount);
+  }
+
+  List<StepLog<BarUpdate>> listLogs() {
+    return logs;
   }
 
   void fail(FencelineException cause) {
@@ -110,7 +127,8 @@ final class MirroredSeries {
             first.aggregateIndex,
             series.owner() == null,
             demand.keys() == null,
-            demand.roundHorizon().horizon());
+            demand.roundHorizon().horizon(),
+            readers.stream().mapToInt(reader -> reader.retainedStepCount).max().orElseThrow());
     request = new Request(message, first);
   }
 }

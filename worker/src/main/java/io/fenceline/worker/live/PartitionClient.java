@@ -81,7 +81,6 @@ final class PartitionClient {
    */
   void fetchSteps(
       MirroredSeries series, StepRange range, boolean mayCompute, BooleanSupplier isCancelled) {
-    series.getLog(partition.keys().index()).pinEntries();
     repeatRequests(
         isCancelled,
         candidates -> {
@@ -106,7 +105,6 @@ final class PartitionClient {
                   computer == null ? candidates.getFirst() : computer, series, range, mode);
           return reply.steps().isEmpty() ? null : reply;
         });
-    series.getLog(partition.keys().index()).pinEntries();
   }
 
   /** Waits until a host computes the series, and returns the time after which it does. */
@@ -245,7 +243,8 @@ final class PartitionClient {
               series.get(failure.seriesIndex()).first().mirrored, toException(failure));
         }
         if (!reply.steps().isEmpty()) {
-          series.forEach(request -> request.first().mirrored.trimLog(index));
+          series.forEach(
+              request -> request.first().mirrored.trimLog(index, mirror.getLogByteLimit()));
         }
       } catch (RuntimeException e) {
         if (link.failure == null) {

@@ -160,8 +160,10 @@ final class PartitionHost implements RunningAggregator.Listener {
       if (hosted != null) {
         Demand demand = requireNonNull(source.getDemands().get(update.series()));
         hosted.addUpdate(update.update(), demand, inputs);
-        Demand requested = registry.getDemands().getOrDefault(update.series(), demand);
-        hosted.log.trimEntries(requested.horizon(), Long.MAX_VALUE);
+        hosted.log.trimEntries(
+            registry.findRetainedStepCount(hosted),
+            hosted.findUnreadStep(),
+            services.stepBudget().getLogByteLimit());
       }
     }
     if (!aggregators.isEmpty() && source.equals(aggregators.getLast())) {

@@ -24,19 +24,30 @@ final class PartitionProtocol {
     }
   }
 
-  /** A series, named by one flow that reads it, for that flow's keys or for all. */
+  /**
+   * A series, named by one flow that reads it, for that flow's keys or for all.
+   *
+   * @param retainedStepCount the past steps to keep for streams that start
+   */
   record SeriesRequest(
-      ContentHash flowId, int aggregateIndex, boolean isShared, boolean isAllKeys, int horizon) {}
+      ContentHash flowId,
+      int aggregateIndex,
+      boolean isShared,
+      boolean isAllKeys,
+      int horizon,
+      int retainedStepCount) {}
 
   /**
    * What the caller reads. A host computes it from then on, until nobody has asked for a while.
    *
+   * @param unreadSteps for each series, the oldest step that one of its streams has yet to read
    * @param flows those that an earlier reply has listed as missing
    * @param keyCount the keys that the caller has of the host {@code hostId}
    */
   record Interest(
       PartitionId partition,
       List<SeriesRequest> series,
+      List<Long> unreadSteps,
       List<FlowDescriptor> flows,
       long hostId,
       int keyCount) {}

@@ -8,6 +8,8 @@ import io.fenceline.worker.live.PartitionProtocol.Interest;
 import io.fenceline.worker.live.PartitionProtocol.PartitionId;
 import io.fenceline.worker.live.PartitionProtocol.PollSteps;
 import io.fenceline.worker.live.PartitionProtocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -30,15 +32,14 @@ final class PartitionService implements AutoCloseable {
     return hosts.size();
   }
 
-  long getByteCount() {
-    long byteCount = 0;
+  List<StepLog<?>> listLogs() {
+    List<StepLog<?>> logs = new ArrayList<>();
     for (PartitionHost host : hosts.values()) {
       synchronized (host) {
-        byteCount +=
-            host.registry.listSeries().stream().mapToLong(each -> each.log.getByteCount()).sum();
+        host.registry.listSeries().forEach(each -> logs.add(each.log));
       }
     }
-    return byteCount;
+    return logs;
   }
 
   @Override

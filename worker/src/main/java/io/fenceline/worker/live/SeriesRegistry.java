@@ -76,6 +76,15 @@ final class SeriesRegistry {
     return registrations.get(request);
   }
 
+  /** Returns the most past steps of a series that any caller asks to keep. */
+  int findRetainedStepCount(HostedSeries hosted) {
+    return registrations.entrySet().stream()
+        .filter(entry -> entry.getValue().hosted.equals(hosted))
+        .mapToInt(entry -> entry.getKey().retainedStepCount())
+        .max()
+        .orElse(0);
+  }
+
   @Nullable HostedSeries findSeries(Series series) {
     return hostedSeries.get(series);
   }

@@ -18,9 +18,9 @@ final class StepLog<T> {
 
   private static final int MARGIN_STEP_COUNT = 16;
   private static final int MIN_STEP_COUNT = 4;
-  private static final int MAX_UNREAD_STEP_COUNT = 1024;
+  private static final int MAX_UNREAD_STEP_COUNT = 1 << 16;
 
-  /** Steps that were computed on request stay this long, for the streams that wait for them. */
+  /** Steps that were computed on request may exceed the limit for this long, to be fetched. */
   private static final long PIN_NANOS = 10 * Times.SECOND;
 
   /**
@@ -67,16 +67,22 @@ final class StepLog<T> {
     pinEndNanos = System.nanoTime() + PIN_NANOS;
   }
 
-  /** Drops the steps that neither a joining stream nor one at {@code unreadStep} needs. */
-  synchronized void trimEntries(int horizon, long unreadStep) {
-    while (entries.size() > MIN_STEP_COUNT && System.nanoTime() - pinEndNanos >= 0) {
+  /**
+   * Drops the steps that neither a joining stream nor one at {@code unreadStep} needs, and the
+   * oldest above {@code maxByteCount}.
+   */
+  synchronized void trimEntries(int horizon, long unreadStep, long maxByteCount) {
+    boolean isPinned = System.nanoTime() - pinEndNanos < 0;
+    while (entries.size() > MIN_STEP_COUNT) {
       long oldestStep = entries.firstKey();
       long age = entries.lastKey() - oldestStep;
-      boolean isUnread =
-          oldestStep >= unreadStep
-              && age < MAX_UNREAD_STEP_COUNT
-              && byteCount <= 4 * MAX_BYTE_COUNT;
-      if (isUnread || (age <= (long) horizon + MARGIN_STEP_COUNT && byteCount <= MAX_BYTE_COUNT)) {
+      boolean isNeeded =
+          (oldestStep >= unreadStep
+                  && age < MAX_UNREAD_STEP_COUNT
+                  && byteCount <= 4 * MAX_BYTE_COUNT)
+              || (age <= (long) horizon + MARGIN_STEP_COUNT && byteCount <= MAX_BYTE_COUNT);
+      if ((isNeeded && byteCount <= maxByteCount)
+          || (isPinned && byteCount <= 2 * MAX_BYTE_COUNT)) {
         return;
       }
       byteCount -= requireNonNull(entries.remove(oldestStep)).byteCount;

@@ -57,10 +57,14 @@ record StepServer(PartitionHost host, Interest interest) {
         return new Reply(0, 0, List.of(), missingFlowIds, Long.MIN_VALUE, List.of(), List.of());
       }
       host.checkAvailable();
-      return handler.apply(
+      List<Registration> registrations =
           interest.series().stream()
               .map(request -> requireNonNull(host.registry.findRegistration(request)))
-              .toList());
+              .toList();
+      for (int index = 0; index < registrations.size(); index++) {
+        registrations.get(index).hosted().markUnread(interest.unreadSteps().get(index));
+      }
+      return handler.apply(registrations);
     }
   }
 
@@ -173,7 +177,10 @@ record StepServer(PartitionHost host, Interest interest) {
         Demand demand = requireNonNull(allDemands.get(series));
         if (member.pastSteps.isDone()) {
           int horizon = demand.horizon() <= maxHorizon ? demand.horizon() : range.lookback();
-          firstBars.put(series, windowBar - horizon - MARGIN_STEP_COUNT);
+          // One computation serves all the streams that are waiting, whenever they joined.
+          long unreadStep =
+              Math.max(member.findUnreadStep(), windowBar - horizon - MAX_EXTENDED_HORIZON);
+          firstBars.put(series, Math.min(unreadStep, windowBar - horizon - MARGIN_STEP_COUNT));
           demands.put(series, new Demand(demand.keys(), 0));
           group.add(member);
         }

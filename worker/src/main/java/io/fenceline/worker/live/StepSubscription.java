@@ -57,6 +57,13 @@ public final class StepSubscription implements AutoCloseable {
     return times.stream().mapToLong(this::awaitRequest).max().orElse(Long.MIN_VALUE);
   }
 
+  /**
+   * Keeps the steps that the window that ends with {@code windowBar} reads, here and on the hosts.
+   */
+  public void retainLookback(long windowBar) {
+    readers.forEach(reader -> reader.unreadStep = windowBar - reader.demand.horizon());
+  }
+
   /** Waits until all partitions have passed {@code time}. A stream commits before it waits. */
   public void awaitTime(long time) {
     while (mirror.getTime() < time) {
@@ -95,7 +102,8 @@ public final class StepSubscription implements AutoCloseable {
           source.addUpdate(reader.aggregateIndex, entry.content(), mirror.getKeys().listKeys());
           inputs.add(entry.inputs());
         });
-    readers.forEach(reader -> reader.unreadStep = step + 1);
+    readers.forEach(
+        reader -> reader.unreadStep = Math.max(step + 1, windowBar - reader.demand.horizon()));
     if (!inputs.isEmpty() && step == windowBar) {
       task.getOutput().setLiveInputs(inputs.getFirst());
     }
@@ -105,11 +113,13 @@ public final class StepSubscription implements AutoCloseable {
   public void fetchLookback() {
     awaitTime(Long.MIN_VALUE + 1);
     long windowBar = findNextStep();
+    retainLookback(windowBar);
     for (long step = windowBar - task.getPlan().getLookbackBars(); step < windowBar; step++) {
       if (step >= task.getPlan().getSchedule().getFirstBar()) {
         readEntries(step, windowBar, true, (_, _) -> {});
       }
     }
+    readers.forEach(reader -> reader.unreadStep = Long.MAX_VALUE);
   }
 
   /** Returns how many steps after {@code step} all partitions have published. */

@@ -37,9 +37,9 @@ class StepLogTest {
   void keepsTheHorizonAndTheUnreadSteps() {
     addSteps(200, 1);
 
-    log.trimEntries(30, 50);
+    log.trimEntries(30, 50, Long.MAX_VALUE);
     long unreadByteCount = log.getByteCount();
-    log.trimEntries(30, Long.MAX_VALUE);
+    log.trimEntries(30, Long.MAX_VALUE, Long.MAX_VALUE);
 
     assertThat(unreadByteCount).isEqualTo(150);
     assertThat(log.findEntry(169, 169, null)).isNotNull();
@@ -50,9 +50,28 @@ class StepLogTest {
   void boundsItsBytesWhateverTheHorizon() {
     addSteps(200, 1 << 20);
 
-    log.trimEntries(100_000, Long.MAX_VALUE);
+    log.trimEntries(100_000, Long.MAX_VALUE, Long.MAX_VALUE);
 
     assertThat(log.getByteCount()).isEqualTo(StepLog.MAX_BYTE_COUNT);
+  }
+
+  @Test
+  void dropsEvenUnreadStepsAboveTheWorkersLimit() {
+    addSteps(200, 1);
+
+    log.trimEntries(1_000, 0, 20);
+
+    assertThat(log.getByteCount()).isEqualTo(20);
+    assertThat(log.findEntry(180, 180, null)).isNotNull();
+  }
+
+  @Test
+  void dividesTheBudgetEquallyAmongTheLogsThatExceedTheirPart() {
+    var budget = new StepBudget(100);
+
+    budget.updateLimit(new long[] {70, 10, 500, 20});
+
+    assertThat(budget.getLogByteLimit()).isEqualTo(35);
   }
 
   private void addSteps(int stepCount, int byteCount) {

@@ -90,7 +90,12 @@ final class CellReviser {
 
   /** Applies the marked changes. */
   void reviseChangedCells() {
-    changedTimesBySlot.forEach((slot, times) -> reviseKey(slot, times.toLongArray()));
+    // Ascending slots read the segments' key indexes and rows in order.
+    int[] slots = changedTimesBySlot.keySet().toIntArray();
+    Arrays.sort(slots);
+    for (int slot : slots) {
+      reviseKey(slot, changedTimesBySlot.get(slot).toLongArray());
+    }
 
     changedTimesBySlot.clear();
     changeCount = 0;

@@ -137,6 +137,19 @@ final class DatasetView {
         : pagesBySlot[slot].findPage(eventTime);
   }
 
+  /**
+   * Tells whether a key has more than about {@code rowCount} versions in (afterTime, throughTime].
+   */
+  boolean hasMoreRows(int slot, long afterTime, long throughTime, int rowCount) {
+    int pageCount =
+        slot < lastPages.length
+            ? pagesBySlot[slot].countPagesThrough(throughTime)
+                - pagesBySlot[slot].countPagesThrough(afterTime)
+            : 0;
+    return archive.hasMoreRows(
+        slot, afterTime, throughTime, time, rowCount - (long) pageCount * ROWS_PER_PAGE);
+  }
+
   /** Adds versions of selected keys. One that is present is ignored. */
   void addVersions(int[] slots, long[] fields, int versionCount) {
     prefetchNextRows(slots, versionCount);

@@ -4,6 +4,7 @@ import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToIntFunction;
@@ -23,7 +24,7 @@ public record Demand(@Nullable Set<String> keys, int horizon) {
     for (Node.Aggregate aggregate : plan.getAggregates()) {
       List<String> keys = aggregate.input().keys();
       demands.add(
-          new Demand(keys == null ? null : Set.copyOf(keys), lookbacks.applyAsInt(aggregate)));
+          new Demand(keys == null ? null : new HashSet<>(keys), lookbacks.applyAsInt(aggregate)));
     }
     return demands;
   }

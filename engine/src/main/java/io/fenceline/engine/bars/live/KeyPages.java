@@ -93,7 +93,8 @@ final class KeyPages {
     return removedTime;
   }
 
-  private int countPagesThrough(long time) {
+  /** Returns the number of pages that start at or before {@code time}. */
+  int countPagesThrough(long time) {
     return findFirstPage(page -> pool.getFirstEventTime(page) > time);
   }
 

@@ -8,6 +8,7 @@ import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,7 +33,7 @@ public final class LiveBarSource implements BarSource {
     private int[] slots = {};
 
     SlotMap(Input input) {
-      includedKeys = input.keys() == null ? null : Set.copyOf(input.keys());
+      includedKeys = input.keys() == null ? null : new HashSet<>(input.keys());
     }
 
     void addKeys(long[] usedWords, String[] updateKeys) {

@@ -7,6 +7,7 @@ import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.KeyAggregator;
 import io.fenceline.flow.plan.Input;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -23,19 +24,28 @@ import org.jspecify.annotations.Nullable;
  * max_age}.
  */
 public final class PastSteps {
-  /** Bounds the rows of one key that are loaded together. */
-  private static final int MAX_RANGE_ROW_COUNT = 1 << 20;
+  /** Bounds the segments that are open together. */
+  private static final int MAX_RANGE_ROW_COUNT = 1 << 26;
 
-  private static final int MAX_RANGE_BAR_COUNT = 256;
-  private static final int MAX_TASK_COUNT = 16;
+  private static final int MAX_RANGE_BAR_COUNT = 1024;
+
+  /**
+   * A key with more rows than this many parts is folded in shorter ranges. The others are folded in
+   * one, because each load of a key searches every segment.
+   */
+  private static final int MAX_KEY_PART_COUNT = 256;
+
+  private static final int MAX_TASK_COUNT = 64;
   private static final int MIN_TASK_KEY_COUNT = 32;
 
   private final AggregatorViews views;
   private final Map<Series, Demand> demands;
+  private final int maxKeyRowCount;
 
   PastSteps(AggregatorViews views, Map<Series, Demand> demands) {
     this.views = views;
     this.demands = demands;
+    maxKeyRowCount = MAX_KEY_PART_COUNT * views.context().partRowCount();
   }
 
   /**
@@ -83,16 +93,18 @@ public final class PastSteps {
     while (firstBar < endStep) {
       BarRange range = chooseRange(first, firstBar, endStep);
       discoverKeys(first, range);
-      BitSet slots = selection.listSlots(keys);
-      int taskCount = Math.clamp(slots.cardinality() / MIN_TASK_KEY_COUNT, 1, MAX_TASK_COUNT);
+      int[] slots = selection.listSlots(keys).stream().toArray();
+      int taskCount = Math.clamp(slots.length / MIN_TASK_KEY_COUNT, 1, MAX_TASK_COUNT);
       List<Runnable> tasks = new ArrayList<>();
       for (int index = 0; index < taskCount; index++) {
-        int remainder = index;
+        // Consecutive slots are mostly neighbors in the segments, and so share cache lines.
+        int from = (int) ((long) slots.length * index / taskCount);
+        int to = (int) ((long) slots.length * (index + 1) / taskCount);
         tasks.add(() -> {
           Workspace workspace =
               Objects.requireNonNullElseGet(
                   idleWorkspaces.poll(), () -> new Workspace(group, sinks));
-          workspace.foldKeys(slots.stream().filter(slot -> slot % taskCount == remainder), range);
+          workspace.foldKeys(Arrays.stream(slots, from, to), range);
           idleWorkspaces.add(workspace);
         });
       }
@@ -115,6 +127,10 @@ public final class PastSteps {
     while (barCount > 1 && estimateRowCount(series, firstBar, barCount) > MAX_RANGE_ROW_COUNT) {
       barCount /= 2;
     }
+    return createRange(series, firstBar, barCount, endStep);
+  }
+
+  private static BarRange createRange(Series series, long firstBar, int barCount, long endStep) {
     return new BarRange(
         series.schedule(), firstBar, barCount, Math.toIntExact(endStep - firstBar - barCount));
   }
@@ -141,8 +157,17 @@ public final class PastSteps {
     private final BitSet slots = new BitSet();
     private final List<UpdateSink> sinks;
     private final KeyAggregator aggregator;
+    private final Series first;
+    private final List<DatasetView> datasets;
+    private final long endStep;
 
     Workspace(List<Series> group, List<UpdateSink> targets) {
+      first = group.getFirst();
+      endStep = targets.getFirst().endStep;
+      datasets =
+          first.findReaches().keySet().stream()
+              .map(input -> views.getDataset(input).getView())
+              .toList();
       sinks =
           targets.stream()
               .map(each -> new UpdateSink(each.series, each.minBar, each.endStep))
@@ -151,8 +176,48 @@ public final class PastSteps {
     }
 
     void foldKeys(IntStream keySlots, BarRange range) {
+      var smallSlots = new BitSet();
+      keySlots.forEach(slot -> {
+        if (isTooLarge(slot, range)) {
+          foldHalves(slot, range);
+        } else {
+          smallSlots.set(slot);
+        }
+      });
       slots.clear();
-      keySlots.forEach(slots::set);
+      slots.or(smallSlots);
+      foldSlots(range);
+    }
+
+    private void foldHalves(int slot, BarRange range) {
+      int firstCount = range.getBarCount() / 2;
+      for (BarRange half :
+          List.of(
+              createRange(first, range.getFirstBar(), firstCount, endStep),
+              createRange(
+                  first,
+                  range.getFirstBar() + firstCount,
+                  range.getBarCount() - firstCount,
+                  endStep))) {
+        if (isTooLarge(slot, half)) {
+          foldHalves(slot, half);
+        } else {
+          slots.clear();
+          slots.set(slot);
+          foldSlots(half);
+        }
+      }
+    }
+
+    private boolean isTooLarge(int slot, BarRange range) {
+      return range.getBarCount() > 1
+          && datasets.stream()
+              .anyMatch(view ->
+                  view.hasMoreRows(
+                      slot, range.getStartTime(0), range.getEndTime(), maxKeyRowCount));
+    }
+
+    private void foldSlots(BarRange range) {
       sinks.forEach(sink -> sink.rangeStart = range.getFirstBar());
       aggregator.foldKeys(slots, range);
     }

@@ -1,6 +1,7 @@
 package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -96,6 +97,12 @@ final class RecordArchive {
         .orElse(Long.MIN_VALUE);
   }
 
+  /** Tells whether a key has more than {@code rowCount} versions in (afterTime, throughTime]. */
+  boolean hasMoreRows(int slot, long afterTime, long throughTime, long knownTime, long rowCount) {
+    return countRows(slot, afterTime, throughTime, knownTime, false) > rowCount
+        && countRows(slot, afterTime, throughTime, knownTime, true) > rowCount;
+  }
+
   /** Assigns slots to the keys with an event time in (afterTime, throughTime]. */
   void discoverKeys(long afterTime, long throughTime, long knownTime) {
     Level level = levels.getFirst();
@@ -120,6 +127,33 @@ final class RecordArchive {
     for (ArchivedSegment segment : levels.getLast().segments) {
       openByteCount += segment.endReads(maxIdleCount);
     }
+  }
+
+  /**
+   * Unless {@code isExact}, counts all the key's rows in the segments that overlap the interval.
+   */
+  private long countRows(
+      int slot, long afterTime, long throughTime, long knownTime, boolean isExact) {
+    long rowCount = 0;
+    for (ArchivedSegment source : levels.getLast().segments) {
+      if (source.statistics.maxEventTime() <= afterTime) {
+        break;
+      }
+      int keyIndex =
+          source.statistics.minEventTime() > throughTime
+                  || source.statistics.minKnownTime() > knownTime
+              ? -1
+              : source.getContent().findKeyIndex(slot);
+      if (keyIndex >= 0) {
+        Segment segment = source.getContent().segment();
+        rowCount +=
+            isExact
+                ? segment.findFirstRowAfter(keyIndex, throughTime)
+                    - segment.findFirstRowAfter(keyIndex, afterTime)
+                : segment.getKeyStart(keyIndex + 1) - segment.getKeyStart(keyIndex);
+      }
+    }
+    return rowCount;
   }
 
   private void addLevel(

@@ -4,8 +4,8 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.RecordExpression;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Makes aggregates equal that differ only in their keys, so that one scan computes them all. */
@@ -29,7 +29,9 @@ final class SharedAggregates {
 
   /** A filter that excludes one of {@code keys} affects the result, and so is kept. */
   private static Input widenInput(Input input, @Nullable List<String> keys) {
-    return input.keys() != null && keys != null && Set.copyOf(input.keys()).containsAll(keys)
+    return input.keys() != null
+            && keys != null
+            && (input.keys().equals(keys) || new HashSet<>(input.keys()).containsAll(keys))
         ? new Input(input.name(), input.datasetId(), null)
         : input;
   }
