@@ -22,13 +22,16 @@ public record LatencyHistogram(NodeMetrics metrics, String name) {
   public <T> T measureCall(Supplier<T> call) {
     long startNanos = System.nanoTime();
     T result = call.get();
-    long elapsedNanos = System.nanoTime() - startNanos;
+    recordCall(System.nanoTime() - startNanos);
+    return result;
+  }
+
+  public void recordCall(long elapsedNanos) {
     for (int boundMillis : BOUNDS_MILLIS) {
       metrics
           .getCounter(getBucketName(name, boundMillis))
           .add(elapsedNanos <= boundMillis * Times.MILLISECOND ? 1 : 0);
     }
     metrics.getCounter(getTotalName(name)).increment();
-    return result;
   }
 }

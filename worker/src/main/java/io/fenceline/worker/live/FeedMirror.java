@@ -1,5 +1,6 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.cluster.LatencyHistogram;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.engine.bars.live.AggregatorKeys;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 final class FeedMirror {
   private final FlowDescriptor flow;
   private final StepBudget budget;
+  private final LatencyHistogram lags;
   private final AggregatorKeys keys = new AggregatorKeys(KeyPartition.ALL);
   private final List<PartitionClient> partitions = new ArrayList<>();
   private final Map<Series, MirroredSeries> mirroredSeries = new LinkedHashMap<>();
@@ -36,8 +38,13 @@ final class FeedMirror {
 
   /** {@code flow} is one that has the group's datasets. */
   FeedMirror(
-      ContentHash feedId, int partitionCount, FlowDescriptor flow, Peers peers, StepBudget budget) {
-    this.budget = budget;
+      ContentHash feedId,
+      int partitionCount,
+      FlowDescriptor flow,
+      Peers peers,
+      HostServices services) {
+    budget = services.stepBudget();
+    lags = services.lags().mirror();
     this.flow = flow;
     times = new long[partitionCount];
     Arrays.fill(times, Long.MIN_VALUE);
@@ -148,6 +155,11 @@ final class FeedMirror {
     synchronized (this) {
       Map<Long, CompletableFuture<Boolean>> due = waitersByTime.headMap(time, true);
       waiters = List.copyOf(due.values());
+      if (!due.isEmpty()
+          && time < Long.MAX_VALUE
+          && waitersByTime.firstKey() > Long.MIN_VALUE + 1) {
+        LagHistograms.recordLag(lags, waitersByTime.firstKey());
+      }
       due.clear();
     }
     waiters.forEach(waiter -> waiter.complete(true));

@@ -25,6 +25,7 @@ record HostServices(
     RecordingCache recordings,
     ViewMemory memory,
     StepBudget stepBudget,
+    LagHistograms lags,
     Executor stepPool,
     Executor loadPool,
     Semaphore loadPermits) {

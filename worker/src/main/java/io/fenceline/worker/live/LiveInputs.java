@@ -77,6 +77,7 @@ public final class LiveInputs implements AutoCloseable {
             new RecordingCache(inputs, peers),
             memory,
             new StepBudget(pool.getLimit() / 2),
+            new LagHistograms(context.getMetrics()),
             createPool("live-step", threadCount),
             createPool("live-load", Math.ceilDiv(threadCount, 2)),
             new Semaphore(MAX_LOAD_COUNT, true));
@@ -132,8 +133,7 @@ public final class LiveInputs implements AutoCloseable {
     ContentHash feedId = FeedIds.computeFeedId(plan, isShared);
     FeedMirror mirror =
         mirrors.computeIfAbsent(
-            feedId,
-            _ -> new FeedMirror(feedId, PARTITION_COUNT, flow, peers, services.stepBudget()));
+            feedId, _ -> new FeedMirror(feedId, PARTITION_COUNT, flow, peers, services));
     List<Reader> readers = new ArrayList<>();
     for (Demand demand : Demand.listDemands(plan)) {
       int index = readers.size();

@@ -177,7 +177,14 @@ final class RunningAggregator {
     do {
       long asOfTime = findNextAsOfTime(aggregator.getTime());
 
-      aggregator.advanceTo(Math.min(frontier, asOfTime));
+      if (asOfTime <= frontier) {
+        LagHistograms lags = loader.services().lags();
+        LagHistograms.recordLag(lags.input(), asOfTime);
+        aggregator.advanceTo(asOfTime);
+        LagHistograms.recordLag(lags.fold(), asOfTime);
+      } else {
+        aggregator.advanceTo(frontier);
+      }
 
       listener.publishSteps(this, List.copyOf(updates), aggregator.getTime(), inputs);
       updates.clear();
