@@ -41,6 +41,8 @@ class EvaluatorFuzzTest {
         "ffill(x, 6)",
         "ts_sum(ffill(cs_demean(x), 3), 5, min_count = 1)",
         "ts_sum(cs_mean(x, by = sign(last(trades.size))), 20, min_count = 1)",
+        "ts_sum(cs_top(x, 7), 30, min_count = 1)",
+        "ts_sum(cs_top(floor(x / 3), 7), 30, min_count = 1)",
         "ts_sum(cs_top(x, 12, by = sign(last(trades.size))), 30, min_count = 1)",
         "panel_forecast(x, [last(trades.size)], 30, min_count = 3)",
         "panel_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size)) + x",

@@ -106,6 +106,22 @@ public final class Rows {
     return offset < 0 ? x.length : start + offset;
   }
 
+  /**
+   * Returns the first index from {@code start} whose value equals {@code value}, or else the
+   * length.
+   */
+  public static int findValue(double[] row, int start, double value) {
+    int index = start;
+    while (index <= row.length - SPECIES.length()
+        && !DoubleVector.fromArray(SPECIES, row, index).eq(value).anyTrue()) {
+      index += SPECIES.length();
+    }
+    while (index < row.length && row[index] != value) {
+      index++;
+    }
+    return index;
+  }
+
   /** Returns the first index whose value is at most the next one, or else {@code end}. */
   public static int findNonDescending(double[] x, int start, int end) {
     int index = start;

@@ -1,6 +1,10 @@
 package io.fenceline.flow.kernel;
 
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
 
 /** Marks the n greatest members, with ties resolved by their order. Not thread-safe. */
 public final class TopKernel implements CrossSectionKernel.Transform {
@@ -44,5 +48,19 @@ public final class TopKernel implements CrossSectionKernel.Transform {
       }
     }
     return threshold;
+  }
+
+  /**
+   * Returns the greatest value among the unmarked members if {@code mark} is 0, and the least among
+   * the marked ones if it is 1. It is infinite without one. The rows are padded.
+   */
+  public static double findBoundary(double[] values, double[] marks, int mark) {
+    double sign = mark == 0 ? 1 : -1;
+    DoubleVector max = DoubleVector.broadcast(SPECIES, Double.NEGATIVE_INFINITY);
+    for (int index = 0; index < values.length; index += SPECIES.length()) {
+      DoubleVector x = DoubleVector.fromArray(SPECIES, values, index).mul(sign);
+      max = max.blend(x, max.lt(x).and(DoubleVector.fromArray(SPECIES, marks, index).eq(mark)));
+    }
+    return sign * max.reduceLanes(VectorOperators.MAX);
   }
 }

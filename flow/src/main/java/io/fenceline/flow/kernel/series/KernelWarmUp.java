@@ -6,6 +6,7 @@ import io.fenceline.flow.kernel.LogicKernels;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.PresenceBits;
 import io.fenceline.flow.kernel.Rows;
+import io.fenceline.flow.kernel.TopKernel;
 import io.fenceline.flow.kernel.panel.BarMoments;
 import io.fenceline.flow.kernel.panel.BarSummarizer;
 import java.util.List;
@@ -47,8 +48,8 @@ public final class KernelWarmUp {
     var presence = new PresenceBits();
     var barMoments = new BarMoments(arguments.length);
     var summarizer = new BarSummarizer(arguments.length);
-    var network = new SortingNetwork(4);
-    long[][] ordinals = new long[4][WIDTH];
+    var network = new SortingNetwork(11);
+    long[][] ordinals = new long[11][WIDTH];
     var logarithm = new LogarithmKernel();
     for (int round = 0; round < ROUND_COUNT; round++) {
       boolean skipsNulls = round % 4 < 2;
@@ -56,6 +57,9 @@ public final class KernelWarmUp {
       simple.mergeParts(simpleParts, skipsNulls, state, 0, WIDTH);
 
       network.sortColumns(ordinals);
+      SortedSamples.shiftRows(ordinals, 0, 8, ordinals[9], ordinals[10]);
+      WindowKernels.Rank.addComparisons(row, state, 8, state[8], state[9], WIDTH);
+      TopKernel.findBoundary(row, state[0], round % 2);
       kernels.forEach(kernel -> kernel.mergeParts(simpleParts, skipsNulls, state, 0, WIDTH));
       momentParts.forEach(parts -> MomentMerger.mergeParts(parts, skipsNulls, state, 0, WIDTH));
       for (int count = WIDTH - 3; count <= WIDTH; count++) {
@@ -71,6 +75,7 @@ public final class KernelWarmUp {
         Rows.findAscending(round % 2 == 0 ? row : descending, count % 2, count);
         Rows.findAscending(row, WIDTH - 4, WIDTH);
         ForwardFillKernel.foldBar(row, 1, 0, state[0], state[1], state[2]);
+        Rows.findValue(row, count % 2, count);
         presence.findValues(arguments);
         presence.compressRow(row, state[0]);
       }

@@ -6,6 +6,8 @@ import io.fenceline.flow.kernel.Quantile;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Samples of equal capacity, each in ascending order with its nulls last. A row holds one position
@@ -15,7 +17,9 @@ import java.util.stream.IntStream;
  */
 final class SortedSamples implements QuantileSamples {
   private static final long NULL_ORDINAL = Long.MAX_VALUE;
-  private static final int LOAD_COST = 4;
+  private static final int LOAD_COST = 6;
+  private static final int ROWS_PER_PASS = 8;
+  private static final VectorSpecies<Long> LONGS = Lanes.SPECIES.withLanes(long.class);
 
   private final Quantile quantile;
   private final double[][] unsortedRows;
@@ -108,10 +112,19 @@ final class SortedSamples implements QuantileSamples {
 
   @Override
   public void replaceValues(double[] removed, double[] added) {
+    if (sizes.length == 1) {
+      replaceValue(0, removed[0], added[0]);
+      return;
+    }
     convertRow(removed, removedOrdinals, -1);
     convertRow(added, carriedOrdinals, 1);
-    for (int position = 0; position < rows.length - 1; position++) {
-      shiftRow(rows[position], rows[position + 1], removedOrdinals, carriedOrdinals);
+    for (int start = 0; start < rows.length - 1; start += ROWS_PER_PASS) {
+      shiftRows(
+          rows,
+          start,
+          Math.min(start + ROWS_PER_PASS, rows.length - 1),
+          removedOrdinals,
+          carriedOrdinals);
     }
     System.arraycopy(carriedOrdinals, 0, rows[rows.length - 1], 0, sizes.length);
   }
@@ -128,14 +141,19 @@ final class SortedSamples implements QuantileSamples {
   }
 
   /** From the old value on, takes the next row's; then keeps the lesser of that and the carried. */
-  private static void shiftRow(long[] row, long[] nextRow, long[] removed, long[] carried) {
-    for (int index = 0; index < row.length; index++) {
-      // The old value is in the sample, so the minimum or the maximum equals it.
-      long old = removed[index];
-      long remaining = Math.min(row[index], old) + Math.max(nextRow[index], old) - old;
-      long inserted = carried[index];
-      row[index] = Math.min(remaining, inserted);
-      carried[index] = Math.max(remaining, inserted);
+  static void shiftRows(long[][] rows, int start, int end, long[] removed, long[] carried) {
+    for (int index = 0; index < removed.length; index += LONGS.length()) {
+      LongVector old = LongVector.fromArray(LONGS, removed, index);
+      LongVector inserted = LongVector.fromArray(LONGS, carried, index);
+      LongVector value = LongVector.fromArray(LONGS, rows[start], index);
+      for (int position = start; position < end; position++) {
+        LongVector next = LongVector.fromArray(LONGS, rows[position + 1], index);
+        LongVector remaining = next.blend(value, value.lt(old));
+        remaining.min(inserted).intoArray(rows[position], index);
+        inserted = remaining.max(inserted);
+        value = next;
+      }
+      inserted.intoArray(carried, index);
     }
   }
 

@@ -1,9 +1,11 @@
 package io.fenceline.flow.kernel.series;
 
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
 import io.fenceline.flow.kernel.ArithmeticKernels;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Workspace;
-import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
 
 /** The built-in time-series kernels that keep no state. */
 public final class WindowKernels {
@@ -43,91 +45,54 @@ public final class WindowKernels {
    * balance: the number of smaller observations minus the number of greater ones.
    */
   public record Rank(Lookback lookback) implements WindowKernel {
-    /** More than twice any balance. */
-    private static final double COUNT_UNIT = 1 << 26;
-
-    /** Reading several rows in one loop overlaps their cache misses. */
-    private static final int ROWS_PER_PASS = 4;
+    /** A loop reads this many rows side by side, which overlaps their cache misses. */
+    private static final int ROWS_PER_PASS = 8;
 
     @Override
     public void apply(History history, double[] result, Workspace workspace) {
       int count = workspace.getCount();
-      Arrays.fill(result, 0, count, 0);
-      addComparisons(history, result, workspace);
-      double[] counts =
-          lookback.skipsNulls()
-              ? unpackCounts(result, workspace)
-              : workspace.getConstantRow(lookback.barCount());
-      double minCount = lookback.minCount();
-      for (int index = 0; index < count; index++) {
-        double rank = (result[index] + counts[index] + 1) / 2;
-        result[index] = Nulls.keepUnlessNegative(counts[index] - minCount, rank / counts[index]);
-      }
-    }
-
-    /** Pads the last pass with the current row, which adds 0 to a balance. */
-    private void addComparisons(History history, double[] sums, Workspace workspace) {
+      double[] balances = workspace.allocateFilledRow(0);
+      double[] counts = workspace.allocateFilledRow(0);
       double[] current = history.getRow(0, 0);
       double[][] rows = new double[ROWS_PER_PASS][];
       int usedRowCount = workspace.getUsedRowCount();
       for (int age = 0; age < lookback.barCount(); ) {
-        for (int index = 0; index < rows.length; index++, age++) {
-          rows[index] = age < lookback.barCount() ? history.getRow(0, age) : current;
+        int rowCount = Math.min(ROWS_PER_PASS, lookback.barCount() - age);
+        for (int index = 0; index < rowCount; index++) {
+          rows[index] = history.getRow(0, age++);
         }
-        if (lookback.skipsNulls()) {
-          addPackedComparisons(current, rows, sums, workspace.getCount());
-        } else {
-          addBalances(current, rows, sums, workspace.getCount());
-        }
+        addComparisons(current, rows, rowCount, balances, counts, count);
         workspace.setUsedRowCount(usedRowCount);
       }
-    }
-
-    /** A null makes the balance null. */
-    private static void addBalances(double[] current, double[][] x, double[] balances, int count) {
-      double[] x0 = x[0];
-      double[] x1 = x[1];
-      double[] x2 = x[2];
-      double[] x3 = x[3];
+      double minCount = lookback.minCount();
       for (int index = 0; index < count; index++) {
-        double value = current[index];
-        balances[index] +=
-            Math.signum(value - x0[index])
-                + Math.signum(value - x1[index])
-                + Math.signum(value - x2[index])
-                + Math.signum(value - x3[index]);
+        double rank = (balances[index] + counts[index] + 1) / 2 + current[index] * 0.0;
+        result[index] = Nulls.keepUnlessNegative(counts[index] - minCount, rank / counts[index]);
       }
     }
 
-    /** One cast, which maps null to 0, serves both the balance and the count. */
-    private static void addPackedComparisons(
-        double[] current, double[][] x, double[] sums, int count) {
-      double[] x0 = x[0];
-      double[] x1 = x[1];
-      double[] x2 = x[2];
-      double[] x3 = x[3];
-      for (int index = 0; index < count; index++) {
-        double value = current[index];
-        sums[index] +=
-            (int) (Math.signum(value - x0[index]) + COUNT_UNIT)
-                + (int) (Math.signum(value - x1[index]) + COUNT_UNIT)
-                + (int) (Math.signum(value - x2[index]) + COUNT_UNIT)
-                + (int) (Math.signum(value - x3[index]) + COUNT_UNIT);
+    /** All rows are padded. */
+    static void addComparisons(
+        double[] current,
+        double[][] rows,
+        int rowCount,
+        double[] balances,
+        double[] counts,
+        int count) {
+      for (int index = 0; index < count; index += SPECIES.length()) {
+        DoubleVector value = DoubleVector.fromArray(SPECIES, current, index);
+        DoubleVector smaller = DoubleVector.fromArray(SPECIES, balances, index);
+        DoubleVector greater = DoubleVector.zero(SPECIES);
+        DoubleVector observed = DoubleVector.fromArray(SPECIES, counts, index);
+        for (int row = 0; row < rowCount; row++) {
+          DoubleVector x = DoubleVector.fromArray(SPECIES, rows[row], index);
+          smaller = smaller.add(1.0, x.lt(value));
+          greater = greater.add(1.0, value.lt(x));
+          observed = observed.add(1.0, x.eq(x));
+        }
+        smaller.sub(greater).intoArray(balances, index);
+        observed.intoArray(counts, index);
       }
-    }
-
-    /** Leaves the balances in {@code sums}, and returns the observation counts. */
-    private double[] unpackCounts(double[] sums, Workspace workspace) {
-      double[] counts = workspace.allocateRow();
-      double paddingCount = Math.floorMod(-lookback.barCount(), ROWS_PER_PASS);
-      int count = workspace.getCount();
-      for (int index = 0; index < count; index++) {
-        double sum = sums[index];
-        double comparisonCount = Math.rint(sum / COUNT_UNIT);
-        counts[index] = comparisonCount - paddingCount;
-        sums[index] = sum - comparisonCount * COUNT_UNIT;
-      }
-      return counts;
     }
   }
 }
