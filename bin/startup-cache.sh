@@ -28,6 +28,7 @@ record_startup_cache() (
   trap 'rm -f "$1".*' HUP INT TERM
   if "$JAVA_HOME/bin/java" "${java_options[@]}" -cp "$client_class_path" "-XX:AOTCacheOutput=$1.new" \
     io.fenceline.cli.StartupTraining </dev/null >>"$1.log" 2>&1 && [[ -s $1.new ]]; then
+    sync "$1.new"
     mv -f "$1.new" "$1"
   fi
 ) 2>/dev/null

@@ -36,6 +36,38 @@ def test_readme_names_only_scripts_of_the_archive(release_directory):
     assert "Maven" not in readme
 
 
+def run_launcher(release_directory, command, java_options=""):
+    return subprocess.run(
+        [release_directory / "bin/fenceline", *command.split()],
+        env=os.environ | {"FENCELINE_JAVA_OPTIONS": java_options},
+        capture_output=True,
+        text=True,
+        check=True,
+    )
+
+
+@pytest.mark.parametrize("command", ["runs --help", "results --help", "cluster up --help"])
+def test_startup_cache_serves_each_class_path(release_directory, command):
+    # With this option, the JVM fails unless it can use the cache.
+    result = run_launcher(release_directory, command, "-XX:AOTMode=on")
+
+    assert result.stdout.startswith("Usage: fenceline " + command.removesuffix(" --help"))
+    assert list(release_directory.glob("lib/*.aot"))
+
+
+def test_command_ignores_a_truncated_startup_cache(release_directory):
+    expected = run_launcher(release_directory, "runs --help").stdout
+    [cache_file] = release_directory.glob("lib/*.aot")
+    content = cache_file.read_bytes()
+    cache_file.write_bytes(content[: len(content) // 2])
+    try:
+        result = run_launcher(release_directory, "runs --help")
+    finally:
+        cache_file.write_bytes(content)
+
+    assert (result.stdout, result.stderr) == (expected, "")
+
+
 def test_archive_runs_the_main_job(release_directory, release_cluster, tmp_path):
     release_cluster.run_cli("generate", tmp_path)
     release_cluster.run_cli("import", "trades", tmp_path / "trades.csv")

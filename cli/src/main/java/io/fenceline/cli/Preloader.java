@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Locale;
 
 /**
  * Initializes on other cores what most commands need, while picocli parses the arguments. Each task
@@ -57,6 +58,9 @@ final class Preloader {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    // A run's last line of progress has a fraction, and System.exit asks for this logger.
+    var _ = String.format(Locale.ROOT, "%.1f", 0.0);
+    var _ = System.getLogger("java.lang.Runtime").isLoggable(System.Logger.Level.DEBUG);
   }
 
   private static void preloadRequests() {

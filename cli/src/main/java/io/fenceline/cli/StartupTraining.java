@@ -7,6 +7,8 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.fenceline.client.ClientConfig;
+import io.fenceline.client.results.SubscriptionEvent;
+import io.fenceline.core.Codec;
 import io.fenceline.core.Directories;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -68,6 +70,8 @@ final class StartupTraining {
               .formatted(
                   Base64.getMimeEncoder().encodeToString(keys.getCertificate("stub").getEncoded()));
       runCommands(directory, createSecureServer(keys), certificate);
+      // A subscription's events are CBOR.
+      Codec.decode(Codec.encode(SubscriptionEvent.ofEnd(new byte[1])), SubscriptionEvent.class);
     } finally {
       Directories.deleteRecursively(directory);
     }
