@@ -49,6 +49,20 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** A node without a bucket must not pay for loading it. */
+  @Test
+  void onlyBucketUsesTheS3Client() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.fenceline.testing..")
+        .and()
+        .doNotHaveFullyQualifiedName("io.fenceline.store.tier.Bucket")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("software.amazon..")
+        .check(CLASSES);
+  }
+
   @Test
   void engineUsesNoSocketsThreadsOrClocks() {
     noClasses()

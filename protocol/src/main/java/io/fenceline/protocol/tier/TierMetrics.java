@@ -13,7 +13,8 @@ public final class TierMetrics {
   /** The reads that found a moved blob missing or corrupt. */
   public static final String CORRUPT_BLOB_COUNT = "object_store_corrupt_blob_count";
 
-  private static final long SPACE_TIMEOUT_NANOS = 45 * Times.SECOND;
+  /** Ends before a task counts as stuck, so that its failure names the cause. */
+  private static final long SPACE_TIMEOUT_NANOS = 15 * Times.SECOND;
 
   private TierMetrics() {}
 

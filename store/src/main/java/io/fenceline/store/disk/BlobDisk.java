@@ -80,7 +80,7 @@ public final class BlobDisk implements Closeable {
       queues.put(kind, new WriteQueue(queueExecutor, entries -> appendBlobs(appender, entries)));
     }
     reader = new PackReader(directory);
-    rewriter = new PackRewriter(directory, appenders);
+    rewriter = new PackRewriter(directory, appenders, capacityByteCount, this::getFreeByteCount);
   }
 
   /**
@@ -153,9 +153,11 @@ public final class BlobDisk implements Closeable {
     return index.getStoredByteCount();
   }
 
-  /** Returns the content bytes of the stored blobs. */
-  public long getLiveByteCount() {
-    return index.getLiveByteCount();
+  /** Returns the stored bytes without the garbage that is about to be reclaimed. */
+  public long countRetainedBytes() {
+    List<PackUsage> packs = index.listPacks();
+    return packs.stream().mapToLong(PackUsage::getByteCount).sum()
+        - PackSelection.countGarbageBytes(PackSelection.selectGarbage(packs, true));
   }
 
   /** Returns the stored blobs by the wall time at which their packs were last written. */

@@ -34,7 +34,6 @@ final class BlobIndex {
   private final Map<BlobId, PackRecord> records = new ConcurrentHashMap<>();
   private final Map<PackFile, PackState> packs = new HashMap<>();
   private long storedByteCount;
-  private long liveByteCount;
 
   BlobIndex(TimeSource timeSource) {
     this.timeSource = timeSource;
@@ -136,10 +135,6 @@ final class BlobIndex {
     return storedByteCount;
   }
 
-  synchronized long getLiveByteCount() {
-    return liveByteCount;
-  }
-
   synchronized int getPackCount() {
     return packs.size();
   }
@@ -155,7 +150,6 @@ final class BlobIndex {
     state.liveByteCount += record.header().byteCount();
     state.changeNanos = timeSource.getMonotonicNanos();
     storedByteCount += record.header().byteCount();
-    liveByteCount += record.header().byteCount();
   }
 
   private void countAsGarbage(PackRecord record) {
@@ -163,7 +157,6 @@ final class BlobIndex {
     state.liveBlobCount--;
     state.liveByteCount -= record.header().byteCount();
     state.deadByteCount += record.header().byteCount();
-    liveByteCount -= record.header().byteCount();
   }
 
   private PackState getState(PackFile pack) {

@@ -9,6 +9,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,8 @@ public final class PackRewriter implements Closeable {
   private final BlobIndex index;
   private final PackDeleter deleter;
   private final FileStore fileStore;
+  private final long capacityByteCount;
+  private final LongSupplier freeByteCount;
   private final PackAppender survivorAppender;
   private final PackAppender archiveAppender;
   private final List<PackAppender> appenders = new ArrayList<>();
@@ -36,7 +39,14 @@ public final class PackRewriter implements Closeable {
   private RateLimiter deletionLimiter =
       new RateLimiter(PackSelection.MIN_DELETION_BYTES_PER_SECOND);
 
-  PackRewriter(PackDirectory directory, List<PackAppender> writers) throws IOException {
+  PackRewriter(
+      PackDirectory directory,
+      List<PackAppender> writers,
+      long capacityByteCount,
+      LongSupplier freeByteCount)
+      throws IOException {
+    this.capacityByteCount = capacityByteCount;
+    this.freeByteCount = freeByteCount;
     index = directory.index();
     deleter = directory.deleter();
     fileStore = Files.getFileStore(directory.path());
@@ -48,8 +58,11 @@ public final class PackRewriter implements Closeable {
 
   /** Deletes the packs that {@link PackSelection#selectGarbage} returns. */
   public synchronized void reclaimSpace(boolean isThorough) {
-    List<PackUsage> packs = PackSelection.selectGarbage(index.listPacks(), isThorough);
-    long deletionRate = PackSelection.computeDeletionRate(packs);
+    List<PackUsage> allPacks = index.listPacks();
+    long freeBytes = freeByteCount.getAsLong();
+    boolean isShortOfSpace = PackSelection.countGarbageBytes(allPacks) > freeBytes;
+    List<PackUsage> packs = PackSelection.selectGarbage(allPacks, isThorough || isShortOfSpace);
+    long deletionRate = PackSelection.computeDeletionRate(packs, freeBytes);
     deletionLimiter = new RateLimiter(deletionRate);
     long copyBudget = RECLAIM_STEP_BYTE_COUNT;
     long deletionBudget = DELETION_STEP_SECONDS * deletionRate;
@@ -65,7 +78,7 @@ public final class PackRewriter implements Closeable {
   /** Merges old packs whose blobs are all committed into archives, which are large packs. */
   public synchronized void archivePacks(Predicate<BlobId> isCommitted) {
     long remainingByteCount = ARCHIVE_STEP_BYTE_COUNT;
-    for (PackUsage usage : PackSelection.selectForArchiving(index.listPacks())) {
+    for (PackUsage usage : PackSelection.selectForArchiving(index.listPacks(), capacityByteCount)) {
       if (remainingByteCount > 0
           && index.listRecords(usage.pack()).stream()
               .allMatch(record -> isCommitted.test(record.header().blobId()))) {

@@ -22,6 +22,9 @@ final class PackSelection {
   /** A store that holds little copies nothing. */
   private static final int UNARCHIVED_PACK_COUNT = 16;
 
+  /** A smaller store has few files anyway, and no room for the garbage of an archive. */
+  private static final long MIN_ARCHIVING_CAPACITY = 8 * ARCHIVE_BYTE_COUNT;
+
   private PackSelection() {}
 
   /**
@@ -38,9 +41,12 @@ final class PackSelection {
         .toList();
   }
 
-  /** Returns the bytes a second at which each of {@code packs} is deleted just in time. */
-  static long computeDeletionRate(List<PackUsage> packs) {
-    long rate = 0;
+  /**
+   * Returns the bytes a second at which each of {@code packs} is deleted just in time. Garbage
+   * beyond the free space goes at once, because writes would otherwise fail for lack of its room.
+   */
+  static long computeDeletionRate(List<PackUsage> packs, long freeByteCount) {
+    long rate = Math.max(0, countGarbageBytes(packs) - freeByteCount);
     for (PackUsage pack : packs) {
       rate +=
           pack.deadByteCount()
@@ -50,7 +56,10 @@ final class PackSelection {
   }
 
   /** Returns the packs to merge into an archive, oldest first. */
-  static List<PackUsage> selectForArchiving(List<PackUsage> packs) {
+  static List<PackUsage> selectForArchiving(List<PackUsage> packs, long capacityByteCount) {
+    if (capacityByteCount < MIN_ARCHIVING_CAPACITY) {
+      return List.of();
+    }
     return packs.stream()
         .filter(pack -> pack.isSealed() && !isArchive(pack))
         .filter(pack -> pack.idleNanos() >= MIN_ARCHIVING_IDLE_NANOS)
@@ -58,6 +67,10 @@ final class PackSelection {
         .skip(UNARCHIVED_PACK_COUNT)
         .toList()
         .reversed();
+  }
+
+  static long countGarbageBytes(List<PackUsage> packs) {
+    return packs.stream().mapToLong(PackUsage::deadByteCount).sum();
   }
 
   static boolean isArchive(PackUsage pack) {

@@ -22,7 +22,11 @@ final class MoveQueue {
   static final int OBJECT_BLOB_COUNT = 1_000;
 
   /** The oldest blobs of a group, which fill at most one object. */
-  record Batch(List<BlobId> blobIds, boolean isFull, long oldestSecond) {}
+  record Batch(List<BlobId> blobIds, long byteCount, long oldestSecond) {
+    boolean isFull() {
+      return byteCount >= OBJECT_BYTE_COUNT || blobIds.size() == OBJECT_BLOB_COUNT;
+    }
+  }
 
   private record Entry(long second, int byteCount) {}
 
@@ -59,23 +63,22 @@ final class MoveQueue {
 
   /** Returns the oldest blobs up to {@code cutoffSecond} that match {@code filter}. */
   synchronized Batch selectBatch(GroupId groupId, long cutoffSecond, Predicate<BlobId> filter) {
-    List<BlobId> blobIds = new ArrayList<>();
-    long byteCount = 0;
-    long oldestSecond = Long.MAX_VALUE;
+    var batch = new Batch(new ArrayList<>(), 0, Long.MAX_VALUE);
     for (Map.Entry<BlobId, Entry> entry : getEntries(groupId).entrySet()) {
-      if (entry.getValue().second() > cutoffSecond) {
+      Entry blob = entry.getValue();
+      if (batch.isFull() || blob.second() > cutoffSecond) {
         break;
       }
       if (filter.test(entry.getKey())) {
-        blobIds.add(entry.getKey());
-        byteCount += entry.getValue().byteCount();
-        oldestSecond = Math.min(oldestSecond, entry.getValue().second());
-        if (byteCount >= OBJECT_BYTE_COUNT || blobIds.size() == OBJECT_BLOB_COUNT) {
-          return new Batch(blobIds, true, oldestSecond);
-        }
+        batch.blobIds().add(entry.getKey());
+        batch =
+            new Batch(
+                batch.blobIds(),
+                batch.byteCount() + blob.byteCount(),
+                Math.min(batch.oldestSecond(), blob.second()));
       }
     }
-    return new Batch(blobIds, false, oldestSecond);
+    return batch;
   }
 
   private void addBytes(long second, long byteCount) {

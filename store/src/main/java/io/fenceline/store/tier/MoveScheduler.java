@@ -22,8 +22,10 @@ final class MoveScheduler {
   /** How long a due blob waits for others to fill its object. */
   private static final Duration MAX_PACKING_DELAY = Duration.ofHours(1);
 
-  /** This much above its share of the space, a store no longer waits for full objects. */
-  private static final int URGENT_EXCESS_PERCENT = 5;
+  /**
+   * The due blobs of all groups that wait for full objects take at most this share of the space.
+   */
+  private static final int MAX_WAITING_PERCENT = 5;
 
   private final NodeContext context;
   private final TierSettings settings;
@@ -87,7 +89,7 @@ final class MoveScheduler {
 
   private List<BlobId> listDueBlobs(GroupId groupId, Set<BlobId> skippedBlobIds) {
     long percentByteCount = (disk.getStoredByteCount() + disk.getFreeByteCount()) / 100;
-    long excessByteCount = disk.getLiveByteCount() - settings.localPercent() * percentByteCount;
+    long excessByteCount = disk.countRetainedBytes() - settings.localPercent() * percentByteCount;
     long dueSecond = getCurrentSecond() - settings.moveAfterSeconds();
     MoveQueue.Batch batch =
         queue.selectBatch(
@@ -96,7 +98,9 @@ final class MoveScheduler {
             blobId -> !skippedBlobIds.contains(blobId) && isReadable(blobId));
     boolean isOverdue =
         batch.oldestSecond() <= dueSecond - settings.scaleDelay(MAX_PACKING_DELAY).toSeconds();
-    return batch.isFull() || isOverdue || excessByteCount > URGENT_EXCESS_PERCENT * percentByteCount
+    long maxWaitingByteCount =
+        MAX_WAITING_PERCENT * percentByteCount / context.getConfig().listGroupIds().size();
+    return batch.isFull() || isOverdue || batch.byteCount() > maxWaitingByteCount
         ? batch.blobIds()
         : List.of();
   }

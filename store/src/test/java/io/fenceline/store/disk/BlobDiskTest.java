@@ -200,6 +200,18 @@ class BlobDiskTest {
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.UNSUPPORTED_FORMAT);
   }
 
+  @Test
+  void countsGarbageAsRetainedUntilItsPackIsWorthReclaiming() throws IOException {
+    writeBlobs(10);
+    try (BlobDisk disk = openDisk()) {
+      IntStream.range(0, 4).forEach(index -> disk.deleteBlob(createId(index), false));
+      assertThat(disk.countRetainedBytes()).isEqualTo(10_000);
+
+      disk.deleteBlob(createId(4), false);
+      assertThat(disk.countRetainedBytes()).isEqualTo(5_000);
+    }
+  }
+
   private BlobDisk openDisk() throws IOException {
     return BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock);
   }
