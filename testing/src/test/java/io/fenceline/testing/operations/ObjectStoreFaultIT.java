@@ -3,8 +3,12 @@ package io.fenceline.testing.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.tier.Move;
+import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.protocol.tier.TierState;
 import io.fenceline.testing.bucket.BucketProxy.Fault;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -162,6 +167,28 @@ class ObjectStoreFaultIT {
         .contains("CORRUPT_DATA", "is missing from the bucket");
 
     bucket.writeObject(key, content);
+  }
+
+  @Test
+  void collectsAnOrphanBeyondTheFirstPageAndKeepsForeignObjects() {
+    var begin =
+        new TierCommand.BeginMove(GroupId.CATALOG, new NodeId("zombie"), "late", "late", List.of());
+    Move move = cluster.getContext().getGroupClient().call(begin);
+    cluster
+        .getContext()
+        .getGroupClient()
+        .call(new TierCommand.CommitMove(move.lease(), List.of(), 0));
+    String directory = "faults/catalog-" + move.objectId().namespace() + "/";
+    List<String> foreignKeys =
+        IntStream.range(0, 1_001).mapToObj(index -> directory + "-" + index).toList();
+    foreignKeys.parallelStream().forEach(key -> bucket.writeObject(key, new byte[0]));
+    String orphanKey = directory + "%016x.pack1".formatted(move.lease().fenceToken());
+
+    bucket.writeObject(orphanKey, new byte[1]);
+
+    await().atMost(TieredCluster.TIMEOUT).until(() -> bucket.listObjects(orphanKey).isEmpty());
+    assertThat(tier.listObjects().keySet()).containsAll(foreignKeys);
+    foreignKeys.parallelStream().forEach(bucket::deleteObject);
   }
 
   private static long countFailedMoves(NodeProcess store) throws IOException {
