@@ -49,14 +49,25 @@ final class Members {
 
   /** A faster {@link #gatherValues} of all keys, which leaves {@link #getSlots} undefined. */
   double[][] gatherAllValues() {
-    if (!keys.isInSlotOrder()) {
-      return gatherValues(IntArrayList.wrap(keys.getSortedSlots()));
-    }
+    return keys.isInSlotOrder()
+        ? compressValues()
+        : gatherValues(IntArrayList.wrap(keys.getSortedSlots()));
+  }
+
+  /** Like {@link #gatherAllValues}, but in the order of the slots. */
+  double[][] compressValues() {
     double[][] values = allocateValues();
     for (int argument = 0; argument < rows.length; argument++) {
       count = findPresence().compressRow(rows[argument], values[argument]);
     }
     return values;
+  }
+
+  /**
+   * Writes a value for each member of {@link #compressValues} to its slot, and null to the others.
+   */
+  void expandValues(double[] values, double[] row) {
+    presence.expandRow(values, row);
   }
 
   private PresenceBits findPresence() {

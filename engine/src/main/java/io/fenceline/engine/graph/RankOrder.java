@@ -34,11 +34,20 @@ final class RankOrder {
 
   /** Adds the next group. */
   void addGroup(int[] memberSlots, double[] memberValues, int count, IndexSorter sorter) {
-    int start = groupEnds.topInt();
+    copySlots(memberSlots, sorter.sortDescending(memberValues, count), groupEnds.topInt(), count);
+    addSortedValues(count, sorter);
+  }
 
-    int[] order = sorter.sortDescending(memberValues, count);
+  /** Holds one group, whose slots are the indexes of {@code memberValues}. */
+  void setMembers(double[] memberValues, int count, IndexSorter sorter) {
+    clearGroups();
+    System.arraycopy(sorter.sortDescending(memberValues, count), 0, slots, 0, count);
+    addSortedValues(count, sorter);
+  }
+
+  private void addSortedValues(int count, IndexSorter sorter) {
+    int start = groupEnds.topInt();
     System.arraycopy(sorter.getSortedValues(), 0, values, start, count);
-    copySlots(memberSlots, order, start, count);
     groupEnds.add(start + count);
     mayHaveTies |= sorter.hasTies();
   }

@@ -57,6 +57,10 @@ final class RankState extends GroupedState {
   void computeRow(long bar, double[] result) {
     newestBar = Math.max(newestBar, bar);
     updateMembers(bar);
+    if (retention == 0 && !isGrouped) {
+      computeFinalRanks(result);
+      return;
+    }
     boolean isRenumbered = partitionGeneration != partition.getGeneration();
     partitionGeneration = partition.getGeneration();
     discardOrdersBefore(isRenumbered ? Long.MAX_VALUE : newestBar - maxRevisedAge);
@@ -67,6 +71,17 @@ final class RankState extends GroupedState {
       order.addGroup(members.getSlots(), values, members.getCount(), context.sorter);
     }
     writeAllRanks(order, result);
+  }
+
+  /** Ranks that are never revised need no slots, so vectors can move their members. */
+  private void computeFinalRanks(double[] result) {
+    RankOrder order = acquireOrder();
+    double[] values = members.compressValues()[0];
+    order.setMembers(values, members.getCount(), context.sorter);
+    order.writeRanks(
+        SINGLE_GROUP, 0, members.getCount(), context.memberSelection.allocateRow(), values);
+    members.expandValues(values, result);
+    unusedOrders.push(order);
   }
 
   private void discardOrdersBefore(long bar) {

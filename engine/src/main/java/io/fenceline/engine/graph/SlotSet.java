@@ -1,5 +1,6 @@
 package io.fenceline.engine.graph;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -7,11 +8,17 @@ import java.util.Arrays;
  * Selection#getMaxSparseCount} it becomes the set of all slots. Not thread-safe.
  */
 final class SlotSet {
+  /** A set of at most this size is searched, which saves the cache misses of its bits. */
+  private static final int MAX_UNINDEXED_COUNT = 8;
+
   private final Selection selection;
   private long[] words = {};
   private int[] slots = {};
   private int count;
   private boolean isFull;
+
+  /** Whether {@link #words} has a bit for each slot. Otherwise it has none. */
+  private boolean isIndexed;
 
   SlotSet(Selection selection) {
     this.selection = selection;
@@ -45,9 +52,7 @@ final class SlotSet {
 
   void addSlot(int slot) {
     if (!isFull) {
-      if (count == slots.length || slot >>> 6 >= words.length) {
-        ensureCapacity(1);
-      }
+      ensureCapacity(1);
       count += insertSlot(slot, count);
       isFull = count > selection.getMaxSparseCount();
     }
@@ -61,7 +66,12 @@ final class SlotSet {
   /** Adds the first {@code addedCount} elements of {@code added}, which are distinct. */
   void addSlots(int[] added, int addedCount) {
     isFull |= addedCount > selection.getMaxSparseCount();
-    if (!isFull) {
+    if (!isFull && count == 0 && !isIndexed) {
+      // Most sets are only copied on, and never need their bits.
+      slots = IntArrays.grow(slots, addedCount + 1, 0);
+      System.arraycopy(added, 0, slots, 0, addedCount);
+      count = addedCount;
+    } else if (!isFull && addedCount > 0) {
       ensureCapacity(addedCount);
       int end = count;
       for (int index = 0; index < addedCount; index++) {
@@ -76,28 +86,46 @@ final class SlotSet {
     if (count + addedCount > slots.length) {
       slots = Arrays.copyOf(slots, 2 * count + addedCount + 3);
     }
+    if (isIndexed || count + addedCount > MAX_UNINDEXED_COUNT) {
+      indexSlots();
+    }
+  }
+
+  private void indexSlots() {
     if (words.length * Long.SIZE < selection.getWidth()) {
       words = Arrays.copyOf(words, Math.ceilDiv(selection.getWidth(), Long.SIZE));
     }
+    for (int index = 0; !isIndexed && index < count; index++) {
+      words[slots[index] >>> 6] |= 1L << slots[index];
+    }
+    isIndexed = true;
   }
 
   /** Writes {@code slot} at {@code end} of the list, and returns 1 if it is new and otherwise 0. */
   private int insertSlot(int slot, int end) {
+    slots[end] = slot;
+    if (!isIndexed) {
+      int index = 0;
+      while (slots[index] != slot) {
+        index++;
+      }
+      return index == end ? 1 : 0;
+    }
     long word = words[slot >>> 6];
     words[slot >>> 6] = word | (1L << slot);
-    slots[end] = slot;
     return (int) (~word >>> slot) & 1;
   }
 
   void clear() {
-    if (count > words.length / 8) {
+    if (isIndexed && count > words.length / 8) {
       Arrays.fill(words, 0);
-    } else {
+    } else if (isIndexed) {
       for (int index = 0; index < count; index++) {
         words[slots[index] >>> 6] = 0;
       }
     }
     count = 0;
     isFull = false;
+    isIndexed = false;
   }
 }

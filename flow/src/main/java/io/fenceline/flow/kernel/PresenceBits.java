@@ -73,4 +73,24 @@ public final class PresenceBits {
     }
     return count;
   }
+
+  /** Inverts {@link #compressRow}, with null in the other elements of {@code row}. */
+  public void expandRow(double[] values, double[] row) {
+    int count = 0;
+    if (CAN_COMPRESS) {
+      DoubleVector nulls = DoubleVector.broadcast(SPECIES, Double.NaN);
+      for (int index = 0; index < width; index += SPECIES.length()) {
+        long bits = (words[index >>> 6] >>> index) & ((1L << SPECIES.length()) - 1);
+        VectorMask<Double> isPresent = VectorMask.fromLong(SPECIES, bits);
+        nulls
+            .blend(DoubleVector.fromArray(SPECIES, values, count).expand(isPresent), isPresent)
+            .intoArray(row, index);
+        count += Long.bitCount(bits);
+      }
+    } else {
+      for (int index = 0; index < width; index++) {
+        row[index] = ((words[index >>> 6] >>> index) & 1) == 0 ? Double.NaN : values[count++];
+      }
+    }
+  }
 }

@@ -26,7 +26,7 @@ record NodeDemand(
   /** Testing, gathering and summing one argument of a cross-section. */
   private static final double MEMBER_NANOS = 2.4;
 
-  private static final double RANK_NANOS = 12;
+  private static final double RANK_NANOS = 8;
   private static final double PANEL_ARGUMENT_NANOS = 1.6;
   private static final double PANEL_REVISION_NANOS = 0.4;
 

@@ -78,6 +78,7 @@ public final class KernelWarmUp {
         Rows.findValue(row, count % 2, count);
         presence.findValues(arguments);
         presence.compressRow(row, state[0]);
+        presence.expandRow(state[0], state[1]);
       }
     }
   }
