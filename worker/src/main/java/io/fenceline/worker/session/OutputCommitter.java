@@ -35,7 +35,7 @@ final class OutputCommitter {
   private final Assignment assignment;
   private final AttemptLease lease;
   private final SessionServices services;
-  private final List<ResultPart> parts = new ArrayList<>();
+  private final PartBuffer parts = new PartBuffer();
   private final List<CompletableFuture<StagedBlob>> stagedParts = new ArrayList<>();
   private final BlobWriter writer;
 
@@ -61,27 +61,25 @@ final class OutputCommitter {
   }
 
   boolean isEmpty() {
-    return parts.isEmpty();
+    return parts.getPartCount() == 0;
   }
 
   void addPart(WindowRange windows, byte[] content, InputState inputs) {
-    var part = new ResultPart(windows, content, inputs);
-    parts.add(part);
+    parts.addPart(new ResultPart(windows, content, inputs));
     if (!assignment.isPublished() && !assignment.run().isPreview()) {
       // A live stream usually commits its newest part at once, and stages it on the same thread.
       boolean defersPart = assignment.run().mode() == RunMode.LIVE && !lease.isRevoked();
-      stageParts(parts.size() - (defersPart ? 1 : 0), Thread::startVirtualThread);
+      stageParts(parts.getPartCount() - (defersPart ? 1 : 0), Thread::startVirtualThread);
     }
   }
 
   /** Publishes or verifies all parts, and returns the index after their last window. */
   long commitParts() {
-    var windows =
-        new WindowRange(parts.getFirst().windows().start(), parts.getLast().windows().end());
+    WindowRange windows = parts.getWindows();
     Address previewGateway = assignment.run().previewGateway();
     List<WindowRange> overlaps = List.of();
     if (previewGateway != null) {
-      parts.forEach(part -> deliverPart(previewGateway, part));
+      parts.listParts().forEach(part -> deliverPart(previewGateway, part));
     } else {
       overlaps = assignment.isPublished() ? List.of(windows) : publishParts();
     }
@@ -108,7 +106,7 @@ final class OutputCommitter {
 
   /** Starts staging those of the first {@code partCount} parts that it has not started. */
   private void stageParts(int partCount, Executor executor) {
-    for (ResultPart part : parts.subList(stagedParts.size(), partCount)) {
+    for (ResultPart part : parts.listParts().subList(stagedParts.size(), partCount)) {
       stagedParts.add(CompletableFuture.supplyAsync(() -> stagePart(part), executor));
     }
   }
@@ -123,7 +121,9 @@ final class OutputCommitter {
     if (stagedParts.isEmpty() && !lease.isRevoked()) {
       // This is a live stream's only part.
       StreamPublisher.Progress progress =
-          services.streamPublisher().publishPart(assignment.lease(), writer, parts.getFirst());
+          services
+              .streamPublisher()
+              .publishPart(assignment.lease(), writer, parts.listParts().getFirst());
       if (progress.result() != null) {
         return progress.result().overlaps();
       }
@@ -132,7 +132,7 @@ final class OutputCommitter {
       }
     }
     long evaluatedNanos = System.nanoTime();
-    stageParts(parts.size(), Runnable::run);
+    stageParts(parts.getPartCount(), Runnable::run);
     return writer.commitBlobs(
         stagedParts.stream().map(Futures::await).toList(),
         blobs -> sendCommit(blobs, evaluatedNanos));
@@ -140,7 +140,7 @@ final class OutputCommitter {
 
   private List<WindowRange> sendCommit(List<StagedBlob> blobs, long evaluatedNanos) {
     List<OutputPart> outputParts = new ArrayList<>();
-    for (ResultPart part : parts) {
+    for (ResultPart part : parts.listParts()) {
       outputParts.add(part.toOutputPart(blobs.get(outputParts.size())));
     }
     TaskTimes times =
@@ -183,7 +183,7 @@ final class OutputCommitter {
 
   private void verifyPublication(ContentHash flowId, Publication publication) {
     byte[] publishedBlob = null;
-    for (ResultPart part : parts) {
+    for (ResultPart part : parts.listParts()) {
       WindowRange commonWindows = part.windows().intersect(publication.windows());
       if (!commonWindows.isEmpty() && !publication.blob().hasContent(part.content())) {
         if (publishedBlob == null) {

@@ -3,8 +3,6 @@ package io.fenceline.worker.session;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.InputState;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +32,7 @@ final class StandbyAttempt implements TaskAttempt {
   private final Assignment assignment;
   private final CompletableFuture<@Nullable Void> revocation = new CompletableFuture<>();
   private final CompletableFuture<Long> leaseStart = new CompletableFuture<>();
-  private final Deque<ResultPart> parts = new ArrayDeque<>();
+  private final PartBuffer parts = new PartBuffer();
 
   /**
    * Serializes the blocking calls to the leased attempt. The monitor of this object guards the
@@ -158,18 +156,16 @@ final class StandbyAttempt implements TaskAttempt {
   }
 
   private synchronized void retainPart(ResultPart part) {
-    parts.add(part);
+    parts.addPart(part);
     while (leasedAttempt == null
-        && parts.size() > MIN_PART_COUNT
-        && (parts.size() > MAX_PART_COUNT
-            || parts.stream().mapToLong(retained -> retained.content().length).sum()
-                > MAX_BYTE_COUNT)) {
-      firstRetainedWindow = parts.remove().windows().end();
+        && parts.getPartCount() > MIN_PART_COUNT
+        && (parts.getPartCount() > MAX_PART_COUNT || parts.getByteCount() > MAX_BYTE_COUNT)) {
+      firstRetainedWindow = parts.removeOldestPart().windows().end();
     }
   }
 
   private synchronized @Nullable ResultPart takePart() {
-    return parts.poll();
+    return parts.getPartCount() == 0 ? null : parts.removeOldestPart();
   }
 
   private void forwardParts(Consumer<TaskAttempt> finalStep) {
