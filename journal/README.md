@@ -102,4 +102,5 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Comparing random flows with an oracle](reference-evaluator.md)
 - [Auditing the engine's fast paths](engine-audit.md)
 - [Deterministic simulation](simulation.md)
+- [Simulating the vote gate and the log copy](raft-simulation.md)
 - [Checking the promises from clients' histories](fault-campaign.md)

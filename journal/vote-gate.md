@@ -96,7 +96,7 @@ under 16 compare-and-set clients. The first two rows predate the shared heartbea
 | `16 5 7`, with the log copy and the rules for a forgotten vote | 78,967 | 0 |
 
 The sweep has no partitions and no power loss. The forgotten term is tested on the gate's rules
-(`VoteGateTest`), not with a real deposed leader.
+(`VoteGateTest`), not with a real deposed leader. The [simulation](raft-simulation.md) has partitions and deposed leaders.
 
 ## Forced recovery
 
