@@ -125,7 +125,7 @@ public final class GateFixture implements TimeSource {
     return call(new SubmitRun(createSpec("alice", mode, new WindowRange(start, end)))).runId();
   }
 
-  RunStatus getRun(RunId runId) {
+  public RunStatus getRun(RunId runId) {
     return call(new GetRun(runId, 0));
   }
 

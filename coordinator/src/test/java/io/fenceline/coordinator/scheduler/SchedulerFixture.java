@@ -180,11 +180,16 @@ final class SchedulerFixture {
 
   void advanceMillis(long millis) {
     for (long elapsed = 0; elapsed < millis; elapsed += TICK.toMillis()) {
-      shards.forEach(shard -> shard.advanceTime(TICK));
-      workers.stream().filter(worker -> !worker.isPaused).forEach(this::reportProgress);
-      scheduler.detectFailures();
-      exchangeMessages();
+      advanceTime(TICK);
     }
+  }
+
+  /** Advances the clock in one step, after which each running worker reports. */
+  void advanceTime(Duration duration) {
+    shards.forEach(shard -> shard.advanceTime(duration));
+    workers.stream().filter(worker -> !worker.isPaused).forEach(this::reportProgress);
+    scheduler.detectFailures();
+    exchangeMessages();
   }
 
   private void reportProgress(Worker worker) {
