@@ -29,7 +29,7 @@ final class FairQueue {
 
   private final Map<String, RunOwner> owners = new HashMap<>();
   private final Set<RunOwner> competingOwners = new LinkedHashSet<>();
-  final CostScales costScales = new CostScales();
+  final CostScale costScale = new CostScale();
   private final RunIndex shortRuns = new RunIndex(SlotClass.SHORT);
   private final RunIndex longRuns = new RunIndex(SlotClass.LONG);
 
@@ -42,7 +42,7 @@ final class FairQueue {
 
   RunDemand addRun(RunSpec spec, long nowNanos) {
     RunOwner owner = owners.computeIfAbsent(spec.owner(), _ -> new RunOwner());
-    Burst burst = spec.isStream() ? new Burst(owner, 1) : joinBurst(owner, spec, nowNanos);
+    Burst burst = spec.isStream() ? new Burst(owner, 1) : joinBurst(owner, nowNanos);
     var run = new RunDemand(spec, this, burst, nextSequence++, nowNanos);
     owner.runCount++;
     burst.runs.add(run);
@@ -89,10 +89,10 @@ final class FairQueue {
   }
 
   /** Returns the part of its owner's slots that a range run gets: 0 for one of many. */
-  int computeRunShare(RunDemand run, int slotCount, long nowNanos) {
+  int computeRunShare(RunDemand run, int slotCount) {
     SlotClass slotClass = run.burst.getSlotClass();
-    int ownerShare = slotCount / getIndex(slotClass).countOwners();
-    return Math.min(ownerShare, computeOwnerLimit(slotClass, slotCount, nowNanos))
+    return slotCount
+        / getIndex(slotClass).countOwners()
         / getIndex(slotClass).countBursts(run.burst.owner)
         / run.burst.runs.size();
   }
@@ -105,20 +105,8 @@ final class FairQueue {
   }
 
   /** Offers runs to {@code placeTask} in order, until it has placed {@code maxTaskCount} tasks. */
-  void drainRuns(
-      SlotClass slotClass,
-      int slotCount,
-      int maxTaskCount,
-      long nowNanos,
-      Predicate<RunDemand> placeTask) {
-    int ownerLimit = computeOwnerLimit(slotClass, slotCount, nowNanos);
-    offerRuns(
-        () ->
-            getIndex(slotClass)
-                .findFirstPosition()
-                .filter(first -> first.ownerSlotCount() < ownerLimit),
-        maxTaskCount,
-        placeTask);
+  void drainRuns(SlotClass slotClass, int maxTaskCount, Predicate<RunDemand> placeTask) {
+    offerRuns(getIndex(slotClass)::findFirstPosition, maxTaskCount, placeTask);
   }
 
   /** As {@link #drainRuns}, for only the short bursts of owners that have no slot. */
@@ -193,13 +181,6 @@ final class FairQueue {
     }
   }
 
-  /** Busy slots slow each other, because they share cores and memory bandwidth. */
-  private int computeOwnerLimit(SlotClass slotClass, int slotCount, long nowNanos) {
-    return slotClass == SlotClass.LONG && isContended(nowNanos)
-        ? Math.ceilDiv(slotCount, 2)
-        : slotCount;
-  }
-
   private void addWork(Burst burst, double estimatedNanos, double usedNanos) {
     SlotClass oldClass = burst.getSlotClass();
     burst.estimatedNanos += estimatedNanos;
@@ -213,13 +194,13 @@ final class FairQueue {
     }
   }
 
-  private Burst joinBurst(RunOwner owner, RunSpec spec, long nowNanos) {
+  private Burst joinBurst(RunOwner owner, long nowNanos) {
     if (competingOwners.add(owner) && competingOwners.size() > 1) {
       contendedUntilNanos = nowNanos + CONTENTION_NANOS;
     }
     if (owner.bursts.isEmpty()
         || nowNanos - owner.bursts.getLast().lastArrivalNanos > BURST_GAP_NANOS) {
-      owner.bursts.add(new Burst(owner, costScales.getScale(spec.flow().inputKey())));
+      owner.bursts.add(new Burst(owner, costScale.getScale()));
       shortRuns.addBursts(owner, 1);
     }
     Burst burst = owner.bursts.getLast();

@@ -148,6 +148,6 @@ final class RunDemand {
     isCalibrated = true;
     double ratio =
         Math.max(1, workNanos) / Math.max(1, spec.flow().cost().estimateTaskNanos(windows));
-    queue.costScales.addSample(burst, spec.flow().inputKey(), ratio);
+    queue.costScale.addSample(burst, ratio);
   }
 }

@@ -204,9 +204,7 @@ public final class Scheduler {
     for (SlotClass slotClass : SlotClass.values()) {
       queue.drainRuns(
           slotClass,
-          slotCount,
           countFreeSlots(slotClass),
-          nowNanos,
           run -> placeNewTask(run, slotCount, false, nowNanos));
     }
     queue.drainUnservedRuns(
@@ -229,7 +227,7 @@ public final class Scheduler {
     }
     WindowRange windows =
         TaskSizer.chooseWindows(
-            run, queue.computeRunShare(run, slotCount, nowNanos), grantLatency.getNanos());
+            run, queue.computeRunShare(run, slotCount), grantLatency.getNanos());
     return placeTask(run, run.createTask(windows), usesReservedSlot, nowNanos);
   }
 

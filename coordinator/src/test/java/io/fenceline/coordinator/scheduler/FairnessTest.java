@@ -54,7 +54,7 @@ class FairnessTest {
 
     cluster.submitBatch("heavy", 100_000);
 
-    assertThat(listTasks("heavy")).hasSize(4);
+    assertThat(listTasks("heavy")).hasSize(8);
   }
 
   @Test

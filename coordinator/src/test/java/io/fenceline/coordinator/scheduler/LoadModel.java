@@ -33,7 +33,10 @@ final class LoadModel {
 
   private static final double PROTOCOL_NANOS = 10e6;
 
-  /** Its runs need between half and twice {@code seconds}, which is {@code underestimate} times their estimate. */
+  /**
+   * Its runs need between half and twice {@code seconds}, which is {@code underestimate} times
+   * their estimate.
+   */
   enum RunClass {
     INTERACTIVE(3, 1, 0.8, 0.05, 3),
     SWEEP(1 / 60.0, 100, 1, 0.05, 0.5),

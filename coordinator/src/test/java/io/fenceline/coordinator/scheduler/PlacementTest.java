@@ -45,7 +45,7 @@ class PlacementTest {
     assertThat(cluster.listAssignments()).hasSize(16);
 
     cluster.submitBatch("bob", 100_000);
-    assertThat(cluster.listAssignments()).hasSize(16 + 40 / 2);
+    assertThat(cluster.listAssignments()).hasSize(16 + 40);
   }
 
   @Test
