@@ -21,7 +21,8 @@ public final class Rendezvous {
     return ranked;
   }
 
-  private static long computeScore(long keyHash, NodeId nodeId) {
+  /** The node with the least score is preferred. */
+  public static long computeScore(long keyHash, NodeId nodeId) {
     return HashCommon.murmurHash3(
         keyHash + HashCommon.murmurHash3((long) nodeId.name().hashCode()));
   }

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.scheduler;
 
+import io.fenceline.cluster.Rendezvous;
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.NodeId;
@@ -9,6 +10,7 @@ import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.protocol.gate.SchedulerRequest.ReportInterval;
 import io.fenceline.protocol.gate.TaskKind;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The known workers, and the choice of one for a task. */
 final class WorkerPool {
-  /** In units of a worker's whole capacity, the load that cached inputs outweigh. */
-  private static final double CACHE_WEIGHT = 0.4;
+  /** In units of a worker's whole capacity, the excess load that a task's time range outweighs. */
+  private static final double MAX_AFFINITY_LOAD = 0.4;
 
-  /** A lookup for each of 1,000 workers would limit the scheduler to 1,200 tasks a second. */
-  private static final int MAX_CACHE_LOOKUP_COUNT = 32;
+  /** The second worker of a time range has its blocks when the first fails. */
+  private static final int PREFERRED_WORKER_COUNT = 2;
+
+  /** Ranking each of 1,000 workers would limit the scheduler's rate of tasks. */
+  private static final int MAX_RANKED_WORKER_COUNT = 32;
 
   /**
    * The window time of other streams that sharing their inputs outweighs, for each worker that
@@ -43,6 +48,8 @@ final class WorkerPool {
 
   private static final long REPORTS_PER_SECOND = 1_000;
   private static final long MAX_REPORT_INTERVAL_NANOS = 300 * Times.MILLISECOND;
+
+  private record Candidate(WorkerState worker, double cost) {}
 
   private final Map<NodeId, WorkerState> workers = new LinkedHashMap<>();
 
@@ -152,36 +159,43 @@ final class WorkerPool {
       boolean usesReservedSlot,
       @Nullable WorkerState excludedWorker) {
     FlowDescriptor flow = run.spec.flow();
-    int remainingLookupCount = task.kind() == TaskKind.RANGE ? MAX_CACHE_LOOKUP_COUNT : 0;
-    WorkerState bestWorker = null;
-    double bestCost = Double.POSITIVE_INFINITY;
+    long affinityKey =
+        flow.computePlacementKey(task.windows().start() + task.windows().getWindowCount() / 2);
+
+    double minCost = Double.POSITIVE_INFINITY;
+    List<Candidate> candidates = new ArrayList<>();
     for (WorkerTier tier : tiers) {
-      for (WorkerTier.Entry candidate :
+      for (WorkerTier.Entry entry :
           tier.listCandidates(run.burst.getSlotClass(), usesReservedSlot)) {
-        if (candidate.load() - (remainingLookupCount > 0 ? CACHE_WEIGHT : 0) >= bestCost) {
+        if (entry.load()
+            >= minCost + (candidates.size() < MAX_RANKED_WORKER_COUNT ? MAX_AFFINITY_LOAD : 0)) {
           break;
         }
-        WorkerState worker = candidate.worker();
-        if (worker.equals(excludedWorker)
-            || !worker.canRun(flow)
-            || (reservesShortMemory
-                && run.burst.getSlotClass() == SlotClass.LONG
-                && !worker.hasMemoryForLongTask(flow))) {
-          continue;
-        }
-        double cost = candidate.load() + computePenalty(worker, flow, task);
-        if (remainingLookupCount-- > 0) {
-          cost -=
-              CACHE_WEIGHT
-                  * worker.cachedWindows.getCachedFraction(flow.inputKey(), task.windows());
-        }
-        if (cost < bestCost) {
-          bestWorker = worker;
-          bestCost = cost;
+        WorkerState worker = entry.worker();
+        if (!worker.equals(excludedWorker) && hasMemoryFor(worker, run)) {
+          candidates.add(new Candidate(worker, entry.load() + computePenalty(worker, flow, task)));
+          minCost = Math.min(minCost, candidates.getLast().cost());
         }
       }
     }
-    return bestWorker;
+    double maxCost = minCost + MAX_AFFINITY_LOAD;
+    return candidates.stream()
+        .filter(candidate -> candidate.cost() < maxCost)
+        .sorted(
+            Comparator.comparingLong(
+                candidate -> Rendezvous.computeScore(affinityKey, candidate.worker().workerId)))
+        .limit(PREFERRED_WORKER_COUNT)
+        .min(Comparator.comparingDouble(Candidate::cost))
+        .map(Candidate::worker)
+        .orElse(null);
+  }
+
+  private boolean hasMemoryFor(WorkerState worker, RunDemand run) {
+    FlowDescriptor flow = run.spec.flow();
+    return worker.canRun(flow)
+        && (!reservesShortMemory
+            || run.burst.getSlotClass() == SlotClass.SHORT
+            || worker.hasMemoryForLongTask(flow));
   }
 
   private @Nullable WorkerState chooseStreamWorker(FlowDescriptor flow, Task task) {

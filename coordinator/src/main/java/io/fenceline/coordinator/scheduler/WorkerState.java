@@ -48,7 +48,7 @@ final class WorkerState {
   final WorkerStandbys standbys = new WorkerStandbys();
   final WorkerDirectives directives = new WorkerDirectives(standbys);
   final PeerHealth health;
-  final CachedWindows cachedWindows = new CachedWindows();
+
   final SlotCounts usedSlots = new SlotCounts();
   long incarnation;
 
@@ -104,7 +104,7 @@ final class WorkerState {
     isRegistered = true;
     incarnation = poll.incarnation();
     completedTaskCount = poll.endedAttemptCount();
-    cachedWindows.clear();
+
     if (!isWarm()) {
       health.recordColdStart(nowNanos);
     }
@@ -307,9 +307,6 @@ final class WorkerState {
       }
       attempts.put(placement.attempt.lease(), placement);
       directives.undeliveredAttempts.put(placement.attempt.lease(), placement);
-      if (placement.kind == TaskKind.RANGE) {
-        cachedWindows.addWindows(placement.run.spec.flow().inputKey(), placement.windows);
-      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.fenceline.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
@@ -12,6 +13,7 @@ import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.gate.TaskTimes;
 import io.fenceline.protocol.gate.WorkerCapacity;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -251,18 +253,38 @@ class PlacementTest {
   }
 
   @Test
-  void prefersWorkerThatReadTheSameInputs() {
-    cluster.addWorkers(4, 1);
-    cluster.submitBatch("alice", 400);
-    Assignment earlier = cluster.listAssignments().get(2);
-    cluster.listAssignments().forEach(cluster::finishTask);
+  void tasksOfOneTimeRangeShareTwoWorkers() {
+    cluster.addWorkers(8, 8);
 
-    var windows = new WindowRange(earlier.windows().start(), earlier.windows().start() + 5);
-    cluster.submitRun("bob", RunMode.BATCH, windows, "input", MILLISECOND_WINDOWS);
+    for (int index = 0; index < 4; index++) {
+      cluster.submitRun(
+          "user-" + index,
+          RunMode.BATCH,
+          new WindowRange(index, index + 5),
+          "input",
+          MILLISECOND_WINDOWS);
+    }
 
-    assertThat(cluster.listAssignments())
-        .extracting(task -> task.lease().holder())
-        .containsExactly(earlier.lease().holder());
+    assertThat(
+            cluster.workers.stream()
+                .map(worker -> worker.assignments.size())
+                .filter(count -> count > 0))
+        .containsExactly(2, 2);
+  }
+
+  @Test
+  void timeRangesSpreadOverAllWorkers() {
+    cluster.addWorkers(8, 8);
+    Set<NodeId> holders = new HashSet<>();
+
+    for (int start = 0; start < 100_000; start += 1_000) {
+      cluster.submitRun(
+          "alice", RunMode.BATCH, new WindowRange(start, start + 5), "input", MILLISECOND_WINDOWS);
+      cluster.listAssignments().forEach(task -> holders.add(task.lease().holder()));
+      cluster.listAssignments().forEach(cluster::finishTask);
+    }
+
+    assertThat(holders).hasSize(8);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.fenceline.protocol.gate;
 
 import io.fenceline.core.ContentHash;
+import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ public record FlowDescriptor(
     ContentHash inputKey,
     CostEstimate cost,
     @Nullable ColumnChoice columns) {
+  /** Two blocks, so that many lookbacks lie in their task's stripe. */
+  private static final int STRIPE_WINDOW_COUNT = 256;
+
   public FlowDescriptor(
       ContentHash flowId,
       byte[] definition,
@@ -30,5 +34,12 @@ public record FlowDescriptor(
 
   public FlowDescriptor withDefinition(byte[] newDefinition) {
     return new FlowDescriptor(flowId, newDefinition, kernelVersion, inputKey, cost, columns);
+  }
+
+  /**
+   * Returns the key by which the tasks and the shared columns around {@code window} get a worker.
+   */
+  public long computePlacementKey(long window) {
+    return inputKey.toLong() + HashCommon.murmurHash3(Math.floorDiv(window, STRIPE_WINDOW_COUNT));
   }
 }

@@ -24,8 +24,9 @@ record ColumnJob(Column column, BlockRecipe.ColumnBlock recipe, ColumnPool pool)
   public OptionalLong findPlacementKey() {
     KeyBucket bucket = recipe.range().bucket();
     return OptionalLong.of(
-        (bucket.count() == 1 ? listBlockIds().getFirst() : ContentHash.of(bucket.toString()))
-            .toLong());
+        bucket.count() == 1
+            ? recipe.key().flow().computePlacementKey(recipe.range().firstWindow())
+            : ContentHash.of(bucket.toString()).toLong());
   }
 
   @Override
