@@ -24,8 +24,16 @@ class HedgeTest {
     // A new process is expected to pause for longer.
     cluster.advanceMillis(60_000);
     runId = cluster.submitBatch("alice", 1_000);
-    victim = cluster.workers.getFirst();
-    original = victim.assignments.values().iterator().next();
+    original =
+        cluster.listAssignments().stream()
+            .filter(task -> task.windows().start() == 0)
+            .findAny()
+            .orElseThrow();
+    victim =
+        cluster.workers.stream()
+            .filter(worker -> worker.assignments.containsValue(original))
+            .findAny()
+            .orElseThrow();
     cluster.advanceMillis(100);
   }
 
@@ -137,7 +145,7 @@ class HedgeTest {
 
   @Test
   void tasksThatAreLateOnSeveralWorkersAreNotHedged() {
-    finishTasksExcept(List.of(victim, cluster.workers.getLast()));
+    finishTasksExcept(List.of(victim, cluster.workers.get(cluster.workers.indexOf(victim) ^ 1)));
 
     cluster.advanceMillis(5_000);
 

@@ -23,8 +23,8 @@ public final class FragmentPlanner {
   /** Bounds the rows of all buckets of one block. */
   private static final long MAX_BLOCK_BYTE_COUNT = 64 << 20;
 
-  /** Retentions of shared columns are 16, 64, 256 and so on, so that similar readers share them. */
-  private static final int MIN_SHARED_RETENTION = 16;
+  /** Retentions of shared columns are 64, 256 and so on, so that similar readers share them. */
+  private static final int MIN_SHARED_RETENTION = 64;
 
   private static final int RETENTION_GROWTH_FACTOR = 4;
 

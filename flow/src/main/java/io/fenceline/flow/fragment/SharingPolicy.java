@@ -19,7 +19,10 @@ public final class SharingPolicy {
   // For each cell. The rows of a condition are stored as their few changes.
   private static final double READ_NANOS = 1.5;
   private static final double CONDITION_READ_NANOS = 0.4;
-  private static final double WRITE_NANOS = 4;
+  private static final double CONDITION_WRITE_NANOS = 4;
+
+  /** Includes the transfers to other workers, into memory that they have not touched yet. */
+  private static final double WRITE_NANOS = 40;
 
   /** Computing a block repeats its warm-up. */
   private static final double WARM_UP_FACTOR = 1.5;
@@ -120,7 +123,7 @@ public final class SharingPolicy {
     double readNanos = estimateReadNanos(id) * getWidth(id, true);
     double fullNanos =
         WARM_UP_FACTOR * cone.stream().mapToDouble(each -> nanos[each]).sum()
-            + WRITE_NANOS * countCells(id);
+            + (isCondition(id) ? CONDITION_WRITE_NANOS : WRITE_NANOS) * countCells(id);
     double storeNanos = maskedIds.get(id) ? Masks.SELECTED_FRACTION * fullNanos : fullNanos;
     double saving = privateNanos - readNanos;
     int retention = plan.getRevisions(id) == Revisions.NONE ? 0 : cones.getRetention(id);
@@ -136,8 +139,11 @@ public final class SharingPolicy {
   }
 
   private double estimateReadNanos(int id) {
-    return countCells(id)
-        * (Revisions.isCondition(plan.getNodes().get(id)) ? CONDITION_READ_NANOS : READ_NANOS);
+    return countCells(id) * (isCondition(id) ? CONDITION_READ_NANOS : READ_NANOS);
+  }
+
+  private boolean isCondition(int id) {
+    return Revisions.isCondition(plan.getNodes().get(id));
   }
 
   private double getWidth(int id, boolean isRead) {
