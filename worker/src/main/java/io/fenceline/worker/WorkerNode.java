@@ -33,6 +33,7 @@ import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.session.WorkerSession;
 import io.fenceline.worker.task.BatchThreads;
 import io.fenceline.worker.task.TaskThreads;
+import io.fenceline.worker.task.ThreadPools;
 import io.fenceline.worker.warmup.WorkerWarmUp;
 import java.util.Set;
 import java.util.function.Function;
@@ -147,7 +148,13 @@ public final class WorkerNode implements AutoCloseable {
 
   private static Function<RunMode, Driver> createDrivers(
       InputServices inputs, FlowClient flows, BatchDriver batchDriver, LiveInputs liveInputs) {
-    var replayDriver = new ReplayDriver(inputs, new ViewMemory(VIEW_BYTE_COUNT));
+    var replayDriver =
+        new ReplayDriver(
+            inputs,
+            new ViewMemory(VIEW_BYTE_COUNT),
+            ThreadPools.createPool(
+                BatchThreads.createFactory("replay-fold-"),
+                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2)));
     var liveDriver =
         new ChainDriver(replayDriver, flows, new LiveDriver(liveInputs, batchDriver, replayDriver));
     return mode ->

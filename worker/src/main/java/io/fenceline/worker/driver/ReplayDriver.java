@@ -26,12 +26,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Feeds recorded versions in known-time order through a live aggregator of the task's own, flat out
  * or at the run's speed. It uses no cached bars or key tails, so it verifies stage 1 too.
+ *
+ * @param foldPool helps each task with its lookback and its scans
  */
-public record ReplayDriver(InputServices inputs, ViewMemory memory) implements Driver {
+public record ReplayDriver(InputServices inputs, ViewMemory memory, Executor foldPool)
+    implements Driver {
+  private static final int MIN_SHARD_KEY_COUNT = 1_000;
+
   @Override
   public void computeWindows(TaskContext task) {
     long lastWindow = task.getOutput().getLastWindow();
@@ -147,7 +153,22 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory) implements D
     }
     var loader = new ReadAheadLoader(task, inputs.segments(), expected);
     return new PrivateAggregator(
-        plan, firstWindow, AggregatorContext.forCallingThread(loader, allocator), recordings);
+        plan,
+        firstWindow,
+        AggregatorContext.forAllKeys(
+            loader,
+            allocator,
+            work ->
+                foldPool.execute(() -> {
+                  work.run();
+                  task.addProgress(1);
+                }),
+            Math.clamp(
+                expected.stream().mapToInt(each -> each.statistics().keyCount()).max().orElse(0)
+                    / MIN_SHARD_KEY_COUNT,
+                1,
+                AggregatorContext.MAX_SHARD_COUNT)),
+        recordings);
   }
 
   /** Returns the start of the oldest bar that {@code window} reads of an input, or the maximum. */

@@ -1,15 +1,11 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.engine.bars.fold.RecordAggregator;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.worker.input.InputServices;
 import java.lang.foreign.SegmentAllocator;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
@@ -40,27 +36,14 @@ record HostServices(
               "fenceline.live.retentionSeconds",
               AggregatorContext.DEFAULT_REVISION_RETENTION / Times.SECOND);
 
-  private static final int SHARD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-
   AggregatorContext createContext(AggregatorKeys keys, SegmentAllocator allocator, Executor pool) {
     return new AggregatorContext(
         keys,
         inputs.segments(),
         allocator,
-        tasks -> runTasks(tasks, pool),
-        SHARD_COUNT,
+        AggregatorContext.createTaskRunner(pool),
+        AggregatorContext.MAX_SHARD_COUNT,
         REVISION_RETENTION,
         RecordAggregator.DEFAULT_PART_ROW_COUNT);
-  }
-
-  /** Runs the first task on the calling thread. Even after a failure it waits for all. */
-  private static void runTasks(List<Runnable> tasks, Executor executor) {
-    List<CompletableFuture<?>> futures = new ArrayList<>();
-    for (Runnable task : tasks.reversed()) {
-      boolean isFirst = futures.size() == tasks.size() - 1;
-      futures.add(CompletableFuture.runAsync(task, isFirst ? Runnable::run : executor));
-    }
-    Futures.await(CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)));
   }
 }

@@ -17,6 +17,7 @@ import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.live.MirroredSeries.Reader;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.task.TaskContext;
+import io.fenceline.worker.task.ThreadPools;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,9 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -189,17 +188,7 @@ public final class LiveInputs implements AutoCloseable {
         .toArray();
   }
 
-  /** Its threads end when they are idle, so it needs no shutdown. */
   private static Executor createPool(String name, int threadCount) {
-    var pool =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name(name).factory());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+    return ThreadPools.createPool(Thread.ofPlatform().daemon().name(name).factory(), threadCount);
   }
 }

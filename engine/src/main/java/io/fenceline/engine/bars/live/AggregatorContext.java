@@ -1,10 +1,14 @@
 package io.fenceline.engine.bars.live;
 
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.engine.bars.fold.RecordAggregator;
 import java.lang.foreign.SegmentAllocator;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -29,16 +33,38 @@ public record AggregatorContext(
   /** Chosen by measurement: journal/live-partitions.md. */
   public static final long DEFAULT_REVISION_RETENTION = 10 * Times.SECOND;
 
+  /** The shards of a scan of many keys. */
+  public static final int MAX_SHARD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
   /** Returns a context for all keys that uses only the calling thread. */
   public static AggregatorContext forCallingThread(
       SegmentLoader loader, SegmentAllocator allocator) {
+    return forAllKeys(loader, allocator, Runnable::run, 1);
+  }
+
+  /** Returns a context for all keys that runs its scans and its lookback on {@code executor}. */
+  public static AggregatorContext forAllKeys(
+      SegmentLoader loader, SegmentAllocator allocator, Executor executor, int shardCount) {
     return new AggregatorContext(
         new AggregatorKeys(KeyPartition.ALL),
         loader,
         allocator,
-        tasks -> tasks.forEach(Runnable::run),
-        1,
+        createTaskRunner(executor),
+        shardCount,
         DEFAULT_REVISION_RETENTION,
         RecordAggregator.DEFAULT_PART_ROW_COUNT);
+  }
+
+  /** The first task runs on the calling thread. Even after a failure the runner waits for all. */
+  public static Consumer<List<Runnable>> createTaskRunner(Executor executor) {
+    return tasks -> {
+      List<CompletableFuture<?>> futures = new ArrayList<>();
+      for (Runnable task : tasks.reversed()) {
+        boolean isFirst = futures.size() == tasks.size() - 1;
+        futures.add(CompletableFuture.runAsync(task, isFirst ? Runnable::run : executor));
+      }
+      Futures.await(CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)));
+    };
   }
 }

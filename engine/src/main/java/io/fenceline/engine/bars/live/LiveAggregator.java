@@ -31,6 +31,9 @@ public final class LiveAggregator {
   private static final double URGENT_TRIM_FRACTION = 1;
   private static final int URGENT_TRIM_PAGE_COUNT = 1024;
 
+  /** Fewer keys and new rows than this many parts are folded faster than other threads wake up. */
+  private static final int MIN_PARALLEL_PART_COUNT = 8;
+
   /** Receives the steps of each series in order, on the thread that advances. */
   @FunctionalInterface
   public interface Listener {
@@ -168,8 +171,15 @@ public final class LiveAggregator {
     if (tasks.isEmpty()) {
       return;
     }
+    long size =
+        views.context().keys().getSlotCount()
+            + views.datasets().values().stream().mapToLong(LiveDataset::takeAppliedRowCount).sum();
     try {
-      views.context().taskRunner().accept(tasks);
+      if (size < (long) MIN_PARALLEL_PART_COUNT * views.context().partRowCount()) {
+        tasks.forEach(Runnable::run);
+      } else {
+        views.context().taskRunner().accept(tasks);
+      }
     } finally {
       views.endReads();
     }

@@ -39,6 +39,7 @@ final class LiveDataset {
   private Recording recording;
   private LiveScan[] scans = {};
   private int keptPageCount;
+  private long appliedRowCount;
 
   /** The greatest event time at which a changed record concerns a scan. */
   private long foldedTime;
@@ -66,6 +67,13 @@ final class LiveDataset {
 
   DatasetView getView() {
     return view;
+  }
+
+  /** Returns the number of versions that it has applied since the last call. */
+  long takeAppliedRowCount() {
+    long count = appliedRowCount;
+    appliedRowCount = 0;
+    return count;
   }
 
   void addScan(LiveScan scan, long reach) {
@@ -222,6 +230,7 @@ final class LiveDataset {
 
   /** Reports the changes to the scans before the view applies them. */
   private void applyVersions(int[] slots, long[] fields, int versionCount) {
+    appliedRowCount += versionCount;
     markChanges(slots, fields, versionCount);
     boolean hasArchivedRows = view.getArchive().getArchivedTime() > view.getTime();
     view.addVersions(
