@@ -39,4 +39,12 @@ public record Bitmap(MemorySegment memory) {
     }
     return flags;
   }
+
+  boolean[] gather(int[] rows) {
+    boolean[] flags = new boolean[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      flags[index] = contains(rows[index]);
+    }
+    return flags;
+  }
 }

@@ -283,6 +283,11 @@ public final class Segment {
     return SegmentRows.decodeBatch(this, fromRow, toRow);
   }
 
+  /** Decodes the ascending {@code rows}. */
+  public RecordBatch gatherBatch(int[] rows) {
+    return SegmentRows.gatherBatch(this, rows);
+  }
+
   /**
    * Returns an upper bound of the delays that are not exceptions, which the revision index lists.
    */

@@ -61,6 +61,16 @@ public final class SegmentColumn {
   ValueColumn readValues(int fromRow, int toRow) {
     long[] bits = new long[toRow - fromRow];
     values.read(fromRow, toRow, bits, 0);
+    return createColumn(bits, nulls.toArray(fromRow, toRow));
+  }
+
+  ValueColumn gatherValues(int[] rows) {
+    long[] bits = new long[rows.length];
+    values.gather(rows, rows.length, bits);
+    return createColumn(bits, nulls.memory().byteSize() == 0 ? null : nulls.gather(rows));
+  }
+
+  private ValueColumn createColumn(long[] bits, boolean @Nullable [] nullFlags) {
     if (type == ColumnType.FLOAT64 && scale != RAW_BITS_SCALE) {
       for (int index = 0; index < bits.length; index++) {
         bits[index] = Double.doubleToRawLongBits(bits[index] / scale);
@@ -71,6 +81,6 @@ public final class SegmentColumn {
       strings = dictionary.toArray();
       decodedDictionary = strings;
     }
-    return new ValueColumn(type, bits, nulls.toArray(fromRow, toRow), strings);
+    return new ValueColumn(type, bits, nullFlags, strings);
   }
 }

@@ -43,4 +43,35 @@ final class SegmentRows {
     segment.readOrdinals(fromRow, toRow, batch.ordinals(), 0);
     return batch;
   }
+
+  static RecordBatch gatherBatch(Segment segment, int[] rows) {
+    int[] keyCodes = new int[rows.length];
+    List<String> batchKeys = new ArrayList<>();
+    for (int index = 0, keyIndex = 0, keyEnd = 0; index < rows.length; index++) {
+      if (rows[index] >= keyEnd) {
+        keyIndex = segment.findKeyIndex(rows[index], keyIndex);
+        keyEnd = segment.getKeyStart(keyIndex + 1);
+        batchKeys.add(segment.getKeys().getString(keyIndex));
+      }
+      keyCodes[index] = batchKeys.size() - 1;
+    }
+    var batch =
+        new RecordBatch(
+            segment.getSchema(),
+            rows.length,
+            batchKeys.toArray(String[]::new),
+            keyCodes,
+            new long[rows.length],
+            new long[rows.length],
+            IntStream.of(rows).mapToLong(segment::getKnownTime).toArray(),
+            new long[rows.length],
+            segment.getDeletedRows().gather(rows),
+            IntStream.range(0, segment.getSchema().columns().size())
+                .mapToObj(index -> segment.getColumn(index).gatherValues(rows))
+                .toList());
+    segment.getEventTimes().gather(rows, rows.length, batch.eventTimes());
+    segment.getRecordIds().gather(rows, rows.length, batch.recordIds());
+    segment.gatherOrdinals(rows, rows.length, batch.ordinals());
+    return batch;
+  }
 }

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,17 +111,14 @@ public final class DatasetReader {
     }
 
     void collectRows(Segment segment) {
-      int rowCount = segment.getStatistics().rowCount();
-      int runStart = 0;
-      for (int row = 0; row <= rowCount; row++) {
-        long ordinal = row < rowCount ? segment.getOrdinal(row) : end;
-        if (ordinal < start || ordinal >= end) {
-          if (row > runStart) {
-            rows.addBatch(segment.readBatch(runStart, row));
-          }
-          runStart = row + 1;
-        }
-      }
+      int[] selected =
+          IntStream.range(0, segment.getStatistics().rowCount())
+              .filter(row -> {
+                long ordinal = segment.getOrdinal(row);
+                return ordinal >= start && ordinal < end;
+              })
+              .toArray();
+      rows.addBatch(segment.gatherBatch(selected));
     }
 
     void emitRows(Consumer<RecordBatch> consumer) {
