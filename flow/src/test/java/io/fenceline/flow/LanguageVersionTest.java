@@ -75,6 +75,15 @@ class LanguageVersionTest {
     assertThat(Double.valueOf(result[0])).isEqualTo(Double.valueOf(expected));
   }
 
+  @ParameterizedTest
+  @CsvSource({"ts_std, true", "ts_skew, false", "ts_kurtosis, false"})
+  void version3ChangesOnlyTheIdsOfShapes(String operator, boolean isIdKept) {
+    String body = "bar 1d; output x = %s(c, 9)".formatted(operator);
+
+    assertThat(compileBody(body, 2).getFlowId().equals(compileBody(body, 3).getFlowId()))
+        .isEqualTo(isIdKept);
+  }
+
   @Test
   void keepsCorrelationWithinBounds() {
     assertThat(computeMaxCorrelation(1)).isGreaterThan(1);

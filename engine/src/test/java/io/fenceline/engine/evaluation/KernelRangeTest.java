@@ -48,7 +48,8 @@ class KernelRangeTest {
                 "ffill(if(x > 0.99, x, null), N)",
                 "ts_product(0.5 + x, N, min_count = 2)"));
     for (String name :
-        "sum mean min max count std median rank argmin argmax decay_linear".split(" ", -1)) {
+        "sum mean min max count std skew kurtosis median rank argmin argmax decay_linear"
+            .split(" ", -1)) {
       expressions.add("ts_" + name + "(x, N, min_count = 2)");
     }
     for (String call :
@@ -141,6 +142,9 @@ class KernelRangeTest {
             "ts_cov(x, y, 30, min_count = 5)",
             "ts_corr(x, y, 30, min_count = 5)",
             "ts_beta(x, y, 30, min_count = 5)",
+            "ts_skew(x, 30, min_count = 5)",
+            "ts_kurtosis(x, 30, min_count = 5)",
+            "ts_kurtosis(if(y > 1e12 + 0.97, 0, x), 60, min_count = 5)",
             "cs_std(x)",
             "cs_corr(x, y)"));
   }

@@ -14,9 +14,11 @@ public enum LanguageVersion {
    * one {@code 1d} bar in a session of any length, and the refusal of stale adjusted values and of
    * unspecified JDK methods.
    */
-  V2(2);
+  V2(2),
+  /** Skewness and kurtosis from merged sums of powers. */
+  V3(3);
 
-  public static final LanguageVersion CURRENT = V2;
+  public static final LanguageVersion CURRENT = V3;
 
   private final int number;
 

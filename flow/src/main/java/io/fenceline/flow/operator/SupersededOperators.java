@@ -5,7 +5,9 @@ import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.LogicKernels;
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.panel.PanelKernel;
+import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.MomentKernel;
+import io.fenceline.flow.kernel.series.TwoPassShapeKernel;
 import java.util.List;
 
 /** Defines the earlier versions of operators, which only stored flows use. */
@@ -18,6 +20,12 @@ final class SupersededOperators {
               .kernel(_ -> (ElementwiseKernel) LogicKernels::testEitherOrNull),
           TimeSeriesOperators.defineRolling("ts_corr", "Can exceed 1 by rounding.", "x", "y")
               .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.UNCLAMPED_CORRELATION)),
+          TimeSeriesOperators.defineRolling("ts_skew", "Reads every bar twice.", "x")
+              .since(LanguageVersion.V2)
+              .kernel(options -> new TwoPassShapeKernel(Lookback.of(options), false)),
+          TimeSeriesOperators.defineRolling("ts_kurtosis", "Reads every bar twice.", "x")
+              .since(LanguageVersion.V2)
+              .kernel(options -> new TwoPassShapeKernel(Lookback.of(options), true)),
           TimeSeriesOperators.defineForecast(Family.PANEL, "panel_forecast", "Sums in key order.")
               .kernel(_ -> PanelKernel.ORDERED_SUMS)
               .typing(TypingRule.ANY_REGRESSOR),

@@ -44,14 +44,14 @@ final class TimeSeriesOperators {
                   "ts_skew",
                   "The sample skewness, corrected for bias; null below 3 observations, or if x is constant.",
                   "x")
-              .since(LanguageVersion.V2)
-              .kernel(options -> new ShapeKernel(Lookback.of(options), false)),
+              .since(LanguageVersion.V3)
+              .kernel(_ -> new ShapeKernel(false)),
           defineRolling(
                   "ts_kurtosis",
                   "The sample excess kurtosis, corrected for bias; null below 4 observations, or if x is constant.",
                   "x")
-              .since(LanguageVersion.V2)
-              .kernel(options -> new ShapeKernel(Lookback.of(options), true)),
+              .since(LanguageVersion.V3)
+              .kernel(_ -> new ShapeKernel(true)),
           defineRolling(
                   "ts_cov",
                   "The sample covariance; null below 2 observations, exactly 0 if x or y is constant.",

@@ -43,6 +43,7 @@ public final class KernelWarmUp {
             new ForwardFillKernel(),
             new ExponentialDecayKernel(1),
             new LinearDecayKernel(1),
+            new ShapeKernel(true),
             new ExtremeAgeKernel(1));
     List<SimpleReduction> simpleKernels = List.of(SimpleReduction.values());
     var presence = new PresenceBits();

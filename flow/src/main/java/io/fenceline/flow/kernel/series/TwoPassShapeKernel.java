@@ -6,9 +6,10 @@ import io.fenceline.flow.kernel.Workspace;
 
 /**
  * The sample skewness or excess kurtosis, with the corrections for bias. The first pass finds the
- * mean and the spread, so that the second sums powers of small, centered values.
+ * mean and the spread, so that the second sums powers of small, centered values. Only stored flows
+ * use it.
  */
-public record ShapeKernel(Lookback lookback, boolean isKurtosis) implements WindowKernel {
+public record TwoPassShapeKernel(Lookback lookback, boolean isKurtosis) implements WindowKernel {
   /** Each key's observation count, and the pivot, mean offset and scale that standardize it. */
   private record Sample(double[] counts, double[] pivots, double[] offsets, double[] scales) {}
 
@@ -36,7 +37,8 @@ public record ShapeKernel(Lookback lookback, boolean isKurtosis) implements Wind
       double n = sample.counts[index];
       result[index] =
           Nulls.keepUnlessNegative(
-              n - minCount, computeStatistic(n, squares[index], powers[index]));
+              n - minCount,
+              ShapeKernel.computeStatistic(isKurtosis, n, squares[index], powers[index]));
     }
   }
 
@@ -65,13 +67,5 @@ public record ShapeKernel(Lookback lookback, boolean isKurtosis) implements Wind
     }
     Rows.divideRows(sample.offsets, sample.counts, sample.offsets, count);
     return sample;
-  }
-
-  private double computeStatistic(double n, double squareSum, double powerSum) {
-    double variance = squareSum / (n - 1);
-    return isKurtosis
-        ? (n * (n + 1) / (n - 1) * powerSum / (variance * variance) - 3 * (n - 1) * (n - 1))
-            / ((n - 2) * (n - 3))
-        : n / ((n - 1) * (n - 2)) * powerSum / (variance * Math.sqrt(variance));
   }
 }
