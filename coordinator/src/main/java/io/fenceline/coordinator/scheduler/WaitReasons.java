@@ -29,7 +29,7 @@ final class WaitReasons {
               workers.stream().anyMatch(worker -> worker.canRunWhenIdle(flow))
                   ? "other tasks"
                   : "live streams",
-              workers.stream().mapToLong(WorkerState::getUsableMemoryBytes).max().orElse(0)
+              workers.stream().mapToLong(worker -> worker.memory.getUsableBytes()).max().orElse(0)
                   / MEGABYTE);
     }
     return waitingTask

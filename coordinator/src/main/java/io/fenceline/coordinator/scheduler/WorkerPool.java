@@ -195,7 +195,7 @@ final class WorkerPool {
     return worker.canRun(flow)
         && (!reservesShortMemory
             || run.burst.getSlotClass() == SlotClass.SHORT
-            || worker.hasMemoryForLongTask(flow));
+            || worker.memory.admitsLongTask(flow));
   }
 
   private @Nullable WorkerState chooseStreamWorker(FlowDescriptor flow, Task task) {
@@ -216,9 +216,10 @@ final class WorkerPool {
     double sharingNanos = computeSharingNanos(flow);
     return workers.values().stream()
         .filter(worker ->
-            (flow.cost().hasSmallState() || worker.getStreamNanos() <= MAX_STANDBY_LOAD_NANOS)
-                && worker.getFreeMemoryBytes() >= flow.cost().memoryBytes()
-                && worker.getIdleMemoryBytes() - flow.cost().memoryBytes()
+            (flow.cost().hasSmallState()
+                    || worker.streamLoad.getWindowNanos() <= MAX_STANDBY_LOAD_NANOS)
+                && worker.memory.getFreeBytes() >= flow.cost().memoryBytes()
+                && worker.memory.getIdleBytes() - flow.cost().memoryBytes()
                     >= worker.getCapacity().memoryBytes() / 4)
         .filter(worker ->
             worker.acceptsStandbys(nowNanos)
@@ -232,7 +233,8 @@ final class WorkerPool {
   private double computeSharingNanos(FlowDescriptor flow) {
     long readerCount =
         workers.values().stream()
-            .filter(worker -> worker.isAvailable() && worker.hasStreamOn(flow.inputKey()))
+            .filter(
+                worker -> worker.isAvailable() && worker.streamLoad.hasStreamOn(flow.inputKey()))
             .count();
     return Math.min(MAX_SHARED_INPUT_NANOS, SHARED_INPUT_NANOS_PER_WORKER * readerCount);
   }
@@ -240,8 +242,9 @@ final class WorkerPool {
   private static double computeStreamCost(
       WorkerState worker, FlowDescriptor flow, RunId runId, double sharingNanos) {
     double loadNanos =
-        worker.getStreamNanos() + (worker.hasStreamOn(flow.inputKey()) ? 0 : sharingNanos);
-    return loadNanos / WorkerState.FULL_STREAM_NANOS
+        worker.streamLoad.getWindowNanos()
+            + (worker.streamLoad.hasStreamOn(flow.inputKey()) ? 0 : sharingNanos);
+    return loadNanos / StreamLoad.FULL_STREAM_NANOS
         - (worker.standbys.reportedRunIds.contains(runId) ? STANDBY_BONUS : 0);
   }
 
@@ -249,7 +252,7 @@ final class WorkerPool {
     Task.Recovery recovery = task.recovery();
     boolean isPreviousHolder =
         recovery != null && recovery.lastAttempt().lease().holder().equals(worker.workerId);
-    return (flow.cost().memoryBytes() > worker.getFreeMemoryBytes() ? STANDBY_EVICTION_PENALTY : 0)
+    return (flow.cost().memoryBytes() > worker.memory.getFreeBytes() ? STANDBY_EVICTION_PENALTY : 0)
         + (isPreviousHolder ? PREVIOUS_HOLDER_PENALTY : 0);
   }
 }

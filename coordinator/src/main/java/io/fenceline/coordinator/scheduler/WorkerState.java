@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.scheduler;
 
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.Assignment;
@@ -17,7 +16,6 @@ import io.fenceline.transport.PeerHealth;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -26,14 +24,9 @@ import java.util.function.LongSupplier;
 
 /** One worker as the scheduler sees it: its session, and what its placements use. */
 final class WorkerState {
-  /** The window time of streams that counts as a fully loaded worker. */
-  static final double FULL_STREAM_NANOS = 100e6;
 
   private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of());
   private static final int WARM_TASK_COUNT = 30;
-
-  /** The least cost of a stream's window, which covers its staging and commit. */
-  private static final long MIN_STREAM_NANOS = Times.MILLISECOND;
 
   private static final long STANDBY_SUSPENSION_NANOS = Times.MINUTE;
 
@@ -50,6 +43,8 @@ final class WorkerState {
   final PeerHealth health;
 
   final SlotCounts usedSlots = new SlotCounts();
+  final MemoryAccount memory = new MemoryAccount();
+  final StreamLoad streamLoad = new StreamLoad();
   long incarnation;
 
   private final Consumer<WorkerState> onChange;
@@ -61,15 +56,10 @@ final class WorkerState {
   private boolean isDraining;
   private long drainStartNanos;
   private final Map<Lease, Placement> attempts = new LinkedHashMap<>();
-  private final Map<ContentHash, Integer> streamCountByInput = new HashMap<>();
 
   private int rollUpCount;
   private int streamCount;
-  private long streamNanos;
-  private long usedMemoryBytes;
-  private long standbyMemoryBytes;
-  private long slotMemoryBytes;
-  private long longMemoryBytes;
+
   private long standbysSuspendedUntilNanos = Long.MIN_VALUE;
 
   /** {@code onChange} runs after each change of the worker's availability, load or warmth. */
@@ -93,6 +83,7 @@ final class WorkerState {
     }
     completedTaskCount = Math.max(completedTaskCount, poll.endedAttemptCount());
     capacity = poll.capacity();
+    memory.capacityBytes = capacity.memoryBytes();
     drainStartNanos = isDraining ? drainStartNanos : nowNanos;
     isDraining = poll.isDraining();
     standbys.reportedRunIds = Set.copyOf(poll.standbyRunIds());
@@ -179,44 +170,23 @@ final class WorkerState {
    * counts only for a task that would not fit beside them on an idle worker.
    */
   boolean canRun(FlowDescriptor flow) {
-    return flow.cost().memoryBytes() > getIdleMemoryBytes()
+    return flow.cost().memoryBytes() > memory.getIdleBytes()
         ? canRunStream(flow)
-        : canRunWithin(flow, getFreeMemoryBytes());
+        : canRunWithin(flow, memory.getFreeBytes());
   }
 
   /** Returns whether the worker has a flow's kernel version and, without standbys, its memory. */
   boolean canRunStream(FlowDescriptor flow) {
-    return canRunWithin(flow, getUsableMemoryBytes());
-  }
-
-  /** Returns whether a further long task would leave short ones a quarter of the tasks' memory. */
-  boolean hasMemoryForLongTask(FlowDescriptor flow) {
-    return longMemoryBytes == 0
-        || longMemoryBytes + flow.cost().memoryBytes()
-            <= (getUsableMemoryBytes() + slotMemoryBytes) / 4 * 3;
+    return canRunWithin(flow, memory.getUsableBytes());
   }
 
   /** Like {@link #canRun}, once the tasks in its slots have ended. */
   boolean canRunWhenIdle(FlowDescriptor flow) {
-    return canRunWithin(flow, getUsableMemoryBytes() + slotMemoryBytes);
+    return canRunWithin(flow, memory.getMaxTaskBytes());
   }
 
   boolean canRunKernel(FlowDescriptor flow) {
     return isAvailable() && capacity.kernelVersions().contains(flow.kernelVersion());
-  }
-
-  /** Returns the memory that is free once its standbys are evicted. */
-  long getUsableMemoryBytes() {
-    return getFreeMemoryBytes() + standbyMemoryBytes;
-  }
-
-  long getFreeMemoryBytes() {
-    return capacity.memoryBytes() - usedMemoryBytes;
-  }
-
-  /** Returns the memory that is free once the tasks in its slots have ended. */
-  long getIdleMemoryBytes() {
-    return getFreeMemoryBytes() + slotMemoryBytes;
   }
 
   boolean acceptsStandbys(long nowNanos) {
@@ -237,7 +207,7 @@ final class WorkerState {
    * streams' keys grow after they are placed.
    */
   void shedStandbys() {
-    while (standbyMemoryBytes > 0 && getIdleMemoryBytes() < capacity.memoryBytes() / 8) {
+    while (memory.hasStandbys() && memory.getIdleBytes() < capacity.memoryBytes() / 8) {
       removeStandby(
           Collections.max(
                   standbys.planned.values(),
@@ -266,7 +236,7 @@ final class WorkerState {
   /** Returns the load of its slots, halfway through adding a task, and of its streams. */
   double getLoad() {
     return (usedSlots.getTotal() + 0.5) / Math.max(1, capacity.slotCount())
-        + streamNanos / FULL_STREAM_NANOS;
+        + streamLoad.getWindowNanos() / StreamLoad.FULL_STREAM_NANOS;
   }
 
   int getRollUpCount() {
@@ -275,15 +245,6 @@ final class WorkerState {
 
   int getStreamCount() {
     return streamCount;
-  }
-
-  /** Returns the estimated CPU time of one window of every stream. */
-  long getStreamNanos() {
-    return streamNanos;
-  }
-
-  boolean hasStreamOn(ContentHash inputKey) {
-    return streamCountByInput.containsKey(inputKey);
   }
 
   Collection<Placement> listAttempts() {
@@ -296,8 +257,8 @@ final class WorkerState {
       shedStandbys();
     }
     if (placement.usesSlot()
-        && placement.getMemoryBytes() > getIdleMemoryBytes()
-        && standbyMemoryBytes > 0) {
+        && placement.getMemoryBytes() > memory.getIdleBytes()
+        && memory.hasStandbys()) {
       standbys.listPlannedRunIds().forEach(this::removeStandby);
       standbysSuspendedUntilNanos = placement.startNanos + STANDBY_SUSPENSION_NANOS;
     }
@@ -319,17 +280,17 @@ final class WorkerState {
 
   void addUsage(Placement placement, int count) {
     FlowDescriptor flow = placement.run.spec.flow();
-    usedMemoryBytes += count * placement.getMemoryBytes();
+    memory.addPlacement(placement, count);
     if (placement.usesSlot()) {
       usedSlots.addSlots(placement.slotClass, count);
-      slotMemoryBytes += count * placement.getMemoryBytes();
-      longMemoryBytes +=
-          placement.slotClass == SlotClass.LONG ? count * placement.getMemoryBytes() : 0;
+
       rollUpCount += placement.kind == TaskKind.ROLL_UP ? count : 0;
     } else {
       streamCount += count;
-      addStreamLoad(flow, count);
-      addCount(standbys.placedRunIds, placement.run.spec.runId(), count);
+      streamLoad.addStream(flow, count);
+      RunId runId = placement.run.spec.runId();
+      standbys.placedRunIds.merge(runId, count, Integer::sum);
+      standbys.placedRunIds.remove(runId, 0);
     }
     onChange.accept(this);
   }
@@ -346,19 +307,8 @@ final class WorkerState {
   }
 
   private void addStandbyUsage(FlowDescriptor flow, int count) {
-    usedMemoryBytes += count * flow.cost().memoryBytes();
-    standbyMemoryBytes += count * flow.cost().memoryBytes();
-    addStreamLoad(flow, count);
+    memory.addStandby(flow, count);
+    streamLoad.addStream(flow, count);
     onChange.accept(this);
-  }
-
-  private void addStreamLoad(FlowDescriptor flow, int count) {
-    streamNanos += count * Math.max(MIN_STREAM_NANOS, flow.cost().windowNanos());
-    addCount(streamCountByInput, flow.inputKey(), count);
-  }
-
-  private static <K> void addCount(Map<K, Integer> counts, K key, int count) {
-    counts.merge(key, count, Integer::sum);
-    counts.remove(key, 0);
   }
 }
