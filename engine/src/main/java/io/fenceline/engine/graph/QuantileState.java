@@ -66,17 +66,23 @@ final class QuantileState extends DerivedState {
     if (denseBarCount[0] > samples.estimateLoadCost()) {
       Arrays.fill(sampleBars, NOT_LOADED);
     } else {
-      forEachChangedObservation(0, this::reviseSamples);
+      boolean haveOneBar =
+          denseBarCount[0] > 0
+              && Arrays.equals(
+                  sampleBars, 0, sampleBars.length - 1, sampleBars, 1, sampleBars.length);
+      forEachChangedObservation(0, (slots, bar) -> reviseSamples(slots, bar, haveOneBar));
     }
   }
 
-  private void reviseSamples(SlotSet slots, long bar) {
+  /** {@code haveOneBar} tells that all samples end at the same bar. */
+  private void reviseSamples(SlotSet slots, long bar, boolean haveOneBar) {
     double[] row = arguments[0].getRow(bar);
     double[] sampled = getSampledRow(bar);
     long lastBar = findLastReachedBar(bar);
-    if (slots.isFull()
-        && Arrays.stream(sampleBars).allMatch(each -> bar <= each && each <= lastBar)) {
-      replaceRow(sampled, row);
+    if (slots.isFull() && haveOneBar) {
+      if (bar <= sampleBars[0] && sampleBars[0] <= lastBar) {
+        replaceRow(sampled, row);
+      }
       return;
     }
     for (int index = 0; index < slots.getCount(); index++) {

@@ -24,6 +24,8 @@ public final class Lanes {
    */
   public static final boolean IS_WIDE = SPECIES.length() >= 4;
 
+  public static final VectorSpecies<Long> LONG_SPECIES = SPECIES.withLanes(long.class);
+
   private Lanes() {}
 
   public static int padLength(int length) {

@@ -79,7 +79,7 @@ record NodeDemand(
           new NodeDemand(2, 0, 2 * CELL_NANOS);
       case ReductionKernel kernel -> estimateReduction(kernel, argumentCount, lookback, retention);
       case QuantileKernel _ -> {
-        double nanos = lookback.scope() == Scope.TIME_OF_DAY ? 20.0 * n : Math.min(5.0 + n, 100);
+        double nanos = lookback.scope() == Scope.TIME_OF_DAY ? 20.0 * n : Math.min(5 + n / 2.0, 50);
         yield new NodeDemand(n + QuantileKernel.getSortedValueCount(n) + 4, 2, nanos);
       }
       case WindowKernel kernel -> {

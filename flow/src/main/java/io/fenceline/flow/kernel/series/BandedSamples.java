@@ -1,9 +1,17 @@
 package io.fenceline.flow.kernel.series;
 
+import static io.fenceline.flow.kernel.Lanes.LONG_SPECIES;
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.LE;
+
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.OrderStatistics;
 import io.fenceline.flow.kernel.Quantile;
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 
 /**
  * Keeps of each sample only a sorted band of the values around its quantile, and the number of
@@ -20,8 +28,10 @@ final class BandedSamples implements QuantileSamples {
   private final int capacity;
   private double[] bands = {};
   private int[] bandSizes = {};
-  private int[] belowCounts = {};
-  private int[] sizes = {};
+
+  // As wide as the values, so that one mask selects the lanes of both.
+  private long[] belowCounts = {};
+  private long[] sizes = {};
 
   // The least and the greatest value that belongs in a band, so that others do not touch it.
   private double[] minima = {};
@@ -65,7 +75,7 @@ final class BandedSamples implements QuantileSamples {
 
   @Override
   public int estimateLoadCost() {
-    return sampledRows.length / 3;
+    return sampledRows.length;
   }
 
   private int gatherSample(int index) {
@@ -97,6 +107,51 @@ final class BandedSamples implements QuantileSamples {
     }
   }
 
+  @Override
+  public void replaceValues(double[] removed, double[] added) {
+    int end = SPECIES.loopBound(removed.length);
+    for (int start = 0; start < end; start += Long.SIZE) {
+      for (long bits = countOutsideBands(removed, added, start, Math.min(end, start + Long.SIZE));
+          bits != 0;
+          bits &= bits - 1) {
+        int index = start + Long.numberOfTrailingZeros(bits);
+        replaceValue(index, removed[index], added[index]);
+      }
+    }
+    for (int index = end; index < removed.length; index++) {
+      replaceValue(index, removed[index], added[index]);
+    }
+  }
+
+  /**
+   * Makes the replacements that touch no band among at most 64 samples, and returns a bit for each
+   * of the others.
+   */
+  long countOutsideBands(double[] removed, double[] added, int start, int end) {
+    long bits = 0;
+    for (int index = start; index < end; index += SPECIES.length()) {
+      DoubleVector x = DoubleVector.fromArray(SPECIES, removed, index);
+      DoubleVector y = DoubleVector.fromArray(SPECIES, added, index);
+      DoubleVector min = DoubleVector.fromArray(SPECIES, minima, index);
+      DoubleVector max = DoubleVector.fromArray(SPECIES, maxima, index);
+      VectorMask<Double> isInBand =
+          x.compare(GE, min).and(x.compare(LE, max)).or(y.compare(GE, min).and(y.compare(LE, max)));
+      bits |= isInBand.toLong() << (index - start);
+      // The bits of this number are the integer 1.
+      DoubleVector one = DoubleVector.broadcast(SPECIES, Double.MIN_VALUE).blend(0.0, isInBand);
+      DoubleVector zero = DoubleVector.zero(SPECIES);
+      LongVector.fromArray(LONG_SPECIES, sizes, index)
+          .add(zero.blend(one, y.eq(y)).reinterpretAsLongs())
+          .sub(zero.blend(one, x.eq(x)).reinterpretAsLongs())
+          .intoArray(sizes, index);
+      LongVector.fromArray(LONG_SPECIES, belowCounts, index)
+          .add(zero.blend(one, y.lt(min)).reinterpretAsLongs())
+          .sub(zero.blend(one, x.lt(min)).reinterpretAsLongs())
+          .intoArray(belowCounts, index);
+    }
+    return bits;
+  }
+
   /** Has one branch, because the side on which a value lies is unpredictable. */
   private boolean isInBand(int index, double value) {
     return OrderStatistics.countIfLess(value, minima[index])
@@ -123,7 +178,7 @@ final class BandedSamples implements QuantileSamples {
     bands[position] = value;
     // A full band drops the end that is further from the quantile.
     if (bandSizes[index] == capacity - 1
-        && quantile.getLowPosition(sizes[index]) >= belowCounts[index] + capacity / 2) {
+        && quantile.getLowPosition(getSize(index)) >= belowCounts[index] + capacity / 2) {
       System.arraycopy(bands, start + 1, bands, start, capacity - 1);
       belowCounts[index]++;
     }
@@ -147,18 +202,18 @@ final class BandedSamples implements QuantileSamples {
 
   @Override
   public int getSize(int index) {
-    return sizes[index];
+    return (int) sizes[index];
   }
 
   @Override
   public double computeQuantile(int index) {
-    int size = sizes[index];
+    int size = getSize(index);
     int low = quantile.getLowPosition(size);
     int high = quantile.getHighPosition(size);
     if (low < belowCounts[index] || high >= belowCounts[index] + bandSizes[index]) {
       loadSample(index);
     }
-    int origin = index * capacity - belowCounts[index];
+    int origin = index * capacity - (int) belowCounts[index];
     return quantile.interpolateValues(bands[origin + low], bands[origin + high], size) + 0.0;
   }
 }

@@ -5,6 +5,7 @@ import io.fenceline.flow.kernel.LogarithmKernel;
 import io.fenceline.flow.kernel.LogicKernels;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.PresenceBits;
+import io.fenceline.flow.kernel.Quantile;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.TopKernel;
 import io.fenceline.flow.kernel.panel.BarMoments;
@@ -51,6 +52,8 @@ public final class KernelWarmUp {
     var summarizer = new BarSummarizer(arguments.length);
     var network = new SortingNetwork(11);
     long[][] ordinals = new long[11][WIDTH];
+    var bands = new BandedSamples(new Quantile(0.5), arguments, 2);
+    bands.setWidth(WIDTH);
     var logarithm = new LogarithmKernel();
     for (int round = 0; round < ROUND_COUNT; round++) {
       boolean skipsNulls = round % 4 < 2;
@@ -77,6 +80,7 @@ public final class KernelWarmUp {
         Rows.findAscending(row, WIDTH - 4, WIDTH);
         ForwardFillKernel.foldBar(row, 1, 0, state[0], state[1], state[2]);
         Rows.findValue(row, count % 2, count);
+        bands.countOutsideBands(row, row, 0, WIDTH);
         presence.findValues(arguments);
         presence.compressRow(row, state[0]);
         presence.expandRow(state[0], state[1]);

@@ -1,5 +1,7 @@
 package io.fenceline.flow.kernel.series;
 
+import static io.fenceline.flow.kernel.Lanes.LONG_SPECIES;
+
 import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Quantile;
@@ -7,7 +9,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Samples of equal capacity, each in ascending order with its nulls last. A row holds one position
@@ -19,7 +20,6 @@ final class SortedSamples implements QuantileSamples {
   private static final long NULL_ORDINAL = Long.MAX_VALUE;
   private static final int LOAD_COST = 6;
   private static final int ROWS_PER_PASS = 8;
-  private static final VectorSpecies<Long> LONGS = Lanes.SPECIES.withLanes(long.class);
 
   private final Quantile quantile;
   private final double[][] unsortedRows;
@@ -142,12 +142,12 @@ final class SortedSamples implements QuantileSamples {
 
   /** From the old value on, takes the next row's; then keeps the lesser of that and the carried. */
   static void shiftRows(long[][] rows, int start, int end, long[] removed, long[] carried) {
-    for (int index = 0; index < removed.length; index += LONGS.length()) {
-      LongVector old = LongVector.fromArray(LONGS, removed, index);
-      LongVector inserted = LongVector.fromArray(LONGS, carried, index);
-      LongVector value = LongVector.fromArray(LONGS, rows[start], index);
+    for (int index = 0; index < removed.length; index += LONG_SPECIES.length()) {
+      LongVector old = LongVector.fromArray(LONG_SPECIES, removed, index);
+      LongVector inserted = LongVector.fromArray(LONG_SPECIES, carried, index);
+      LongVector value = LongVector.fromArray(LONG_SPECIES, rows[start], index);
       for (int position = start; position < end; position++) {
-        LongVector next = LongVector.fromArray(LONGS, rows[position + 1], index);
+        LongVector next = LongVector.fromArray(LONG_SPECIES, rows[position + 1], index);
         LongVector remaining = next.blend(value, value.lt(old));
         remaining.min(inserted).intoArray(rows[position], index);
         inserted = remaining.max(inserted);
