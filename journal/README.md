@@ -64,8 +64,9 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Logging the policy with each command](logged-policy.md)
 - [Commit throughput of the gate](gate-throughput.md)
 - [One scheduler for eight shards](scheduler.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*
-- [Hedging instead of revoking, and shares by recent use](hedging-and-fair-shares.md)
+- [Hedging instead of revoking, and shares by recent use](hedging-and-fair-shares.md). *Partly superseded by [special-cases](special-cases.md).*
 - [Revoking a failed worker's leases, and no healthy one's](failure-detection.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*
+- [Which special cases earn their place](special-cases.md)
 - [Outages that end by themselves](outages.md)
 - [Internal transport and message encoding](transport.md)
 
