@@ -86,7 +86,12 @@ public final class BarLoader {
   public CorePool.Permit openCorePermit(TaskContext task) {
     return service
         .getCorePool()
-        .openPermit(task.isLong(), future -> task.awaitWork(future, service::getProgressCount));
+        .openPermit(
+            () ->
+                !task.isLong()
+                    ? CorePool.Use.SHORT
+                    : task.isRecovering() ? CorePool.Use.LONG_RETRY : CorePool.Use.LONG,
+            future -> task.awaitWork(future, service::getProgressCount));
   }
 
   /** Loads the bars that the task's whole plan reads for one sealed window, on all workers. */
@@ -209,7 +214,7 @@ public final class BarLoader {
       return BlockPriority.LOCAL;
     }
     if (task.getRun().isLong()) {
-      return BlockPriority.LONG;
+      return task.isRecovering() ? BlockPriority.LONG_RETRY : BlockPriority.LONG;
     }
     return task.isRecovering() ? BlockPriority.URGENT : BlockPriority.BATCH;
   }

@@ -123,8 +123,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
                 .getMemoryPool()
                 .openReservation(
                     use, "A part of the flow with %d keys".formatted(source.getKeyCount()));
-        CorePool.Permit core =
-            service.getCorePool().openPermit(priority == BlockPriority.LONG, waiter)) {
+        CorePool.Permit core = service.getCorePool().openPermit(priority::getCoreUse, waiter)) {
       waiter.accept(
           reservation.requestGrowth(
               ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())));

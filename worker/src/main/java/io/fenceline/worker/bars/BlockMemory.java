@@ -104,8 +104,7 @@ final class BlockMemory {
 
     /** Tells whether the worker's readers together leave room to pin blocks ahead of need. */
     boolean allowsReadAhead(BlockPriority priority) {
-      return getPinnedByteCount()
-          < (priority == BlockPriority.LONG ? maxByteCount / 2 : maxByteCount);
+      return getPinnedByteCount() < (priority.isLong() ? maxByteCount / 2 : maxByteCount);
     }
 
     @Override

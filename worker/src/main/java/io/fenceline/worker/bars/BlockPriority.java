@@ -1,16 +1,31 @@
 package io.fenceline.worker.bars;
 
 import io.fenceline.worker.memory.MemoryPool;
+import io.fenceline.worker.task.CorePool;
 
 /** How soon a requester needs a block. Each priority has its own queues. */
 enum BlockPriority {
   /** For a run that takes seconds. */
   LONG,
+  /** For a long run's interrupted task, which must not queue behind the rest of its run. */
+  LONG_RETRY,
   BATCH,
   /** For a stream, or the retry of a short run. */
   URGENT,
   /** Urgent, and computed by the requester, which then depends on no other worker. */
   LOCAL;
+
+  boolean isLong() {
+    return this == LONG || this == LONG_RETRY;
+  }
+
+  CorePool.Use getCoreUse() {
+    return switch (this) {
+      case LONG -> CorePool.Use.LONG;
+      case LONG_RETRY -> CorePool.Use.LONG_RETRY;
+      case BATCH, URGENT, LOCAL -> CorePool.Use.SHORT;
+    };
+  }
 
   boolean isUrgent() {
     return this == URGENT || this == LOCAL;
@@ -23,7 +38,7 @@ enum BlockPriority {
 
   MemoryPool.Use selectMemoryUse(MemoryPool.Use batchUse) {
     return switch (this) {
-      case LONG -> MemoryPool.Use.LONG_BLOCK;
+      case LONG, LONG_RETRY -> MemoryPool.Use.LONG_BLOCK;
       case BATCH -> batchUse;
       case URGENT, LOCAL -> MemoryPool.Use.URGENT;
     };

@@ -27,8 +27,10 @@ import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.BatchThreads;
 import io.fenceline.worker.task.CorePool;
 import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,7 +78,12 @@ public final class BlockService implements AutoCloseable {
     segments = inputs.segments();
     fragments = new FragmentCache(plans);
     memoryPool = memory.getPool();
-    cores = new CorePool(slotCount, System::nanoTime);
+    cores =
+        new CorePool(
+            slotCount,
+            System::nanoTime,
+            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+            () -> memory.getPool().getByteCount(MemoryPool.Use.LIVE) > 0);
     slicePermits = new Semaphore(Math.ceilDiv(slotCount, 2), true);
     blockByteLimit = memory.getBlockByteLimit();
     cache = new BlockCache(blockByteLimit, memory.getDiskCache(), DISK_WRITE_DELAY);
@@ -90,16 +97,17 @@ public final class BlockService implements AutoCloseable {
         Math.clamp(
             runtime.maxMemory() / HEAP_BYTES_PER_SCAN_THREAD, 1, runtime.availableProcessors());
     LongAdder computedBlockCount = context.getMetrics().getCounter("computed_bar_block_count");
-    for (BlockPriority priority :
-        List.of(BlockPriority.LONG, BlockPriority.BATCH, BlockPriority.URGENT)) {
+    for (BlockPriority priority : EnumSet.complementOf(EnumSet.of(BlockPriority.LOCAL))) {
       scanPools.put(
           priority,
           new ScanPool(
               segments,
               memoryPool,
               priority.selectMemoryUse(MemoryPool.Use.SCAN),
-              () -> cores.openPermit(priority == BlockPriority.LONG, Futures::await),
-              priority.isUrgent() ? Math.ceilDiv(threadCount, 2) : threadCount,
+              () -> cores.openPermit(priority::getCoreUse, Futures::await),
+              priority == BlockPriority.BATCH
+                  ? threadCount
+                  : Math.min(threadCount, Math.max(slotCount, Math.ceilDiv(threadCount, 2))),
               createScanThreadFactory(priority),
               computedBlockCount));
     }
@@ -210,7 +218,7 @@ public final class BlockService implements AutoCloseable {
 
   private static ThreadFactory createScanThreadFactory(BlockPriority priority) {
     return switch (priority) {
-      case LONG -> BatchThreads.createLongRunFactory("long-scan-");
+      case LONG, LONG_RETRY -> BatchThreads.createLongRunFactory("long-scan-");
       case BATCH -> BatchThreads.createFactory("scan-");
       case URGENT, LOCAL -> Thread.ofPlatform().daemon().name("urgent-scan-", 0).factory();
     };
@@ -264,7 +272,7 @@ public final class BlockService implements AutoCloseable {
 
   private List<Payload> sliceBlocks(List<Entry> entries, KeyBucket bucket) {
     slicePermits.acquireUninterruptibly();
-    try (CorePool.Permit permit = cores.openPermit(false, Futures::await)) {
+    try (CorePool.Permit permit = cores.openPermit(() -> CorePool.Use.SHORT, Futures::await)) {
       permit.acquireCore();
       return BucketSlicer.sliceBlocks(entries.stream().map(entry -> entry.block).toList(), bucket)
           .stream()

@@ -57,7 +57,7 @@ final class ColumnPool implements AutoCloseable {
     queue.acquirePermit(recipe.key().flow().flowId(), recipe.range().firstWindow()).join();
     try {
       return Futures.await(
-          (priority == BlockPriority.LONG ? longRunThreads : threads)
+          (priority.isLong() ? longRunThreads : threads)
               .submit(() ->
                   BlockJob.Result.measure(() -> List.of(evaluateBlock(column, recipe, priority)))));
     } catch (FencelineException e) {
@@ -111,6 +111,6 @@ final class ColumnPool implements AutoCloseable {
     return Math.clamp(
         runtime.maxMemory() / HEAP_BYTES_PER_PERMIT,
         1,
-        priority == BlockPriority.LONG ? slotCount : runtime.availableProcessors());
+        priority.isLong() ? slotCount : runtime.availableProcessors());
   }
 }

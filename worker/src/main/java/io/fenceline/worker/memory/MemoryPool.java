@@ -181,7 +181,9 @@ public final class MemoryPool {
           && (areBlocksOverShare || exceedsBlockShare(growth, maxGrowth))) {
         areBlocksOverShare = true;
       } else if (!exceedsLongShare(reservation.use, growth, maxGrowth)) {
-        if ((isLive || !isBlocked) && growth <= computeFreeBytes(isLive, false)) {
+        if ((isLive || !isBlocked)
+            && growth
+                <= computeFreeBytes(isLive, false) + computeOverdraft(reservation.use, maxGrowth)) {
           requests.remove(request);
           reservation.resize(Math.max(request.byteCount, reservation.byteCount));
           request.grant.complete(null);
@@ -201,12 +203,28 @@ public final class MemoryPool {
   }
 
   /**
-   * Long runs leave a quarter of {@code researchByteCount} to short ones. One task and one block
+   * Long runs leave a part of {@code researchByteCount} to short ones. One task and one block
    * computation can always run, so that neither waits for the other's end.
    */
   private boolean exceedsLongShare(Use use, long growth, long researchByteCount) {
-    long byteCount = getByteCount(Use.LONG_BLOCK) + getByteCount(Use.LONG_TASK);
-    return use.isLong() && getByteCount(use) > 0 && byteCount + growth > researchByteCount * 3 / 4;
+    return use.isLong()
+        && getByteCount(use) > 0
+        && computeLongExcess(growth, researchByteCount) > 0;
+  }
+
+  /** Short runs keep their part even then, because a long task can hold its memory for minutes. */
+  private long computeOverdraft(Use use, long researchByteCount) {
+    return use.isLong() || use.isLasting()
+        ? 0
+        : Math.max(0, computeLongExcess(0, researchByteCount));
+  }
+
+  private long computeLongExcess(long growth, long researchByteCount) {
+    long shortByteCount = Math.min(researchByteCount / 2, capacity / 4);
+    return getByteCount(Use.LONG_BLOCK)
+        + getByteCount(Use.LONG_TASK)
+        + growth
+        - (researchByteCount - shortByteCount);
   }
 
   private long computeFreeBytes(boolean isLive, boolean countsOnlyLasting) {

@@ -51,7 +51,7 @@ class MemoryPoolTest {
   }
 
   @Test
-  void longRunsLeaveAQuarterAndDelayNoOtherRequest() {
+  void longRunsLeaveAPartAndDelayNoOtherRequest() {
     Reservation alone = reserve(Use.LONG_TASK, 300);
     CompletableFuture<?> second = open(Use.LONG_TASK).requestGrowth(200);
     CompletableFuture<?> third = open(Use.LONG_TASK).requestGrowth(200);
@@ -61,6 +61,14 @@ class MemoryPoolTest {
     alone.close();
     assertThat(second).isCompleted();
     assertThat(third).isNotDone();
+  }
+
+  @Test
+  void shortRunsKeepTheirPartBesideALargeTask() {
+    reserve(Use.LONG_TASK, 480);
+
+    assertThat(open(Use.COLUMN).requestGrowth(150)).isCompleted();
+    assertThat(open(Use.TASK).requestGrowth(1)).isNotDone();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.fenceline.worker.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
+import io.fenceline.worker.task.CorePool.Use;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,15 +13,17 @@ import org.junit.jupiter.api.Test;
 
 class CorePoolTest {
   private long nowNanos;
-  private final CorePool pool = new CorePool(3, () -> nowNanos);
+  private long cpuNanos;
+  private boolean hasStreams;
+  private final CorePool pool = new CorePool(3, () -> nowNanos, () -> cpuNanos, () -> hasStreams);
   private final List<CompletableFuture<?>> grants = new ArrayList<>();
 
   @Test
   void givesLongRunsTheFreeCoresAndAtLeastOne() {
     List<CorePool.Permit> shortPermits =
-        Stream.generate(() -> acquirePermit(false)).limit(4).toList();
-    acquirePermit(true);
-    acquirePermit(true);
+        Stream.generate(() -> acquirePermit(Use.SHORT)).limit(4).toList();
+    acquirePermit(Use.LONG);
+    acquirePermit(Use.LONG);
     assertThat(listOutcomes()).containsExactly(true, true, true, true, true, false);
 
     shortPermits.subList(0, 2).forEach(CorePool.Permit::close);
@@ -31,11 +34,11 @@ class CorePoolTest {
 
   @Test
   void passesACoreOnAfterAQuantumAndSkipsAClosedWaiter() {
-    acquirePermit(false);
-    acquirePermit(false);
-    CorePool.Permit holder = acquirePermit(true);
-    acquirePermit(true).close();
-    acquirePermit(true);
+    acquirePermit(Use.SHORT);
+    acquirePermit(Use.SHORT);
+    CorePool.Permit holder = acquirePermit(Use.LONG);
+    acquirePermit(Use.LONG).close();
+    acquirePermit(Use.LONG);
 
     holder.acquireCore();
     assertThat(listOutcomes()).containsExactly(true, true, true, false, false);
@@ -45,8 +48,33 @@ class CorePoolTest {
     assertThat(listOutcomes()).containsExactly(true, true, true, false, true, false);
   }
 
-  private CorePool.Permit acquirePermit(boolean isLong) {
-    CorePool.Permit permit = pool.openPermit(isLong, grants::add);
+  @Test
+  void keepsOneCoreOfASaturatedHostUntilTheStreamsHaveEnded() {
+    hasStreams = true;
+    CorePool.Permit starved = acquirePermit(Use.LONG);
+    nowNanos += Times.SECOND;
+    starved.close();
+    acquirePermit(Use.LONG);
+    acquirePermit(Use.LONG);
+    assertThat(listOutcomes()).containsExactly(true, true, false);
+
+    hasStreams = false;
+    acquirePermit(Use.LONG);
+    assertThat(listOutcomes()).containsOnly(true);
+  }
+
+  @Test
+  void servesARetryFirst() {
+    CorePool.Permit holder = acquirePermit(Use.LONG);
+    Stream.of(Use.LONG, Use.LONG, Use.LONG, Use.LONG_RETRY).forEach(this::acquirePermit);
+
+    holder.close();
+
+    assertThat(listOutcomes()).containsExactly(true, true, true, false, true);
+  }
+
+  private CorePool.Permit acquirePermit(Use use) {
+    CorePool.Permit permit = pool.openPermit(() -> use, grants::add);
     permit.acquireCore();
     return permit;
   }
