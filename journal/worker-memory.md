@@ -81,3 +81,23 @@ After both workers were killed and started, `positions` took 4.4 s on that machi
 - Blocks in transit are on the heap, outside the pool, until they are copied.
 - Streams have no part of the memory for blocks.
 - A worker keeps its own copy of each block that it reads, even if the owner is on the same host.
+
+## The real peak on 16 GB
+
+The default cluster ran the desk's flows on 8 vCPUs, with `sysconf` made to report 16 GB, one store, and 66 sessions of minute
+bars. All flows succeeded, but each worker reached 6.6 GB of anonymous memory, where its heap and blocks come to 4.3. Such a host
+would have killed one. I blamed pinned blocks, but a third less memory for blocks still gave 7.2 GB.
+
+Native memory tracking showed two causes. Closing a block's shared arena waits for every thread, so the releaser fell 1.9 GB behind
+the evictions, and those bytes counted as free. The allocator then kept freed blocks until its next trim, up to 30 s later.
+
+One run each of two flows with 60-session lookbacks and then the pooled forecast, on a busy machine, with 1,448 MiB for blocks:
+
+| Variant | Peak of blocks, MB | Peak anonymous memory, MB | The three runs, s |
+|---|---|---|---|
+| before | 3,376 | 6,338 | 12.1, 11.7, 17.6 |
+| new blocks wait while the releaser's backlog exceeds an eighth of the limit | 1,662 | 5,361 | 17.3, 17.8, 17.7 |
+| half of the limit, and a trim every 5 s (chosen) | 2,200 | 5,012 | 9.9, 8.9, 16.8 |
+
+A worker's share now also keeps up to 1 GB for that excess. Not built: freeing many blocks in one handshake, which the JDK's arenas
+cannot do. Without an arena for each block, a read after its release would return other bytes instead of throwing.

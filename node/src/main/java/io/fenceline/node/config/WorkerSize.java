@@ -22,6 +22,9 @@ public record WorkerSize(int slotCount, int heapMegabytes, int blockMegabytes) {
   /** The rest is for the page cache, which holds the segments, and for live lookbacks. */
   private static final int NODE_MEMORY_PERCENT = 75;
 
+  /** Blocks exceed their limit while they are pinned, and until evicted ones are freed. */
+  private static final int MAX_BLOCK_RESERVE_MEGABYTES = 1024;
+
   /** Sizes {@code worker}, which runs on this machine and has {@code coreCount} of its cores. */
   public static WorkerSize compute(Topology topology, NodeSpec worker, int coreCount) {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -46,7 +49,8 @@ public record WorkerSize(int slotCount, int heapMegabytes, int blockMegabytes) {
                 share / 2,
                 MIN_DEFAULT_HEAP_MEGABYTES,
                 MAX_HEAP_MEGABYTES_PER_SLOT * Math.max(slotCount, MIN_DEFAULT_SLOT_COUNT)));
-    return new WorkerSize(slotCount, heap, Math.clamp(share - heap, heap / 2, 2 * heap));
+    long blocks = share - heap - Math.min((share - heap) / 3, MAX_BLOCK_RESERVE_MEGABYTES);
+    return new WorkerSize(slotCount, heap, Math.clamp(blocks, heap / 2, 2 * heap));
   }
 
   /** Returns a node's resident size under load, without a worker's heap and blocks. */

@@ -163,6 +163,8 @@ public final class JvmOptions {
             "-Xms16m",
             maxHeap,
             "-XX:GCTimeRatio=99",
+            // Evicted blocks leave holes in the native heap, at up to 100 MB a second.
+            "-XX:TrimNativeHeapInterval=5000",
             "-XX:+ExplicitGCInvokesConcurrent",
             "-XX:G1HeapRegionSize="
                 + Math.clamp(Integer.highestOneBit(heapMegabytes / MIN_REGION_COUNT), 1, 16)

@@ -9,9 +9,9 @@ class WorkerSizeTest {
   @Test
   void sharesTheMemoryThatOtherNodesLeave() {
     assertThat(computeSize(createTopology(2), 4, 16_384))
-        .isEqualTo(new WorkerSize(4, 2_047, 2_047));
+        .isEqualTo(new WorkerSize(4, 2_047, 1_365));
     assertThat(computeSize(createTopology(4), 8, 65_536))
-        .isEqualTo(new WorkerSize(8, 5_569, 5_569));
+        .isEqualTo(new WorkerSize(8, 5_569, 4_545));
   }
 
   @Test

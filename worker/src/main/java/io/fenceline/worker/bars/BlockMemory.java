@@ -43,6 +43,10 @@ final class BlockMemory {
 
   private long byteCount;
   private long unpinnedByteCount;
+
+  /** The evicted blocks that the releaser has yet to free. */
+  private long releasingByteCount;
+
   private long releaseCount;
 
   /** The priority of the last evicted block. */
@@ -121,7 +125,8 @@ final class BlockMemory {
 
   /**
    * Pinned blocks can exceed {@code maxByteCount} by half. Past that, a new block waits for up to
-   * {@code maxWait}. {@code releaser} closes arenas, which waits for all threads to respond.
+   * {@code maxWait}. {@code releaser} closes arenas, which waits for all threads to respond. A new
+   * block also waits while the releaser's backlog exceeds half of {@code maxByteCount}.
    */
   BlockMemory(long maxByteCount, Duration maxWait, Executor releaser) {
     this.maxByteCount = maxByteCount;
@@ -188,21 +193,29 @@ final class BlockMemory {
 
   private synchronized void reserveBytes(long weight) {
     long deadlineNanos = System.nanoTime() + maxWait.toNanos();
+    // A slow releaser delays the block, but never fails it.
+    while (releasingByteCount > maxByteCount / 2 && System.nanoTime() - deadlineNanos < 0) {
+      awaitChange(deadlineNanos);
+    }
+    deadlineNanos = System.nanoTime() + maxWait.toNanos();
     for (evictEntries(weight); byteCount + weight > maxByteCount * 3 / 2; evictEntries(weight)) {
-      long remainingNanos = deadlineNanos - System.nanoTime();
-      if (remainingNanos <= 0) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
         throw new FencelineException(
             ErrorCode.OVERLOADED,
             "The blocks in use take %d MiB, and leave no room for %d MiB more. Shorten the lookback or raise --worker-heap"
                 .formatted(byteCount >> 20, Math.ceilDiv(weight, 1 << 20)));
       }
-      try {
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
-      } catch (InterruptedException e) {
-        throw Futures.toCancellation(e);
-      }
+      awaitChange(deadlineNanos);
     }
     byteCount += weight;
+  }
+
+  private synchronized void awaitChange(long deadlineNanos) {
+    try {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    } catch (InterruptedException e) {
+      throw Futures.toCancellation(e);
+    }
   }
 
   private void unpinEntry(Entry entry) {
@@ -235,7 +248,19 @@ final class BlockMemory {
 
   private synchronized void freeArena(Arena arena, long weight) {
     byteCount -= weight;
-    releaser.execute(arena::close);
+    releasingByteCount += weight;
+    releaser.execute(() -> {
+      try {
+        arena.close();
+      } finally {
+        recordRelease(weight);
+      }
+    });
+  }
+
+  private synchronized void recordRelease(long weight) {
+    releasingByteCount -= weight;
+    notifyAll();
   }
 
   private static long computeWeight(long blockByteCount) {

@@ -21,7 +21,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +52,31 @@ class BlockCacheTest {
       addUnpinnedBlock(value, 100);
     }
     assertThat(isInMemory(0)).isFalse();
+  }
+
+  @Test
+  void newBlockWaitsWhileManyEvictedOnesAreNotFreed() {
+    var releases = new ConcurrentLinkedQueue<Runnable>();
+    var slowMemory = new BlockMemory(BLOCK_WEIGHT, Duration.ofHours(1), releases::add);
+    IntConsumer adder =
+        value -> {
+          try (Pins pins = slowMemory.openPins()) {
+            slowMemory.addBlock(
+                ContentHash.of("block " + value), 1, 1, _ -> createBlock(value).getMemory(), pins);
+          }
+        };
+    adder.accept(0);
+    adder.accept(1);
+    var third = new FutureTask<>(() -> adder.accept(2), true);
+    Thread thread = Thread.ofPlatform().start(third);
+
+    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+    assertThat(third).isNotDone();
+    releases.remove().run();
+
+    assertThat(third).succeedsWithin(Duration.ofMinutes(1));
   }
 
   @Test
