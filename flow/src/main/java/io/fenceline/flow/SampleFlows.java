@@ -3,8 +3,11 @@ package io.fenceline.flow;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
+import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
+import io.fenceline.flow.fragment.SharingPolicy;
 import io.fenceline.flow.plan.Plan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +18,8 @@ public final class SampleFlows {
       Schema.of(
           new Schema.Column("price", ColumnType.FLOAT64),
           new Schema.Column("size", ColumnType.INT64));
+
+  public static final int KEY_COUNT = 1_000;
 
   private static final String HEADER =
       """
@@ -45,22 +50,36 @@ public final class SampleFlows {
           let signal = if(member, ts_beta(ret, log(volume), 15, min_count = 4), null)
           let residual = cs_residual(clip(cs_zscore(signal), -3, 3), [log(price)])
           output a = ts_ewma(first_release(residual), 10, 3, min_count = 2) / cs_sum(abs(signal))
+          """,
+          """
+          bar 2m
+          let inside(x) = if(cs_top(ts_median(turnover, 10, min_count = 2), 300), x, null)
+          let group = sign(latest(ticks.size, 1h) - 100)
+          let order = ts_rank(close, 20, min_count = 3) + ts_argmax(close, 20, min_count = 3) + ts_quantile(ret, 20, 0.2, min_count = 3)
+          let shape = tanh(ts_decay_linear(ret, 10, min_count = 3)) * sqrt(ts_min(pow(ret, 2), 10, min_count = 3)) - greatest(diff(close, 2), 0)
+          let beta = ts_corr(ret, cs_mean(ret), 20, min_count = 5)
+          output a = ts_mean(cs_rank(inside(ret)) + cs_zscore(inside(close)) + cs_demean(inside(ret), by = group), 10, min_count = 3)
+          output b = cs_residual(inside(order), [shape, beta], by = group)
           """);
 
   private SampleFlows() {}
 
   /** Compiles, encodes and plans each flow, as a gateway and a worker do for a run. */
-  public static List<Plan> compileFlows() {
+  public static List<Fragment> compileFlows() {
     return FLOWS.stream().map(SampleFlows::compileFlow).toList();
   }
 
-  private static Plan compileFlow(String body) {
+  private static Fragment compileFlow(String body) {
     var binding = new DatasetBinding(ContentHash.ZERO, SCHEMA);
     FlowDefinition definition =
         FlowCompiler.compile(FlowSource.of(HEADER + body), Map.of(), _ -> Optional.of(binding))
             .definition();
     Plan plan = FlowCompiler.compile(FlowDefinition.decode(definition.encode()));
-    FragmentPlanner.planFlow(plan, 1, List.of());
-    return plan;
+    int[] useCounts = new int[plan.getNodes().size()];
+    Arrays.setAll(useCounts, id -> plan.getNodes().get(id).readsOtherKeys() ? 1 : 100);
+    return FragmentPlanner.planFlow(
+        plan,
+        KEY_COUNT,
+        SharingPolicy.chooseSharedNodes(plan, KEY_COUNT, Integer.MAX_VALUE, useCounts));
   }
 }

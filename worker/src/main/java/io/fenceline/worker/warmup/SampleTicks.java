@@ -35,8 +35,8 @@ final class SampleTicks implements SegmentLoader {
   private static final int SEGMENT_COUNT = 20;
   private static final int SEGMENT_ROW_COUNT = 40_000;
   private static final String[] KEYS =
-      IntStream.range(0, 1_000)
-          .mapToObj(index -> "K" + index * 7_919 % 1_000)
+      IntStream.range(0, SampleFlows.KEY_COUNT)
+          .mapToObj(index -> "K" + index * 7_919 % SampleFlows.KEY_COUNT)
           .toArray(String[]::new);
 
   private final Map<SegmentRef, MappedCopy> copies = new LinkedHashMap<>();

@@ -1,22 +1,15 @@
 package io.fenceline.worker.warmup;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.engine.Evaluator;
-import io.fenceline.engine.bars.block.BarBlock;
-import io.fenceline.engine.bars.block.BarBlockComputer;
-import io.fenceline.engine.bars.block.BarBlockGroup;
-import io.fenceline.engine.bars.block.BarBlockPlanner;
-import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.flow.SampleFlows;
+import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.kernel.series.KernelWarmUp;
 import io.fenceline.flow.plan.Plan;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.util.List;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerWarmUp implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerWarmUp.class);
-  private static final int ROUND_COUNT = 12;
+  private static final int ROUND_COUNT = 5;
 
   private final ScratchMemory scratchMemory;
   private volatile boolean isStopped;
@@ -59,25 +52,27 @@ public final class WorkerWarmUp implements Runnable {
     var ticks = new SampleTicks(scratchMemory);
     long windowCount = 0;
     for (int round = 0; round < roundCount && !isStopped; round++) {
-      for (Plan plan : SampleFlows.compileFlows()) {
-        windowCount += isStopped ? 0 : runFlow(plan, ticks);
+      for (Fragment fragment : SampleFlows.compileFlows()) {
+        windowCount += isStopped ? 0 : runFlow(fragment, ticks);
       }
     }
     return windowCount;
   }
 
-  private static long runFlow(Plan plan, SampleTicks ticks) {
+  private static long runFlow(Fragment fragment, SampleTicks ticks) {
+    Plan plan = fragment.plan();
     long firstWindow = plan.getSchedule().findWindowAtOrBefore(SampleTicks.START_TIME) + 1;
     long lastWindow =
         plan.getSchedule().findWindowAtOrBefore(SampleTicks.START_TIME + SampleTicks.DURATION);
-    List<BarBlockGroup> groups =
-        BarBlockPlanner.planGroups(
-            plan, Map.of("ticks", ticks.listSegments()), firstWindow, lastWindow);
+
     try (Arena arena = Arena.ofShared()) {
-      List<List<BarBlock>> blocks =
-          groups.stream().map(group -> computeNativeBlocks(group, ticks, arena)).toList();
+      BarSource source =
+          new SampleBlocks(ticks, arena)
+              .createLoader()
+              .loadPrefix(fragment, firstWindow, lastWindow, FragmentLoader.Bounds.NONE)
+              .source();
       var writer = new ResultBlobWriter();
-      try (var evaluator = new Evaluator(plan, new BlockBarSource(plan, groups, blocks))) {
+      try (var evaluator = new Evaluator(plan, source)) {
         for (long window = firstWindow; window <= lastWindow; window++) {
           writer.append(evaluator.evaluateWindow(window));
         }
@@ -85,16 +80,5 @@ public final class WorkerWarmUp implements Runnable {
       writer.finish();
     }
     return lastWindow - firstWindow + 1;
-  }
-
-  private static List<BarBlock> computeNativeBlocks(
-      BarBlockGroup group, SampleTicks ticks, Arena arena) {
-    return ticks.readVerified(loader -> BarBlockComputer.computeBlocks(group, loader)).stream()
-        .map(block -> {
-          MemorySegment content = block.getMemory();
-          return BarBlock.fromMemory(
-              arena.allocateFrom(JAVA_BYTE, content, JAVA_BYTE, 0, content.byteSize()));
-        })
-        .toList();
   }
 }
