@@ -23,6 +23,7 @@ A batch run fixes its range at submission, so that its window numbers keep their
 - Fixing the past seemed enough. But `sessions_left_in_month()` and the ends of weeks and months look ahead, so a closure would have changed published values of the whole month. Each change records the fixed time, and sessions that had begun keep those three properties.
 - Fixing through the as-of time would have refused the extension of any calendar whose flows have a delay past the next open. Only window ends matter.
 - Embedding the changed calendar in each definition would add 59 KB to every XNYS run. A definition holds the list of edits.
+- A stream that read only flows had no clock: its inputs are complete up to their next window. Once its input's calendar had ended, it published two hours of future windows in two seconds, and fixed the calendar through them. It now waits for the wall time unless an input shows that the time has passed.
 
 ## Caches
 

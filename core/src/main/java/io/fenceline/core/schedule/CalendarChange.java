@@ -73,7 +73,8 @@ public record CalendarChange(long from, long to, long[] opens, long[] closes, lo
     Calendar changed = replaceSessions(calendar);
     if (from < calendar.closes()[0]) {
       throw createError(
-          "The first session cannot change, and none can precede it, because bars are numbered from it. Add a calendar with another name");
+          "No session can be changed or added before %s, because bars are numbered from there. Add a calendar with another name"
+              .formatted(Times.format(calendar.closes()[0])));
     }
     if (changed.getLastClose() <= calendar.opens()[calendar.getSessionCount() - 1]) {
       throw createError("The last session cannot be removed. Extend the calendar first");

@@ -266,12 +266,15 @@ public final class Schedule {
     if (time < firstOpen - CALENDAR_MARGIN || time > lastClose + CALENDAR_MARGIN) {
       throw new FencelineException(
           ErrorCode.OUTSIDE_CALENDAR,
-          "%s=%s is outside the flow's calendar, whose sessions run from %s to %s"
+          "%s=%s is outside the flow's calendar, whose sessions run from %s to %s. %s"
               .formatted(
                   parameterName,
                   Times.format(time),
                   Times.format(firstOpen),
-                  Times.format(lastClose)));
+                  Times.format(lastClose),
+                  time < firstOpen
+                      ? "\"XNYS-2000\" is the built-in calendar with the longest history"
+                      : "An admin can extend it with 'fenceline calendar update'"));
     }
   }
 }

@@ -59,7 +59,7 @@ class CalendarChangeTest {
   @ParameterizedTest
   @CsvSource({
     "2024-05-31, 2024-05-31T13:31Z, would alter windows",
-    "2015-01-02, 2014-01-01, first session",
+    "2015-01-02, 2014-01-01, numbered from there",
     "2027-12-31, 2024-01-01, last session"
   })
   void refusesClosure(String date, String fixedTime, String expectedText) {

@@ -82,8 +82,7 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
     return registry.describeCalendar(name);
   }
 
-  /** A date without a session is no error, because the request may be a repeat. */
-  private static Calendar closeSession(Calendar calendar, CalendarApi.CloseRequest request) {
+  private Calendar closeSession(Calendar calendar, CalendarApi.CloseRequest request) {
     Arguments.checkArgument(
         (request.date() == null) != (request.time() == null), "Give either date or time");
     if (request.time() != null) {
@@ -100,10 +99,10 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
     LocalDate date =
         LocalDate.ofEpochDay(
             Math.floorDiv(Times.parse(Objects.requireNonNull(request.date())), Times.DAY));
+    // The date of an earlier closure is accepted, because the request may be a repeat.
     Arguments.checkArgument(
-        !date.isBefore(calendar.getDate(0))
-            && !date.isAfter(calendar.getDate(calendar.getSessionCount() - 1)),
-        "date=%s is outside calendar %s".formatted(date, request.name()));
+        hasSession(calendar, date) || wasClosed(request.name(), date),
+        "Calendar %s has no session on date=%s".formatted(request.name(), date));
     int[] kept =
         IntStream.range(0, calendar.getSessionCount())
             .filter(session -> !calendar.getDate(session).equals(date))
@@ -111,6 +110,20 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
     return new Calendar(
         IntStream.of(kept).mapToLong(session -> calendar.opens()[session]).toArray(),
         IntStream.of(kept).mapToLong(session -> calendar.closes()[session]).toArray());
+  }
+
+  private static boolean hasSession(Calendar calendar, LocalDate date) {
+    return IntStream.range(0, calendar.getSessionCount())
+        .mapToObj(calendar::getDate)
+        .anyMatch(date::equals);
+  }
+
+  private boolean wasClosed(String name, LocalDate date) {
+    return hasSession(registry.findOriginal(name).orElseThrow(), date)
+        || registry.listChanges(registry.findChangeKey(name).orElseThrow()).stream()
+            .anyMatch(change ->
+                change.opens().length > 0
+                    && hasSession(new Calendar(change.opens(), change.closes()), date));
   }
 
   private CalendarApi.CalendarSummary changeCalendar(String name, UnaryOperator<Calendar> edit) {

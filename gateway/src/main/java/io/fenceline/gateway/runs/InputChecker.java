@@ -62,6 +62,13 @@ final class InputChecker {
         to == null || to.isAfter(requireNonNullElse(limitToStart(null), Instant.MIN)),
         "to=%s is not after the flow's start".formatted(to));
     WindowRange windows = checkSealedWindows(sealed, from, to);
+    if (windows.isEmpty()
+        && schedule.getCalendar() != null
+        && flow.getFrontier() != DatasetInfo.NO_FRONTIER) {
+      schedule.requireCovered(
+          "the inputs' frontier",
+          Math.min(flow.getFrontier(), schedule.getWindowEnd(schedule.getFirstWindow())));
+    }
     WindowResolver.checkSealedWindows(windows, inputs, from, to);
     return windows;
   }

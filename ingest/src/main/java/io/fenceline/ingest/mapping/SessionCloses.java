@@ -3,6 +3,7 @@ package io.fenceline.ingest.mapping;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -67,11 +68,14 @@ final class SessionCloses implements TimeMeaning {
   Optional<String> findNote() {
     return hasEarlierDates
         ? Optional.of(
-            "Calendar %s starts on %s; earlier dates got its latest closing time, %s"
+            "Calendar %s starts on %s; earlier dates got its latest closing time, %s%s"
                 .formatted(
                     name,
                     firstDate,
-                    firstDate.atStartOfDay().plus(latestClosingTime).toLocalTime()))
+                    firstDate.atStartOfDay().plus(latestClosingTime).toLocalTime(),
+                    name.equals(BuiltInCalendars.XNYS)
+                        ? ". XNYS-2000 has the earlier sessions"
+                        : ""))
         : Optional.empty();
   }
 

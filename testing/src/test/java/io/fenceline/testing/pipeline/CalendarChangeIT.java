@@ -55,6 +55,9 @@ class CalendarChangeIT {
     assertThat(cluster.runCli("calendar", "close", "XNYS", "2024-01-04").stderr())
         .contains("through 2024-01-04T21:00:00Z");
     cluster.runCli("calendar", "close", "XNYS", "2024-01-05").requireOutput();
+    cluster.runCli("calendar", "close", "XNYS", "2024-01-05").requireOutput();
+    assertThat(cluster.runCli("calendar", "close", "XNYS", "2024-01-06").stderr())
+        .contains("has no session");
     cluster.runCli("calendar", "close", "XNYS-2000", "2024-01-09T13:00-05:00").requireOutput();
     Run second = runThrough(text, "2024-01-09");
 

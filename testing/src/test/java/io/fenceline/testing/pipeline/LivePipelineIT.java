@@ -131,6 +131,19 @@ class LivePipelineIT {
   }
 
   @Test
+  void readerOfALongerWindowDoesNotRunAheadOfTheClock() {
+    sendPrice("fixings", 1);
+    pipelines.startStream("flow slow\ninput fixings\nbar 1d\noutput x = last(fixings.price)", null);
+
+    Run run =
+        pipelines.startStream(
+            "input \"slow@1\" as up\nbar 200ms\noutput x = latest(up.x, 1s)", null);
+
+    waitUntil(() -> client.getRun(run.runId()).checkNotFailed().windowCount() > 5);
+    assertThat(client.getRun(run.runId()).publishedThrough()).isBeforeOrEqualTo(Instant.now());
+  }
+
+  @Test
   void streamSharesItsUpstreamsStreamAndOutlivesIt() {
     sendPrice("prices", 1);
     Instant from = Instant.now();

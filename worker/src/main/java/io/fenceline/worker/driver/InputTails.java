@@ -4,6 +4,7 @@ import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.SegmentRef;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,11 @@ final class InputTails implements StepInputs {
 
   private interface Tail {
     boolean isComplete(long asOfTime);
+
+    /** Tells whether a tail that is complete shows that {@code asOfTime} has passed. */
+    default boolean hasPassed(long asOfTime) {
+      return true;
+    }
 
     /** Returns the next segments, after a wait of up to {@link #POLL_TIMEOUT}. */
     List<SegmentRef> pollSegments(long asOfTime);
@@ -122,9 +129,22 @@ final class InputTails implements StepInputs {
       polls.forEach(
           (name, poll) -> Futures.await(poll).forEach(segment -> appender.accept(name, segment)));
     }
+    if (tails.values().stream().noneMatch(tail -> tail.hasPassed(asOfTime))) {
+      awaitClock(asOfTime);
+    }
     List<Manifest> manifests =
         tails.values().stream().map(Tail::getManifest).filter(Objects::nonNull).toList();
     task.getOutput().setLiveInputs(LiveInputs.describeInputs(manifests));
+  }
+
+  /** An input flow is complete up to its next window, which can be days ahead, or never come. */
+  private void awaitClock(long asOfTime) {
+    long remainingNanos = asOfTime - TimeSource.SYSTEM.getWallNanos();
+    if (remainingNanos > 0) {
+      task.idleUntil(
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, remainingNanos, TimeUnit.NANOSECONDS));
+    }
   }
 
   private final class DatasetTail implements Tail {
@@ -170,6 +190,7 @@ final class InputTails implements StepInputs {
   private final class FlowTail implements Tail {
     private final Upstream upstream;
     private long nextWindow;
+    private long lastAsOfTime = Long.MIN_VALUE;
 
     FlowTail(Upstream upstream, long firstWindow) {
       this.upstream = upstream;
@@ -182,12 +203,20 @@ final class InputTails implements StepInputs {
     }
 
     @Override
+    public boolean hasPassed(long asOfTime) {
+      return lastAsOfTime >= asOfTime;
+    }
+
+    @Override
     public List<SegmentRef> pollSegments(long asOfTime) {
       List<Publication> publications =
           Futures.await(
               flows.readFlow(
                   upstream.getFlowId(), WindowRange.startingAt(nextWindow), POLL_TIMEOUT));
-      nextWindow = publications.isEmpty() ? nextWindow : publications.getLast().windows().end();
+      if (!publications.isEmpty()) {
+        nextWindow = publications.getLast().windows().end();
+        lastAsOfTime = upstream.getSchedule().getAsOfTime(nextWindow - 1);
+      }
       return inputs.flowSegments().createSegments(upstream, publications);
     }
   }

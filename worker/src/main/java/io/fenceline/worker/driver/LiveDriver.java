@@ -203,7 +203,8 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
     if (task.getOutput().getNextWindow() > task.getPlan().getSchedule().getLastWindow()) {
       task.getOutput().commitWindows();
       throw new FencelineException(
-          ErrorCode.OUTSIDE_CALENDAR, "The stream has passed the last session of its calendar");
+          ErrorCode.OUTSIDE_CALENDAR,
+          "The stream has passed the last session of its calendar. Extend that with 'fenceline calendar update', then use 'fenceline runs retry'");
     }
   }
 }
