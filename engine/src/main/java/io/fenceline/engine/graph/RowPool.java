@@ -10,12 +10,13 @@ import java.util.SequencedMap;
  * live for tens of milliseconds, which every young collection would otherwise copy. When the pool
  * is full, it drops rows of the least recently used width. Thread-safe.
  */
-final class RowPool {
-  static final RowPool SHARED = new RowPool(Runtime.getRuntime().maxMemory() / 8);
+public final class RowPool {
+  public static final RowPool SHARED = new RowPool(Runtime.getRuntime().maxMemory() / 8);
 
   private final long maxByteCount;
   private final SequencedMap<Integer, List<double[]>> rowsByWidth =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private long spareByteCount;
   private long byteCount;
 
   RowPool(long maxByteCount) {
@@ -61,12 +62,23 @@ final class RowPool {
     return new Lease(width);
   }
 
+  /** Lets the pool exceed its limit by {@code byteCount} of heap that nothing else needs now. */
+  public synchronized void setSpareByteCount(long byteCount) {
+    spareByteCount = byteCount;
+    dropExcessRows();
+  }
+
   private synchronized void addRows(int width, List<double[]> rows) {
     rowsByWidth.computeIfAbsent(width, _ -> new ArrayList<>()).addAll(rows);
     byteCount += rows.size() * getByteCount(width);
-    while (byteCount > maxByteCount) {
+    dropExcessRows();
+  }
+
+  private void dropExcessRows() {
+    long limit = maxByteCount + spareByteCount;
+    while (byteCount > limit) {
       int oldestWidth = rowsByWidth.firstEntry().getKey();
-      removeRows(oldestWidth, Math.ceilDiv(byteCount - maxByteCount, getByteCount(oldestWidth)));
+      removeRows(oldestWidth, Math.ceilDiv(byteCount - limit, getByteCount(oldestWidth)));
     }
   }
 

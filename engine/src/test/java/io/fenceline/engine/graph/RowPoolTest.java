@@ -31,6 +31,18 @@ class RowPoolTest {
   }
 
   @Test
+  void keepsMoreRowsOnlyWhileMemoryIsSpare() {
+    var pool = new RowPool(0);
+    pool.setSpareByteCount(1_000);
+    double[] row = useRow(pool, 100);
+    assertThat(useRow(pool, 100)).isSameAs(row);
+
+    pool.setSpareByteCount(0);
+
+    assertThat(useRow(pool, 100)).isNotSameAs(row);
+  }
+
+  @Test
   void givesConcurrentLeasesDistinctRows() {
     var pool = new RowPool(1_000_000);
     List<RowPool.Lease> leases = List.of(pool.openLease(8), pool.openLease(8));

@@ -5,6 +5,7 @@ import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.segment.DiskSpace;
+import io.fenceline.engine.graph.RowPool;
 import io.fenceline.worker.WorkerOptions;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,12 +17,14 @@ public final class WorkerMemory implements AutoCloseable {
   private static final int POOL_HEAP_PERCENT = 60;
 
   private static final Duration DISK_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration ROW_CHECK_INTERVAL = Duration.ofMillis(200);
 
   private final MemoryPool pool =
       new MemoryPool(Runtime.getRuntime().maxMemory() * POOL_HEAP_PERCENT / 100);
   private final long blockByteLimit;
   private final DiskCache diskCache;
   private final PeriodicTask diskChecks;
+  private final PeriodicTask rowChecks;
 
   public WorkerMemory(NodeContext context, WorkerOptions options) {
     blockByteLimit = options.blockByteCount();
@@ -41,6 +44,11 @@ public final class WorkerMemory implements AutoCloseable {
     diskChecks =
         PeriodicTask.startOnPlatformThread(
             "disk-cache", DISK_CHECK_INTERVAL, diskCache::adjustLimit);
+    rowChecks =
+        PeriodicTask.startOnPlatformThread(
+            "row-pool",
+            ROW_CHECK_INTERVAL,
+            () -> RowPool.SHARED.setSpareByteCount(pool.getFreeByteCount() / 2));
     NodeMetrics metrics = context.getMetrics();
     metrics.registerGauge("disk_cache_bytes", diskCache::getByteCount);
     metrics.registerGauge("memory_wait_millis", pool::getWaitMillis);
@@ -67,5 +75,6 @@ public final class WorkerMemory implements AutoCloseable {
   @Override
   public void close() {
     diskChecks.close();
+    rowChecks.close();
   }
 }
