@@ -149,11 +149,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     BlockPriority groupPriority =
         isRequired || priority != BlockPriority.URGENT ? priority : BlockPriority.BATCH;
     var pending =
-        new PendingGroup(
-            isSliced
-                ? service.getSlicedBlocks(key.flow(), group, groupPriority, pins)
-                : service.getBarBlocks(key.flow(), group, groupPriority, pins),
-            0);
+        new PendingGroup(service.getBarBlocks(key.flow(), group, isSliced, groupPriority, pins), 0);
     return isRequired || pending.isDone()
         ? pending
         : new PendingGroup(pending.entries, estimateByteCount(group));

@@ -6,16 +6,12 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
-import io.fenceline.engine.bars.block.BucketSlicer;
-import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.worker.WorkerProtocol.DropBarCache;
 import io.fenceline.transport.Ack;
-import io.fenceline.transport.Payload;
-import io.fenceline.worker.bars.BlockCache.Origin;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;
 import io.fenceline.worker.bars.GetBlocks.Reply;
@@ -26,7 +22,6 @@ import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.BatchThreads;
 import io.fenceline.worker.task.CorePool;
-import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -34,9 +29,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -61,12 +54,10 @@ public final class BlockService implements AutoCloseable {
   private final CorePool cores;
   private final BlockCache cache;
   private final BlockOwners owners;
+  private final BlockLocator locator;
   private final Map<BlockPriority, ScanPool> scanPools = new EnumMap<>(BlockPriority.class);
   private final ColumnPool columns;
   private final LongAdder fetchedBlockCount;
-
-  /** Slicing is limited by the memory's bandwidth, which all other work needs too. */
-  private final Semaphore slicePermits;
 
   public BlockService(
       NodeContext context,
@@ -84,7 +75,7 @@ public final class BlockService implements AutoCloseable {
             System::nanoTime,
             ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
             () -> memory.getPool().getByteCount(MemoryPool.Use.LIVE) > 0);
-    slicePermits = new Semaphore(Math.ceilDiv(slotCount, 2), true);
+
     blockByteLimit = memory.getBlockByteLimit();
     cache = new BlockCache(blockByteLimit, memory.getDiskCache(), DISK_WRITE_DELAY);
     owners =
@@ -112,6 +103,7 @@ public final class BlockService implements AutoCloseable {
               computedBlockCount));
     }
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
+    locator = new BlockLocator(cache, owners, cores, slotCount, fetchedBlockCount);
     columns =
         new ColumnPool(
             this,
@@ -126,11 +118,18 @@ public final class BlockService implements AutoCloseable {
 
   /**
    * Returns a future for each of the group's blocks, whose aggregates {@code flow} has. Never
-   * blocks.
+   * blocks. {@code isSliced} is what {@link #canSliceBuckets} returned.
    */
   List<CompletableFuture<Entry>> getBarBlocks(
-      FlowDescriptor flow, BarBlockGroup group, BlockPriority priority, Pins pins) {
-    return getBlocks(new BarJob(flow, group, scanPools), priority, pins);
+      FlowDescriptor flow,
+      BarBlockGroup group,
+      boolean isSliced,
+      BlockPriority priority,
+      Pins pins) {
+    var job = new BarJob(flow, group, scanPools);
+    return isSliced
+        ? locator.getSlicedBlocks(job, priority, pins)
+        : locator.getBlocks(job, priority, pins);
   }
 
   /**
@@ -144,19 +143,9 @@ public final class BlockService implements AutoCloseable {
             < blockByteLimit * owners.countWorkers() / 2;
   }
 
-  /** As {@link #getBarBlocks}, for a group that {@link #canSliceBuckets} accepts. */
-  List<CompletableFuture<Entry>> getSlicedBlocks(
-      FlowDescriptor flow, BarBlockGroup group, BlockPriority priority, Pins pins) {
-    return cache.getBlocks(
-        new BarJob(flow, group, scanPools),
-        new Origin(true, priority),
-        pins,
-        (missing, loadPins) -> sliceWholeBlocks((BarJob) missing, priority, loadPins));
-  }
-
   CompletableFuture<Entry> getColumnBlock(
       Column column, BlockRecipe.ColumnBlock recipe, BlockPriority priority, Pins pins) {
-    return getBlocks(new ColumnJob(column, recipe, columns), priority, pins).getFirst();
+    return locator.getBlocks(new ColumnJob(column, recipe, columns), priority, pins).getFirst();
   }
 
   Pins openPins() {
@@ -194,28 +183,6 @@ public final class BlockService implements AutoCloseable {
     cache.close();
   }
 
-  private List<CompletableFuture<Entry>> getBlocks(
-      BlockJob job, BlockPriority priority, Pins pins) {
-    BlockPriority queuePriority = priority.getQueuePriority();
-    return priority == BlockPriority.LOCAL || job.findPlacementKey().isEmpty()
-        ? getLocalBlocks(job, queuePriority, pins)
-        : cache.getBlocks(
-            job,
-            new Origin(true, queuePriority),
-            pins,
-            (missing, loadPins) -> fetchOrComputeBlocks(missing, queuePriority, loadPins));
-  }
-
-  private List<CompletableFuture<Entry>> getLocalBlocks(
-      BlockJob job, BlockPriority priority, Pins pins) {
-    return cache.getBlocks(
-        job,
-        new Origin(false, priority),
-        pins,
-        (missing, loadPins) ->
-            cache.addComputedBlocks(missing, missing.computeBlocks(priority), loadPins));
-  }
-
   private static ThreadFactory createScanThreadFactory(BlockPriority priority) {
     return switch (priority) {
       case LONG, LONG_RETRY -> BatchThreads.createLongRunFactory("long-scan-");
@@ -230,74 +197,13 @@ public final class BlockService implements AutoCloseable {
         + cores.getGrantCount();
   }
 
-  private List<Entry> fetchOrComputeBlocks(BlockJob job, BlockPriority priority, Pins pins) {
-    Optional<List<Payload>> payloads =
-        owners.fetchBlocks(
-            job.findPlacementKey().orElseThrow(),
-            job.listBlockIds(),
-            KeyBucket.ALL,
-            new GetBlocks.Definition(job.getRecipe(), priority));
-    if (payloads.isEmpty()) {
-      return getLocalBlocks(job, priority, pins).stream().map(Futures::await).toList();
-    }
-    fetchedBlockCount.add(payloads.get().size());
-    return addPayloads(job, payloads.get(), pins);
-  }
-
-  /** The owner of the whole blocks sends only the bucket's keys, and keeps no copy of them. */
-  private List<Entry> sliceWholeBlocks(BarJob job, BlockPriority priority, Pins pins) {
-    var whole = new BarJob(job.flow(), job.group().withAllKeys(), scanPools);
-    KeyBucket bucket = job.group().extent().bucket();
-    try (Pins wholePins = openPins()) {
-      List<Entry> entries = cache.findBlocks(whole.listBlockIds(), wholePins);
-      OptionalLong placementKey = whole.findPlacementKey();
-      if (entries.isEmpty() && placementKey.isPresent()) {
-        Optional<List<Payload>> slices =
-            owners.fetchBlocks(
-                placementKey.getAsLong(),
-                whole.listBlockIds(),
-                bucket,
-                new GetBlocks.Definition(whole.getRecipe(), priority));
-        if (slices.isPresent()) {
-          fetchedBlockCount.add(slices.get().size());
-          return addPayloads(job, slices.get(), pins);
-        }
-      }
-      if (entries.isEmpty()) {
-        entries = getLocalBlocks(whole, priority, wholePins).stream().map(Futures::await).toList();
-      }
-      return addPayloads(job, sliceBlocks(entries, bucket), pins);
-    }
-  }
-
-  private List<Payload> sliceBlocks(List<Entry> entries, KeyBucket bucket) {
-    slicePermits.acquireUninterruptibly();
-    try (CorePool.Permit permit = cores.openPermit(() -> CorePool.Use.SHORT, Futures::await)) {
-      permit.acquireCore();
-      return BucketSlicer.sliceBlocks(entries.stream().map(entry -> entry.block).toList(), bucket)
-          .stream()
-          .map(slice -> Payload.of((byte[]) slice.getMemory().heapBase().orElseThrow()))
-          .toList();
-    } finally {
-      slicePermits.release();
-    }
-  }
-
-  private List<Entry> addPayloads(BlockJob job, List<Payload> payloads, Pins pins) {
-    return cache.addBlocks(
-        job,
-        payloads.stream().map(payload -> MemorySegment.ofArray(payload.getBytes())).toList(),
-        0,
-        pins);
-  }
-
   private Reply serveBlocks(GetBlocks request) {
     GetBlocks.Definition definition = request.definition();
     try (Pins pins = openPins()) {
       List<Entry> entries = cache.findBlocks(request.blockIds(), pins);
       entries = entries.isEmpty() ? pollLocalBlocks(request, pins) : entries;
       if (!entries.isEmpty() && request.bucket().count() > 1) {
-        return new Reply(sliceBlocks(entries, request.bucket()), 0);
+        return new Reply(locator.sliceBlocks(entries, request.bucket()), 0);
       }
       if (!entries.isEmpty() || definition == null) {
         return BlockReplies.createReply(entries, cache.getMemory());
@@ -322,7 +228,8 @@ public final class BlockService implements AutoCloseable {
             .orElseThrow(() ->
                 new FencelineException(
                     ErrorCode.UNSUPPORTED_FORMAT, "This release defines other ids for the blocks"));
-    List<CompletableFuture<Entry>> blocks = getLocalBlocks(job, definition.priority(), pins);
+    List<CompletableFuture<Entry>> blocks =
+        locator.getLocalBlocks(job, definition.priority(), pins);
     return Futures.await(
         CompletableFuture.allOf(blocks.toArray(CompletableFuture<?>[]::new))
             .thenApply(_ -> blocks.stream().map(CompletableFuture::resultNow).toList())
