@@ -47,3 +47,37 @@ compilers, and that the new aggregate needs a scan of all rows. Only a native co
 A cold run still costs about 10 CPU-seconds: 2.4 in the stores, about 2 receiving and caching, 2.5 compiling, and 1.1 in the
 gateway and coordinators, whose first request runs in the interpreter. `daily` has 7.6 at the speed of Polars. Not built: sending
 with `sendfile`, receiving straight into the cache's file, and a warm-up of the gateway.
+
+## A second attempt
+
+The daily flow over 30 million rows, on 8 vCPUs of a busy machine. Each row is one restart of all nodes with empty caches, after
+which the workers finished their warm-up. Figures are CPU-seconds. A restarted gateway also summarizes the segments again, which
+is about 1.5 of the first run.
+
+| Variant | A worker's start and warm-up | First run, all nodes |
+|---|---|---|
+| control, three times | 16.1, 18.0, 18.9 | 8.3, 8.5, 9.7 |
+| an ahead-of-time cache for each role, trained on this very job | 15.3 | 7.4 |
+| the JDK's thresholds for C1, twice | 18.5, 19.7 | 8.7, 8.9 |
+| and no C2 for the Vector API's emulation, method handles and class generation | 17.0 | 8.7 |
+| less inlining in C1 (kept) | 16.3 | 7.6 |
+
+Only a difference of about 1 exceeds the noise, so even the kept row is barely established. The ahead-of-time cache is no longer
+a real option for workers and gateways: with an incubator module the JDK archives no module graph, and then links no classes ahead
+of time. I had expected class loading to matter, but it is 3% of a worker's first run, and the compilers are 62%. In the warm-up they
+are 72%: about 9,700 methods in C1 and 1,500 in C2, of which no package has a quarter. After it, 49 deoptimizations followed in
+seven runs, none of them costly.
+
+Two further changes were kept:
+
+| Change | Its own gain |
+|---|---|
+| The gateway compiles the sample flows at its start (365bf39b) | Its CPU time in the first run after an import went from 0.91 to 0.42 s. One run each |
+| A scan fetches no times of a segment that lies within one bar (04a2d719) | Times are 9 of the 14 bytes that `daily` reads of a row. At 30 million rows most segments hold two days, so the caches only went from 457 to 402 MB |
+
+Workers that far outnumbered their host's cores had only C1, which emulates the Vector API. They now have C2 as well. What that
+costs a host with hundreds of idle workers was not measured.
+
+Pausing the warm-up while the host is busy was not built. It would return about 3 s to an import that follows the cluster's start, and
+add most of that to the first run. Priorities cannot do it either: each node has its own session, and Linux's automatic groups
+divide the CPU between sessions before they look at a thread's priority.

@@ -29,6 +29,8 @@ Wrong guess: creating strings had 30% of the profile, so I removed them. The cos
 
 JSON Lines is now the slowest format, at 0.3 to 0.5M rows/s (0.24 before). It was scanned for its column names twice, and is now scanned once. The scan and the parser still run on one thread; splitting needs the nesting depth, because an object may span lines.
 
+It was later split after all (4b2ae369). One thread follows strings and nesting and cuts the text at the ends of objects, four threads validate the blocks, and the import's tasks parse them. Three imports of 5 million rows (0.9 GB) on 8 busy vCPUs took 14.7, 11.9 and 13.3 s before, and 6.5, 4.7 and 5.2 s after. The one thread still decodes and scans the text twice.
+
 ## Feather
 `DataFrame.to_feather` writes LZ4 frames of linked blocks, and 5M rows took 75 s.
 
