@@ -75,8 +75,15 @@ Two further changes were kept:
 | The gateway compiles the sample flows at its start (365bf39b) | Its CPU time in the first run after an import went from 0.91 to 0.42 s. One run each |
 | A scan fetches no times of a segment that lies within one bar (04a2d719) | Times are 9 of the 14 bytes that `daily` reads of a row. At 30 million rows most segments hold two days, so the caches only went from 457 to 402 MB |
 
-Workers that far outnumbered their host's cores had only C1, which emulates the Vector API. They now have C2 as well. What that
-costs a host with hundreds of idle workers was not measured.
+Workers that far outnumbered their host's cores had only C1, which emulates the Vector API. They now have C2 as well, at ten
+times its thresholds. These are the means of eight idle workers of two processors, side by side, after about 35 s:
+
+| Compilers | CPU-seconds | Resident MB |
+|---|---|---|
+| C1 only, as before | 1.9 | 83 |
+| those of other nodes: early C1, and C2 | 2.9 | 94 |
+| early C1, and late C2 | 2.2 | 92 |
+| C1 at the JDK's thresholds, and late C2 (chosen) | 1.6 | 82 |
 
 Pausing the warm-up while the host is busy was not built. It would return about 3 s to an import that follows the cluster's start, and
 add most of that to the first run. Priorities cannot do it either: each node has its own session, and Linux's automatic groups

@@ -32,20 +32,29 @@ public final class JvmOptions {
           "-XX:ReservedCodeCacheSize=128m",
           "-XX:CompileThresholdScaling=0.05");
 
-  /**
-   * Code that runs once a request leaves the interpreter after 10 requests instead of 200. Less
-   * inlining reduces the compilers' work, which is two thirds of a new node's CPU time.
-   */
-  private static final List<String> TIERED_COMPILER_OPTIONS =
+  /** Less inlining reduces the compilers' work, which is two thirds of a new node's CPU time. */
+  private static final List<String> INLINING_OPTIONS =
       List.of(
-          "-XX:Tier0InvokeNotifyFreqLog=3",
-          "-XX:Tier3InvocationThreshold=10",
-          "-XX:Tier3MinInvocationThreshold=5",
-          "-XX:Tier3CompileThreshold=200",
           "-XX:C1MaxInlineSize=8",
           "-XX:C1MaxInlineLevel=3",
           "-XX:InlineSmallCode=1000",
           "-XX:FreqInlineSize=150");
+
+  /** Code that runs once a request leaves the interpreter after 10 requests instead of 200. */
+  private static final List<String> EARLY_COMPILATION_OPTIONS =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=3",
+          "-XX:Tier3InvocationThreshold=10",
+          "-XX:Tier3MinInvocationThreshold=5",
+          "-XX:Tier3CompileThreshold=200");
+
+  /** Ten times the default thresholds keep the optimizing compiler out of a worker's start. */
+  private static final List<String> LATE_COMPILATION_OPTIONS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=50000",
+          "-XX:Tier4MinInvocationThreshold=6000",
+          "-XX:Tier4CompileThreshold=150000",
+          "-XX:Tier4BackEdgeThreshold=400000");
 
   /**
    * Streams, feeds and lease renewals preempt the threads of short runs, and those preempt long
@@ -62,6 +71,8 @@ public final class JvmOptions {
       Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah)GC").asMatchPredicate();
 
   private static final int MAX_SMALL_CLUSTER_CORE_COUNT = 8;
+
+  private static final int MAX_BUSY_WORKERS_PER_CORE = 4;
 
   private static final int MAX_COMPILER_THREAD_COUNT = 12;
 
@@ -114,7 +125,13 @@ public final class JvmOptions {
                   computeWorkerSize(node, topology, processorCount).heapMegabytes());
         });
     boolean usesQuickCompiler = usesQuickCompiler(node, topology);
-    options.addAll(usesQuickCompiler ? QUICK_COMPILER_OPTIONS : TIERED_COMPILER_OPTIONS);
+    if (usesQuickCompiler) {
+      options.addAll(QUICK_COMPILER_OPTIONS);
+    } else {
+      options.addAll(INLINING_OPTIONS);
+      options.addAll(
+          isMostlyIdle(node, topology) ? LATE_COMPILATION_OPTIONS : EARLY_COMPILATION_OPTIONS);
+    }
     if (node.role() == NodeRole.WORKER || node.role() == NodeRole.GATEWAY) {
       options.addAll(THREAD_PRIORITY_OPTIONS);
       // The kernels of operators use the Vector API.
@@ -135,6 +152,13 @@ public final class JvmOptions {
         && !topology.listNodes(NodeRole.WORKER).isEmpty()
         && topology.listHosts().size() == 1
         && Runtime.getRuntime().availableProcessors() <= MAX_SMALL_CLUSTER_CORE_COUNT;
+  }
+
+  /** Returns whether {@code node} is one of workers that far outnumber their host's cores. */
+  private static boolean isMostlyIdle(NodeSpec node, Topology topology) {
+    return node.role() == NodeRole.WORKER
+        && topology.countHostPeers(node)
+            > MAX_BUSY_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors();
   }
 
   /**
