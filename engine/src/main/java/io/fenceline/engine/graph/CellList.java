@@ -25,6 +25,19 @@ final class CellList {
     return count;
   }
 
+  long getBar(int index) {
+    return bars[index];
+  }
+
+  int getSlot(int index) {
+    return slots[index];
+  }
+
+  void addCell(long bar, int slot) {
+    bars[count] = bar;
+    slots[count++] = slot;
+  }
+
   /** Adds a set that is not full. */
   void addCells(long bar, SlotSet added) {
     added.copySlots(slots, count);

@@ -4,7 +4,6 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.series.History;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.operator.Scope;
-import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -245,21 +244,6 @@ abstract class DerivedState extends NodeState {
         return selection.gatherRow(arguments[argument].getRow(findBarOfAge(bar, age, scope)));
       }
     };
-  }
-
-  /** Like {@link #readArguments}, with a value for every key's slot even if this node is global. */
-  final double[][] getKeyRows(long bar, int horizon) {
-    int width = context.keys.getWidth();
-    double[][] rows = new double[arguments.length][];
-    for (int index = 0; index < rows.length; index++) {
-      double[] row = arguments[index].getRow(index == 0 ? bar : bar - horizon);
-      rows[index] = row;
-      if (row.length < width) {
-        rows[index] = new double[width];
-        Arrays.fill(rows[index], row[0]);
-      }
-    }
-    return rows;
   }
 
   /**

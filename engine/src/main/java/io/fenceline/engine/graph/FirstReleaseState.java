@@ -1,7 +1,7 @@
 package io.fenceline.engine.graph;
 
 /** Keeps each bar of its argument as it was at the bar's own step. The graph visits those steps. */
-final class FirstReleaseState extends NodeState {
+class FirstReleaseState extends NodeState {
   FirstReleaseState(NodeSpec spec) {
     super(spec);
   }

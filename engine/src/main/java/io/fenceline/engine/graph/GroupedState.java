@@ -1,5 +1,6 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -32,12 +33,27 @@ abstract class GroupedState extends DerivedState {
 
   /** Finds the members at {@code bar}, and returns the rows of the arguments except {@code by}. */
   final double[][] updateMembers(long bar) {
-    double[][] rows = getKeyRows(bar, 0);
+    double[][] rows = getKeyRows(bar);
     if (isGrouped) {
       selectGroups(bar, rows[rows.length - 1]);
       rows = Arrays.copyOf(rows, rows.length - 1);
     }
     members.setRows(rows);
+    return rows;
+  }
+
+  /** Returns the arguments with a value for every key's slot, even if this node is global. */
+  private double[][] getKeyRows(long bar) {
+    int width = context.keys.getWidth();
+    double[][] rows = new double[arguments.length][];
+    for (int index = 0; index < rows.length; index++) {
+      double[] row = arguments[index].getRow(bar);
+      rows[index] = row;
+      if (row.length < width) {
+        rows[index] = new double[width];
+        Rows.fillValues(rows[index], row[0]);
+      }
+    }
     return rows;
   }
 

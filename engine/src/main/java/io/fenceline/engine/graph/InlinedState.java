@@ -3,8 +3,8 @@ package io.fenceline.engine.graph;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 
 /**
- * An element-wise node without rows. Its only reader is element-wise too, and computes it into a
- * scratch row for the slots that it needs.
+ * An element-wise node without rows. Its only reader is element-wise too, or a panel, and computes
+ * it into a scratch row for the slots that it needs.
  */
 final class InlinedState extends ElementwiseState {
   InlinedState(NodeSpec spec, ElementwiseKernel kernel) {

@@ -24,6 +24,7 @@ import io.fenceline.flow.plan.BarDemand;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.ReleaseSeparation;
+import io.fenceline.flow.plan.ReleasedRank;
 import io.fenceline.flow.plan.Retentions;
 import io.fenceline.flow.plan.RowStorage;
 import java.util.ArrayList;
@@ -90,6 +91,11 @@ public final class NodeGraph {
                     spec,
                     requireNonNull(checkpoint).findLastBar(plan),
                     checkpoint.rows().get(state.index()));
+            case Node.FirstRelease _ when storage[id] == RowStorage.RANKED -> {
+              ReleasedRank rank = ReleasedRank.find(plan, id).orElseThrow();
+              yield new ReleasedRankState(
+                  spec, plan, rank.callIds(), (RankState) states.get(rank.rankId()));
+            }
             case Node.Prior(int index) ->
                 new PriorState(spec, () -> states.get(plan.getStateIds().get(index)));
             default -> createState(plan, node, spec, storage[id], sourceIndexes[originalId]);

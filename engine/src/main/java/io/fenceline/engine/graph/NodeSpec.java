@@ -24,6 +24,11 @@ record NodeSpec(
     int retention,
     int reach,
     @Nullable BitSet barNumbers) {
+  NodeSpec withRetention(int newRetention) {
+    return new NodeSpec(
+        context, node, arguments, isGlobal, history, newRetention, reach, barNumbers);
+  }
+
   /** See {@link Options#getMaxFitAge}. */
   int getMaxFitAge() {
     return switch (node) {

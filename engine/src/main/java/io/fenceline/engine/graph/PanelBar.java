@@ -35,10 +35,6 @@ final class PanelBar {
     }
   }
 
-  void markAllStale() {
-    areAllStale = true;
-  }
-
   void markStale(int argument, SlotSet slots) {
     areAllStale |=
         summedRows[argument] == null
@@ -50,39 +46,47 @@ final class PanelBar {
     }
   }
 
-  /** Brings the sums to {@code rows}, and writes their {@code components}. */
-  void refreshSums(double[][] rows, BarSummarizer summarizer, double[] components) {
-    double[][] oldRows = new double[rows.length][];
-    for (int argument = 0; argument < rows.length; argument++) {
+  boolean areAllStale() {
+    return areAllStale;
+  }
+
+  /**
+   * Returns the slots that have changed, unless all have. The caller revises them, and clears the
+   * list.
+   */
+  IntArrayList getStaleSlots() {
+    return staleSlots;
+  }
+
+  /**
+   * Gives {@code slot} the arguments' {@code values}, or else makes all slots stale. It overwrites
+   * {@code oldValues}.
+   */
+  void reviseSlot(int slot, double[] values, double[] oldValues) {
+    for (int argument = 0; argument < values.length; argument++) {
       double[] summed = summedRows[argument];
-      oldRows[argument] = summed == null ? rows[argument] : summed;
-    }
-    if (areAllStale || !reviseSlots(oldRows, rows)) {
-      moments.summarizeRows(rows, context.keys.getSortedSlots(), summarizer);
-      copySlots(rows, 0, rows[0].length);
-    }
-    areAllStale = false;
-    staleSlots.clear();
-    moments.copyComponents(components);
-  }
-
-  private boolean reviseSlots(double[][] oldRows, double[][] rows) {
-    for (int index = 0; index < staleSlots.size(); index++) {
-      int slot = staleSlots.getInt(index);
-      if (!moments.reviseSlot(slot, oldRows, rows, context.keys::compareSlots)) {
-        return false;
+      oldValues[argument] = summed == null ? values[argument] : summed[slot];
+      if (summed != null) {
+        summed[slot] = values[argument];
       }
-      copySlots(rows, slot, 1);
     }
-    return true;
+    areAllStale =
+        areAllStale || !moments.reviseSlot(slot, oldValues, values, context.keys::compareSlots);
   }
 
-  private void copySlots(double[][] rows, int firstSlot, int slotCount) {
+  void summarizeRows(double[][] rows, BarSummarizer summarizer) {
+    moments.summarizeRows(rows, context.keys.getSortedSlots(), summarizer);
     for (int argument = 0; argument < rows.length; argument++) {
       double[] summed = summedRows[argument];
       if (summed != null) {
-        System.arraycopy(rows[argument], firstSlot, summed, firstSlot, slotCount);
+        System.arraycopy(rows[argument], 0, summed, 0, summed.length);
       }
     }
+    areAllStale = false;
+    staleSlots.clear();
+  }
+
+  void copyComponents(double[] components) {
+    moments.copyComponents(components);
   }
 }

@@ -1,5 +1,7 @@
 package io.fenceline.engine.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Regression;
@@ -10,6 +12,7 @@ import io.fenceline.flow.kernel.panel.BarSummarizer;
 import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.operator.Options;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,9 @@ final class PanelState extends DerivedState {
   private final double[][] samples;
   private final boolean[] isCurrent;
   private final @Nullable PanelBar[] sums;
+
+  private final CellList targetCells = new CellList();
+  private final CellList regressorCells = new CellList();
 
   // The newest fit and its last bar, until one of its bars changes.
   private @Nullable Regression fit;
@@ -87,16 +93,20 @@ final class PanelState extends DerivedState {
   }
 
   @Override
-  void computeRow(long bar, double[] result) {
+  void prepareRow(long bar) {
     long lastBar = findLastFittedBar(bar);
     if (fittedBar != lastBar) {
       fit = fitRegression(lastBar);
       fittedBar = lastBar;
     }
+  }
+
+  @Override
+  void computeRow(long bar, double[] result) {
     if (fit == null) {
       Rows.fillValues(result, Double.NaN);
     } else if (coefficientPosition == FORECAST) {
-      fit.predictFromFirstSample(getKeyRows(bar, 0), result, result.length);
+      fit.predictFromFirstSample(readArguments(bar, 0), result, result.length);
     } else {
       result[0] = Nulls.toFiniteOrNull(fit.computeCoefficients(coefficientPosition)[0]);
     }
@@ -106,6 +116,7 @@ final class PanelState extends DerivedState {
   private @Nullable Regression fitRegression(long lastBar) {
     double[][] barSamples = new double[lookback.barCount()][];
     long bar = lastBar - barSamples.length + 1;
+    reviseStaleCells(bar, lastBar);
     for (int position = 0, index = Math.floorMod(bar, bars.length);
         position < barSamples.length;
         position++) {
@@ -130,18 +141,78 @@ final class PanelState extends DerivedState {
     return merged;
   }
 
+  /** Reads the cells of all bars at once, so that their cache misses overlap. */
+  private void reviseStaleCells(long firstBar, long lastBar) {
+    int capacity = context.keySelection.getMaxSparseCount();
+    targetCells.clear(capacity);
+    regressorCells.clear(capacity);
+    for (long bar = Math.max(firstBar, context.schedule.getFirstBar() + lookback.horizon());
+        bar <= lastBar;
+        bar++) {
+      int index = Math.floorMod(bar, bars.length);
+      PanelBar barSums = sums[index];
+      if (isCurrent[index] || bars[index] != bar || barSums == null || barSums.areAllStale()) {
+        continue;
+      }
+      IntArrayList slots = barSums.getStaleSlots();
+      while (!slots.isEmpty()) {
+        if (targetCells.getCount() == capacity) {
+          reviseListedCells();
+        }
+        regressorCells.addCell(bar - lookback.horizon(), slots.topInt());
+        targetCells.addCell(bar, slots.popInt());
+      }
+    }
+    reviseListedCells();
+  }
+
+  private void reviseListedCells() {
+    int count = targetCells.getCount();
+    context.keySelection.selectCells(count);
+    double[][] cellValues = new double[arguments.length][];
+    Arrays.setAll(
+        cellValues, index -> arguments[index].readCells(index == 0 ? targetCells : regressorCells));
+    double[] values = new double[arguments.length];
+    double[] oldValues = new double[arguments.length];
+    for (int cell = 0; cell < count; cell++) {
+      for (int index = 0; index < values.length; index++) {
+        values[index] = cellValues[index][cell];
+      }
+      requireNonNull(sums[Math.floorMod(targetCells.getBar(cell), bars.length)])
+          .reviseSlot(targetCells.getSlot(cell), values, oldValues);
+    }
+    targetCells.clear(0);
+    regressorCells.clear(0);
+  }
+
   private double[] getSample(int index, long bar) {
     if (bars[index] != bar || !isCurrent[index]) {
-      double[][] rows = getKeyRows(bar, lookback.horizon());
       if (kernel == PanelKernel.INTEGER_SUMS) {
-        refreshSums(index, bar, rows);
+        refreshSums(index, bar);
       } else {
-        samples[index] = summarizeMembers(rows);
+        samples[index] = summarizeMembers(readRows(bar));
       }
       isCurrent[index] = true;
       bars[index] = bar;
     }
     return samples[index];
+  }
+
+  /**
+   * Returns the arguments of the observations of {@code bar}, for all keys even if this node is
+   * global.
+   */
+  private double[][] readRows(long bar) {
+    Selection keys = context.keySelection;
+    keys.selectAll();
+    double[][] rows = new double[arguments.length][];
+    Arrays.setAll(
+        rows,
+        index ->
+            bar - lookback.horizon() < context.schedule.getFirstBar()
+                ? keys.getNullRow()
+                : arguments[index].readValues(index == 0 ? bar : bar - lookback.horizon(), keys));
+    return rows;
   }
 
   private double[] summarizeMembers(double[][] rows) {
@@ -153,14 +224,15 @@ final class PanelState extends DerivedState {
         : moments.summarizeSample(values, count);
   }
 
-  private void refreshSums(int index, long bar, double[][] rows) {
+  private void refreshSums(int index, long bar) {
     PanelBar barSums = sums[index];
     if (barSums == null) {
       barSums = new PanelBar(context, arguments.length, copiedArguments);
       sums[index] = barSums;
-    } else if (bars[index] != bar) {
-      barSums.markAllStale();
     }
-    barSums.refreshSums(rows, summarizer, samples[index]);
+    if (barSums.areAllStale() || bars[index] != bar) {
+      barSums.summarizeRows(readRows(bar), summarizer);
+    }
+    barSums.copyComponents(samples[index]);
   }
 }

@@ -24,6 +24,7 @@ final class RankState extends GroupedState {
   private final NavigableMap<Long, RankOrder> ordersByBar = new TreeMap<>();
   private final Deque<RankOrder> unusedOrders = new ArrayDeque<>();
   private int partitionGeneration;
+  private int newestMemberCount;
   private long newestBar = Long.MIN_VALUE;
   private long maxRevisedAge;
   private boolean wasLastRevisionDense;
@@ -82,6 +83,17 @@ final class RankState extends GroupedState {
         SINGLE_GROUP, 0, members.getCount(), context.memberSelection.allocateRow(), values);
     members.expandValues(values, result);
     unusedOrders.push(order);
+  }
+
+  /** Returns the number of ranks of the newest bar, if the keys are not grouped. */
+  int getNewestMemberCount() {
+    return newestMemberCount;
+  }
+
+  @Override
+  void appendBar(long bar) {
+    super.appendBar(bar);
+    newestMemberCount = members.getCount();
   }
 
   private void discardOrdersBefore(long bar) {

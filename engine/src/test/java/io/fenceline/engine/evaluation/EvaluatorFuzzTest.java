@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.flow.plan.RowStorage;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -46,12 +47,45 @@ class EvaluatorFuzzTest {
         "ts_sum(cs_top(x, 12, by = sign(last(trades.size))), 30, min_count = 1)",
         "panel_forecast(x, [last(trades.size)], 30, min_count = 3)",
         "panel_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size)) + x",
+        "panel_forecast(log(x), [coalesce(x, 2), first_release(cs_rank(x))], 20, horizon = 3, min_count = 3)",
         "ts_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size))"
       })
   void revisedValuesEqualThoseFromScratch(String expression) {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 10; seed++) {
       assertExpressionIsRevised(expression, seed, 1);
     }
+  }
+
+  /** The evaluator keeps old ranks as codes only if no other node than a panel reads them. */
+  @Test
+  void codedRanksEqualStoredOnes() {
+    String text =
+        """
+        input trades
+        calendar TEST
+        bar 1m
+        window 3m
+        let x = last(trades.price)
+        let score = first_release(2 * cs_rank(coalesce(floor(x), last(trades.size))) - 1)
+        let size = first_release(coalesce(cs_rank(last(trades.size)), 0.5))
+        output y = panel_forecast(clip(x, 0, 150), [score, size], 140, horizon = 2, min_count = 3)
+        """;
+    int rowCount = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 10; seed++) {
+      NestedCase coded = NestedCase.generate(seed, _ -> text);
+      NestedCase stored = NestedCase.generate(seed, _ -> text + "filter score + size > -9");
+      assertThat(RowStorage.chooseStorage(coded.plan())).contains(RowStorage.RANKED);
+      assertThat(RowStorage.chooseStorage(stored.plan())).doesNotContain(RowStorage.RANKED);
+
+      List<WindowResult> expected = stored.evaluateLive();
+
+      assertThat(coded.evaluateLive())
+          .zipSatisfy(
+              expected, (actual, each) -> assertThat(each.findDifference(actual)).isEmpty());
+      assertTasksEqual(coded, expected, new SplittableRandom(seed));
+      rowCount += expected.getLast().getRowCount();
+    }
+    assertThat(rowCount).isPositive();
   }
 
   /** Only wide rows are computed in tiles, without storing the blocks that each step revises. */

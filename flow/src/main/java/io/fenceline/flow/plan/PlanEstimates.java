@@ -62,7 +62,14 @@ final class PlanEstimates {
       NodeDemand demand = NodeDemand.estimateDemand(plan.getNodes().get(id), retentions[id]);
       long rowBytes = getRowBytes(plan.getTyping(id).global() ? 1 : keyCount);
       int period = periodicIds.get(id) ? plan.getSchedule().getMaxBarsPerWindow() : 1;
-      long storedRowCount = storage[id] == RowStorage.STORED ? retentions[id] / period + 1L : 1;
+      long storedRowCount =
+          switch (storage[id]) {
+            case STORED -> retentions[id] / period + 1L;
+            case RANKED ->
+                ReleasedRank.RECENT_BAR_COUNT
+                    + retentions[id] / (2 * keyCount > Character.MAX_VALUE ? 2 : 4);
+            case SHIFTED, INLINED -> 1;
+          };
       byteCounts[id] =
           (storedRowCount + demand.cachedRowCount()) * rowBytes
               + countCopiedRows(plan, id, retentions[id]) * getRowBytes(keyCount)

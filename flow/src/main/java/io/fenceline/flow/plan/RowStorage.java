@@ -1,5 +1,6 @@
 package io.fenceline.flow.plan;
 
+import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.operator.Scope;
 import java.util.BitSet;
 import java.util.List;
@@ -12,7 +13,9 @@ public enum RowStorage {
   /** In the rows of the argument, of which the node is a lag. */
   SHIFTED,
   /** Not stored: its only reader computes them when it needs them. */
-  INLINED;
+  INLINED,
+  /** As the ranks of a {@link ReleasedRank}, except in recent bars. */
+  RANKED;
 
   /** Bounds the recursion when a node is read. */
   private static final int MAX_DEPTH = 4;
@@ -34,6 +37,7 @@ public enum RowStorage {
       storage[id] = depth > MAX_DEPTH ? STORED : preferred;
       depths[id] = storage[id] == STORED ? 0 : depth;
     }
+    findRankedNodes(plan).stream().forEach(id -> storage[id] = RANKED);
     return storage;
   }
 
@@ -45,9 +49,31 @@ public enum RowStorage {
     var indexes = new BitSet();
     for (int index = 0; index < panel.arguments().size(); index++) {
       int id = panel.arguments().get(index);
-      indexes.set(index, plan.getRevisions(id) == Revisions.SPARSE && !plan.getTyping(id).global());
+      indexes.set(
+          index,
+          panel.operator().createKernel(panel.options(), PanelKernel.class)
+                  == PanelKernel.INTEGER_SUMS
+              && plan.getRevisions(id) == Revisions.SPARSE
+              && !plan.getTyping(id).global());
     }
     return indexes;
+  }
+
+  /** Other readers than panels need whole rows. */
+  private static BitSet findRankedNodes(Plan plan) {
+    var ids = new BitSet();
+    for (int id = 0; id < plan.getNodes().size(); id++) {
+      Node node = plan.getNodes().get(id);
+      ids.set(
+          id,
+          plan.getHistory(id) > 2 * ReleasedRank.RECENT_BAR_COUNT
+              && ReleasedRank.find(plan, id).isPresent());
+      if (!(node instanceof Node.Panel)) {
+        node.arguments().forEach(ids::clear);
+      }
+    }
+    plan.getOutputs().forEach(output -> ids.clear(output.node()));
+    return ids;
   }
 
   static boolean isConsecutiveLag(Node node) {
@@ -81,6 +107,12 @@ public enum RowStorage {
                   && (isCheap[argument] || isOnlyVariable(plan, call, argument));
           isCheap[id] &= isCheap[argument] || !isInlinable[argument];
         }
+      } else if (nodes.get(id) instanceof Node.Panel panel) {
+        findCopiedArguments(plan, panel).stream()
+            .map(panel.arguments()::get)
+            .forEach(argument ->
+                isInlinable[argument] =
+                    readCounts[argument] == 1 && nodes.get(argument) instanceof Node.Elementwise);
       }
     }
     return isInlinable;

@@ -72,15 +72,17 @@ public final class BarMoments {
   }
 
   private void findPivots(double[][] rows, int[] sortedSlots) {
-    pivotSlot = NO_SLOT;
-    Arrays.fill(pivots, 0);
     for (int slot : sortedSlots) {
-      if (isMember(rows, slot)) {
+      for (int argument = 0; argument < rows.length; argument++) {
+        pivots[argument] = rows[argument][slot];
+      }
+      if (isMember(pivots)) {
         pivotSlot = slot;
-        Arrays.setAll(pivots, argument -> rows[argument][slot]);
         return;
       }
     }
+    pivotSlot = NO_SLOT;
+    Arrays.fill(pivots, 0);
   }
 
   private void findScales(double[][] rows, BarSummarizer summarizer) {
@@ -94,9 +96,9 @@ public final class BarMoments {
     Arrays.setAll(scales, argument -> Math.scalb(1.0, SCALED_BIT_COUNT - exponents[argument]));
   }
 
-  private static boolean isMember(double[][] rows, int slot) {
-    for (double[] row : rows) {
-      if (Double.isNaN(row[slot])) {
+  private static boolean isMember(double[] values) {
+    for (double value : values) {
+      if (Double.isNaN(value)) {
         return false;
       }
     }
@@ -104,30 +106,29 @@ public final class BarMoments {
   }
 
   /**
-   * Replaces the values of {@code slot} in {@code oldRows} with those in {@code rows}. Returns
-   * false if that can change a pivot or a scale. The sums are then undefined until {@link
-   * #summarizeRows}.
+   * Replaces the arguments' values in {@code slot}. Returns false if that can change a pivot or a
+   * scale. The sums are then undefined until {@link #summarizeRows}.
    *
    * @param keyOrder compares two slots by their keys
    */
   public boolean reviseSlot(
-      int slot, double[][] oldRows, double[][] rows, IntBinaryOperator keyOrder) {
-    boolean wasMember = isMember(oldRows, slot);
-    boolean isMember = isMember(rows, slot);
-    if (!wasMember && !isMember) {
+      int slot, double[] oldValues, double[] values, IntBinaryOperator keyOrder) {
+    boolean wasMember = isMember(oldValues);
+    boolean isMember = isMember(values);
+    if ((!wasMember && !isMember) || Arrays.equals(oldValues, values)) {
       return true;
     }
     return pivotSlot != NO_SLOT
         && keyOrder.applyAsInt(slot, pivotSlot) > 0
-        && (!isMember || addMember(rows, slot, 1))
-        && (!wasMember || addMember(oldRows, slot, -1));
+        && (!isMember || addMember(values, 1))
+        && (!wasMember || addMember(oldValues, -1));
   }
 
   /** {@code sign} is -1 to remove the member. Returns false if a scale no longer fits. */
-  private boolean addMember(double[][] rows, int slot, int sign) {
+  private boolean addMember(double[] values, int sign) {
     addToTotal(0, sign * BarSummarizer.roundProduct(SCALED_ONE, SCALED_ONE));
-    for (int first = 0, product = 1; first < rows.length; first++) {
-      double x = scaleDeviation(rows, first, slot);
+    for (int first = 0, product = 1; first < values.length; first++) {
+      double x = scaleDeviation(values, first);
       largeCounts[first] += Math.abs(x) >= SCALED_ONE / 2 ? sign : 0;
       if (!(Math.abs(x) < SCALED_ONE)
           || (largeCounts[first] == 0 && exponents[first] > MIN_EXPONENT)) {
@@ -135,15 +136,14 @@ public final class BarMoments {
       }
       addToTotal(product++, sign * BarSummarizer.roundProduct(x, SCALED_ONE));
       for (int second = 0; second <= first; second++) {
-        addToTotal(
-            product++, sign * BarSummarizer.roundProduct(x, scaleDeviation(rows, second, slot)));
+        addToTotal(product++, sign * BarSummarizer.roundProduct(x, scaleDeviation(values, second)));
       }
     }
     return true;
   }
 
-  private double scaleDeviation(double[][] rows, int argument, int slot) {
-    return (rows[argument][slot] - pivots[argument]) * scales[argument];
+  private double scaleDeviation(double[] values, int argument) {
+    return (values[argument] - pivots[argument]) * scales[argument];
   }
 
   private void addToTotal(int product, long addend) {

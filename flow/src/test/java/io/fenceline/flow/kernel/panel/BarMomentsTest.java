@@ -28,10 +28,11 @@ class BarMomentsTest {
     for (int revision = 0; revision < 3_000; revision++) {
       // Low slots hold the pivots, and a rare large value changes a scale.
       int slot = random.nextInt(random.nextBoolean() ? 4 : WIDTH);
-      double[][] oldRows = {rows[0].clone(), rows[1].clone()};
+      double[] oldValues = {rows[0][slot], rows[1][slot]};
       rows[random.nextInt(2)][slot] =
           random.nextInt(4) == 0 ? Double.NaN : 1 / random.nextGaussian();
-      if (!revised.reviseSlot(slot, oldRows, rows, Integer::compare)) {
+      if (!revised.reviseSlot(
+          slot, oldValues, new double[] {rows[0][slot], rows[1][slot]}, Integer::compare)) {
         revised.summarizeRows(rows, SLOTS, summarizer);
         summaryCount++;
       }

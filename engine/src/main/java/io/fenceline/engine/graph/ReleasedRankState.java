@@ -1,0 +1,101 @@
+package io.fenceline.engine.graph;
+
+import static io.fenceline.flow.plan.ReleasedRank.RECENT_BAR_COUNT;
+
+import io.fenceline.flow.kernel.ElementwiseKernel;
+import io.fenceline.flow.kernel.RankCodes;
+import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.ReleasedRank;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ReleasedRank} that only panels read. A rank is a multiple of 1/2 over the member count,
+ * so an old bar keeps that multiple, and its values are computed again. Only recent bars have a
+ * {@link #getRow}.
+ */
+final class ReleasedRankState extends FirstReleaseState {
+  /**
+   * An element-wise node whose arguments are {@code constants}, or the previous result where they
+   * are null.
+   */
+  private record Call(ElementwiseKernel kernel, List<@Nullable Double> constants) {}
+
+  private final RankState ranks;
+  private final List<Call> calls;
+
+  /** By bar modulo their number. */
+  private final RankCodes[] codesByBar;
+
+  private long newestBar;
+
+  ReleasedRankState(NodeSpec spec, Plan plan, List<Integer> callIds, RankState ranks) {
+    super(spec.withRetention(RECENT_BAR_COUNT - 1));
+    this.ranks = ranks;
+    calls =
+        callIds.stream()
+            .map(id -> createCall(plan, (Node.Elementwise) plan.getNodes().get(id)))
+            .toList();
+    codesByBar = new RankCodes[spec.retention() + 1];
+    Arrays.setAll(codesByBar, _ -> new RankCodes());
+  }
+
+  private static Call createCall(Plan plan, Node.Elementwise node) {
+    return new Call(
+        node.operator().createKernel(Options.NONE, ElementwiseKernel.class),
+        node.arguments().stream()
+            .<@Nullable Double>map(id ->
+                plan.getNodes().get(id) instanceof Node.Constant constant ? constant.value() : null)
+            .toList());
+  }
+
+  @Override
+  void appendBar(long bar) {
+    super.appendBar(bar);
+    newestBar = bar;
+    getCodes(bar).encodeRanks(ranks.getRow(bar), ranks.getNewestMemberCount());
+  }
+
+  private RankCodes getCodes(long bar) {
+    return codesByBar[Math.floorMod(bar, codesByBar.length)];
+  }
+
+  @Override
+  double[] readValues(long bar, Selection readerSelection) {
+    if (bar > newestBar - RECENT_BAR_COUNT) {
+      return super.readValues(bar, readerSelection);
+    }
+    RankCodes codes = getCodes(bar);
+    double[] values = selection.allocateRow();
+    for (int index = 0; index < selection.getCount(); index++) {
+      values[index] = codes.decodeRank(selection.getSlot(index));
+    }
+    return applyCalls(values);
+  }
+
+  @Override
+  double[] readCells(CellList cells) {
+    double[] values = selection.allocateRow();
+    for (int index = 0; index < cells.getCount(); index++) {
+      values[index] = getCodes(cells.getBar(index)).decodeRank(cells.getSlot(index));
+    }
+    return applyCalls(values);
+  }
+
+  private double[] applyCalls(double[] rankValues) {
+    double[] values = rankValues;
+    for (Call call : calls) {
+      double[][] rows = new double[call.constants.size()][];
+      for (int index = 0; index < rows.length; index++) {
+        Double constant = call.constants.get(index);
+        rows[index] = constant == null ? values : selection.allocateFilledRow(constant);
+      }
+      values = selection.allocateRow();
+      call.kernel.apply(rows, values, selection.getCount());
+    }
+    return values;
+  }
+}
