@@ -71,6 +71,30 @@ because it cost more CPU time. Casting the keys to string views in Arrow halved 
 | Converting on arrival (88922a8), alternating with the release | 904, 681, 751 | 497, 470, 422 | 859, 912, 827 |
 | With string views, later | 673, 601, 619 | 738, 656, 656 | 758, 711, 884 |
 
+## Fewer bytes
+
+A third of a five-year interactive run's latency was its download. One loopback connection carries about 1.6 GB/s, and a row has 36
+bytes for one value, so only fewer bytes could help. Over a 1 Gbit/s link the same download takes over a second.
+
+| option | outcome |
+|---|---|
+| Dictionary and run-end types | Not built: users would receive other types, and Polars reads no run ends |
+| Arrow's LZ4 buffers | Not built: offsets and values don't compress, and readers in Java need another library |
+| Read while the run computes | Not built: a short run's tasks all end together |
+| Several connections | Not built: it saves no CPU time and no bytes |
+| A content coding with 10 bytes a row, which the client expands | Chosen (56bb5fe5). The caller gets the same Arrow bytes, and curl is unaffected |
+
+One result of 3.7 million rows, 129 MB as Arrow, alternately on a machine with a load average of 40 to 70:
+
+| client | plain, least and median | packed | the client's CPU time, plain and packed |
+|---|---|---|---|
+| Java, 40 downloads | 96, 127 ms | 43, 64 ms | 42, 50 ms |
+| Python `to_arrow`, 9 downloads | 149, 195 ms | 127, 143 ms | 83, 115 ms |
+| Python `to_polars` | 156, 217 ms | 120, 137 ms | 127, 115 ms |
+
+The gateway's conversion and sending fell from 54 to 17 ms for the desk's mean run. The CLI took 0.5 s either way. The client is now the
+limit, and a third of its time gathers keys. Reusing its arrays gained nothing that I could measure.
+
 ## A tiny run
 
 A submission made five calls in sequence: read the snapshot, read the cluster's load, submit, register

@@ -10,6 +10,7 @@ from urllib3 import Timeout
 from urllib3.connection import HTTPConnection, HTTPSConnection
 
 from fenceline.config import ClientConfig
+from fenceline.packed_windows import CONTENT_CODING
 
 _MAX_IDLE_CONNECTION_COUNT = 16
 _CONNECT_TIMEOUT_SECONDS = 3
@@ -18,7 +19,7 @@ _SILENCE_TIMEOUT_MILLIS = 5_000
 
 def create_pool(config: ClientConfig) -> urllib3.PoolManager:
     pool = urllib3.PoolManager(
-        headers={"Authorization": f"Bearer {config.token}"},
+        headers={"Authorization": f"Bearer {config.token}", "Accept-Encoding": CONTENT_CODING},
         maxsize=_MAX_IDLE_CONNECTION_COUNT,
         retries=False,
         socket_options=_list_socket_options(),

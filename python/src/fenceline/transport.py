@@ -16,6 +16,7 @@ from fenceline.config import ClientConfig
 from fenceline.connections import create_pool
 from fenceline.encoding import Json, encode_json, encode_query
 from fenceline.errors import FencelineError, UnavailableError, create_error
+from fenceline.packed_windows import CONTENT_CODING, open_packed_stream
 
 T = TypeVar("T")
 
@@ -65,7 +66,10 @@ class Transport:
 
         def read_batches(response: BaseHTTPResponse) -> T:
             with response:
-                result = convert(pa.ipc.open_stream(response))
+                is_packed = response.headers.get("Content-Encoding") == CONTENT_CODING
+                result = convert(
+                    (open_packed_stream if is_packed else pa.ipc.open_stream)(response)
+                )
                 response.read()  # Raises unless the final HTTP chunk arrives.
                 return result
 

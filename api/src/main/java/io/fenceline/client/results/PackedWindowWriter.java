@@ -50,7 +50,7 @@ public final class PackedWindowWriter {
         .putLong(window.asOfTime())
         .putInt(isNewTable ? table.getKeyCount() : UNCHANGED)
         .put(texts);
-    if (Arrays.equals(window.keys().getCodes(), lastKeys.getCodes())) {
+    if (!isNewTable && Arrays.equals(window.keys().getCodes(), lastKeys.getCodes())) {
       frame.putInt(UNCHANGED);
     } else {
       addCodes(window.keys());

@@ -23,6 +23,7 @@ import io.fenceline.gateway.http.RequestMemory;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.runs.Previews;
+import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.table.ArrowWindowWriter;
 import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.protocol.gate.Publication;
@@ -36,6 +37,8 @@ import java.util.stream.Stream;
 public final class ResultRoutes implements RouteGroup {
   /** A value of a download is decoded, copied into a batch, and encoded. */
   private static final int BYTES_PER_CELL = 3 * Double.BYTES;
+
+  private static final int MIN_PACKED_KEY_COUNT = 100;
 
   private final ClusterClients cluster;
   private final GateClient gate;
@@ -159,18 +162,20 @@ public final class ResultRoutes implements RouteGroup {
             version ->
                 version.selectLatestWindows(
                     request.from(), request.to(), request.latestWindowCount()))) {
-      writeRows(call, request, scan, versions.getFirst().columns());
+      writeRows(call, request, scan, versions.getFirst());
     }
   }
 
   private static void writeRows(
-      HttpCall call, ResultApi.DownloadRequest request, WindowScan scan, List<String> outputNames)
+      HttpCall call, ResultApi.DownloadRequest request, WindowScan scan, ResultSource source)
       throws IOException {
+    List<String> outputNames = source.columns();
     RequestMemory memory = call.getMemory();
     memory.reserveBytes(
         TableWriter.getBufferByteCount(request.format()), MemoryBudget.Priority.DOWNLOAD);
     RowSelection selection = RowSelection.ofKeys(request.key());
     if (request.format() == TableFormat.ARROW
+        && hasWideWindows(source, request.key())
         && call.selectContentCoding(PackedWindowWriter.CONTENT_CODING)) {
       var writer =
           new PackedWindowWriter(
@@ -193,6 +198,15 @@ public final class ResultRoutes implements RouteGroup {
         writer.finishTable();
       }
     }
+  }
+
+  /** Packing a window of a few rows saves less than its decoding costs. */
+  private static boolean hasWideWindows(ResultSource source, List<String> keys) {
+    long keyCount =
+        RunMetadata.decode(source.run().metadata()).estimatedWindowBytes()
+            / Double.BYTES
+            / source.columns().size();
+    return (keys.isEmpty() ? keyCount : keys.size()) >= MIN_PACKED_KEY_COUNT;
   }
 
   private interface WindowSink {

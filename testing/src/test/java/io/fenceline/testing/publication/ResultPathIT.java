@@ -25,6 +25,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -102,7 +105,7 @@ class ResultPathIT {
   }
 
   @Test
-  void readsTheSameRowsFromPartsOfBlobsAsFromWholeOnes() {
+  void readsTheSameRowsFromPartsOfBlobsAsFromWholeOnes() throws IOException {
     var rows = new StringBuilder("symbol,event_time,known_time,x\n");
     var random = new SplittableRandom(1);
     for (int day = 0; day < DAY_COUNT; day++) {
@@ -122,6 +125,17 @@ class ResultPathIT {
     assertThat(gate.streamPublications(gate.getRun(RunId.parse(runId)).flowId(), WindowRange.ALL))
         .anyMatch(publication -> publication.index() != null);
     List<String> allLines = downloadLines(runId, null, null, List.of());
+    try (InputStream arrow = client.downloadResults(runId, TableFormat.ARROW);
+        var allocator = new RootAllocator();
+        var reader = new ArrowStreamReader(arrow, allocator)) {
+      List<Object> arrowKeys = new ArrayList<>();
+      while (reader.loadNextBatch()) {
+        FieldVector vector = reader.getVectorSchemaRoot().getVector("key");
+        IntStream.range(0, vector.getValueCount())
+            .forEach(row -> arrowKeys.add(vector.getObject(row).toString()));
+      }
+      assertThat(arrowKeys).isEqualTo(allLines.stream().map(line -> line.split(",", -1)[2]).toList());
+    }
     List<String> keys = List.of("K0003", "K0700", "K1499", "absent");
 
     assertThat(downloadLines(runId, null, null, keys))
