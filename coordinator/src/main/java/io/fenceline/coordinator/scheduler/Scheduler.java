@@ -203,13 +203,11 @@ public final class Scheduler {
         TaskKind.ROLL_UP, Math.min(rollUpLimit, countFreeSlots(SlotClass.SHORT)), nowNanos);
     for (SlotClass slotClass : SlotClass.values()) {
       queue.drainRuns(
-          slotClass,
-          countFreeSlots(slotClass),
-          run -> placeNewTask(run, slotCount, false, nowNanos));
+          slotClass, countFreeSlots(slotClass), run -> placeNewTask(run, false, nowNanos));
     }
     queue.drainUnservedRuns(
         countSlots(tier -> tier.listCandidates(SlotClass.SHORT, true).size()),
-        run -> placeNewTask(run, slotCount, true, nowNanos));
+        run -> placeNewTask(run, true, nowNanos));
   }
 
   private int countFreeSlots(SlotClass slotClass) {
@@ -220,11 +218,11 @@ public final class Scheduler {
     return workers.slowStart.listUsableTiers().stream().mapToInt(getCount).sum();
   }
 
-  private boolean placeNewTask(
-      RunDemand run, int slotCount, boolean usesReservedSlot, long nowNanos) {
+  private boolean placeNewTask(RunDemand run, boolean usesReservedSlot, long nowNanos) {
     if (!getShard(run).isReachable()) {
       return false;
     }
+    int slotCount = workers.slowStart.countPreferredSlots(run.burst.getSlotClass());
     WindowRange windows =
         TaskSizer.chooseWindows(
             run, queue.computeRunShare(run, slotCount), grantLatency.getNanos());

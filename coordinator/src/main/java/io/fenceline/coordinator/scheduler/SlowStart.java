@@ -7,7 +7,9 @@ import io.fenceline.protocol.gate.TaskKind;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -27,6 +29,12 @@ final class SlowStart {
   /** Scrambled, because one host's workers have consecutive ids. */
   private static final Comparator<WorkerState> ADMISSION_ORDER =
       Comparator.comparingInt(worker -> HashCommon.murmurHash3(worker.workerId.name().hashCode()));
+
+  /** About the time in which a busy host compiles a new process's code. */
+  private static final long NEWCOMER_NANOS = 30 * Times.SECOND;
+
+  /** The start of each process that has recently joined warm workers. Short tasks avoid it. */
+  private final Map<WorkerState, Long> startNanosByNewcomer = new LinkedHashMap<>();
 
   private final WorkerTier warm = new WorkerTier();
 
@@ -48,6 +56,33 @@ final class SlowStart {
         tier.removeWorker(worker);
       }
     }
+  }
+
+  void recordNewProcess(WorkerState worker, long nowNanos) {
+    if (!worker.isWarm() && !warm.listWorkers().isEmpty()) {
+      startNanosByNewcomer.put(worker, nowNanos);
+    }
+  }
+
+  void expireNewcomers(long nowNanos) {
+    startNanosByNewcomer.values().removeIf(startNanos -> nowNanos - startNanos > NEWCOMER_NANOS);
+  }
+
+  boolean isAvoided(WorkerState worker, SlotClass slotClass) {
+    return slotClass == SlotClass.SHORT && startNanosByNewcomer.containsKey(worker);
+  }
+
+  /** Counts the slots of the usable tiers that tasks of {@code slotClass} do not avoid, if any. */
+  int countPreferredSlots(SlotClass slotClass) {
+    List<WorkerTier> tiers = listUsableTiers();
+    int slotCount = tiers.stream().mapToInt(WorkerTier::getSlotCount).sum();
+    int avoidedCount =
+        startNanosByNewcomer.keySet().stream()
+            .filter(worker -> isAvoided(worker, slotClass))
+            .filter(worker -> tiers.stream().anyMatch(tier -> tier.listWorkers().contains(worker)))
+            .mapToInt(worker -> worker.getCapacity().slotCount())
+            .sum();
+    return avoidedCount < slotCount ? slotCount - avoidedCount : slotCount;
   }
 
   /** Returns the tiers whose slots are shared among the runs. */
@@ -77,16 +112,18 @@ final class SlowStart {
             tier -> tier.listWorkers().stream().anyMatch(worker -> worker.canRunWhenIdle(flow)));
   }
 
-  /** Offers a completed task to the cold workers that get no leased ones. */
+  /** Offers a completed task to the cold workers that get no leased ones, or only long ones. */
   void offerWarmUp(Placement completed, long nowNanos, Consumer<WorkerState> onDirective) {
-    if (!excludesColdWorkers() || nowNanos < nextOfferNanos) {
+    if (nowNanos < nextOfferNanos || warm.listWorkers().isEmpty()) {
       return;
     }
     nextOfferNanos = nowNanos + OFFER_INTERVAL_NANOS;
     admitWorkers();
     for (WorkerState worker : warming.listWorkers()) {
-      worker.directives.offerWarmUp(completed.toAssignment());
-      onDirective.accept(worker);
+      if (excludesColdWorkers() || startNanosByNewcomer.containsKey(worker)) {
+        worker.directives.offerWarmUp(completed.toAssignment());
+        onDirective.accept(worker);
+      }
     }
   }
 

@@ -42,6 +42,7 @@ final class WorkerPool {
   /** The window time of streams and standbys above which a worker gets no standby that computes. */
   private static final double MAX_STANDBY_LOAD_NANOS = 200e6;
 
+  private static final double NEWCOMER_PENALTY = 1e1;
   private static final double STANDBY_EVICTION_PENALTY = 1e2;
   private static final double STANDBY_BONUS = 1e4;
   private static final double PREVIOUS_HOLDER_PENALTY = 1e6;
@@ -56,6 +57,7 @@ final class WorkerPool {
   final SlowStart slowStart = new SlowStart();
   private long nextSequence;
   private long lastRegistrationNanos;
+
   private boolean isSlownessCredible;
   private boolean reservesShortMemory;
 
@@ -79,7 +81,11 @@ final class WorkerPool {
   void recordPoll(PollDirectives poll, long nowNanos) {
     WorkerState worker = getOrCreateWorker(poll.workerId(), nowNanos);
     lastRegistrationNanos = worker.isRegistered() ? lastRegistrationNanos : nowNanos;
+    boolean isNewProcess = !worker.isRegistered() || worker.incarnation != poll.incarnation();
     worker.recordPoll(poll, nowNanos);
+    if (isNewProcess) {
+      slowStart.recordNewProcess(worker, nowNanos);
+    }
   }
 
   long getLastRegistrationNanos() {
@@ -95,6 +101,7 @@ final class WorkerPool {
   }
 
   void updateHealth(long nowNanos) {
+    slowStart.expireNewcomers(nowNanos);
     workers.values().removeIf(worker -> worker.isForgettable(nowNanos));
     int slowCount = 0;
     int availableCount = 0;
@@ -165,15 +172,21 @@ final class WorkerPool {
     double minCost = Double.POSITIVE_INFINITY;
     List<Candidate> candidates = new ArrayList<>();
     for (WorkerTier tier : tiers) {
+      int maxCount = candidates.size() + MAX_RANKED_WORKER_COUNT;
       for (WorkerTier.Entry entry :
           tier.listCandidates(run.burst.getSlotClass(), usesReservedSlot)) {
-        if (entry.load()
-            >= minCost + (candidates.size() < MAX_RANKED_WORKER_COUNT ? MAX_AFFINITY_LOAD : 0)) {
+        if (entry.load() >= minCost + MAX_AFFINITY_LOAD || candidates.size() == maxCount) {
           break;
         }
         WorkerState worker = entry.worker();
         if (!worker.equals(excludedWorker) && hasMemoryFor(worker, run)) {
-          candidates.add(new Candidate(worker, entry.load() + computePenalty(worker, flow, task)));
+          boolean isAvoided = slowStart.isAvoided(worker, run.burst.getSlotClass());
+          candidates.add(
+              new Candidate(
+                  worker,
+                  entry.load()
+                      + computePenalty(worker, flow, task)
+                      + (isAvoided ? NEWCOMER_PENALTY : 0)));
           minCost = Math.min(minCost, candidates.getLast().cost());
         }
       }

@@ -113,6 +113,24 @@ class PlacementTest {
   }
 
   @Test
+  void shortTasksAvoidANewWorkerWhileOthersHaveSlots() {
+    cluster.addWorkers(2, 4);
+    cluster.workers.forEach(worker -> worker.warmUpCount = 30);
+    cluster.advanceMillis(100);
+    cluster.addWorkers(1, 4);
+    SchedulerFixture.Worker newcomer = cluster.workers.getLast();
+
+    cluster.submitBatch("alice", 320);
+    assertThat(cluster.listAssignments()).hasSize(8);
+    assertThat(newcomer.assignments).isEmpty();
+
+    cluster.listAssignments().forEach(cluster::finishTask);
+    cluster.advanceMillis(31_000);
+    cluster.submitBatch("alice", 320);
+    assertThat(newcomer.assignments).isNotEmpty();
+  }
+
+  @Test
   void earlierRunsCorrectEstimateOfNewRun() {
     cluster.addWorkers(4, 3);
     cluster.measureTask =

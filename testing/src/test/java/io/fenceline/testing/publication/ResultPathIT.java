@@ -134,7 +134,8 @@ class ResultPathIT {
         IntStream.range(0, vector.getValueCount())
             .forEach(row -> arrowKeys.add(vector.getObject(row).toString()));
       }
-      assertThat(arrowKeys).isEqualTo(allLines.stream().map(line -> line.split(",", -1)[2]).toList());
+      assertThat(arrowKeys)
+          .isEqualTo(allLines.stream().map(line -> line.split(",", -1)[2]).toList());
     }
     List<String> keys = List.of("K0003", "K0700", "K1499", "absent");
 
