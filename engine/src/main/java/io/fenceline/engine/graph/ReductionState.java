@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces the last n bars by merging O(log n) parts, from the oldest to the newest. A part is a
@@ -29,6 +28,7 @@ class ReductionState extends DerivedState {
 
   private final int minBlockLevel;
   private final boolean readsBarsInPlace;
+  private final boolean omitsInnerBlocks;
   private final BlockCache blocks;
   private final Parts parts;
   private final double[][] state;
@@ -50,6 +50,7 @@ class ReductionState extends DerivedState {
     this.lookback = lookback;
     firstCachedComponent = kernel.needsCounts(lookback) ? 0 : 1;
     minBlockLevel = lookback.getMinBlockLevel();
+    omitsInnerBlocks = lookback.omitsInnerBlocks(maxMergedAge);
     readsBarsInPlace = kernel.readsBarsInPlace(arguments.length);
     state = new double[kernel.getComponentCount(arguments.length)][];
     parts = new Parts(arguments.length, state.length);
@@ -136,7 +137,7 @@ class ReductionState extends DerivedState {
    * only its other parts.
    */
   private void refreshBlocks(long start, long end, int maxLevel, boolean skipsVolatile) {
-    for (long bar = start; bar < end; ) {
+    for (long bar = start; bar < end && !areOmitted(maxLevel); ) {
       int level = findLevel(bar, end, maxLevel);
       if (level > 0 && !blocks.getBlock(level, bar).staleSlots.isEmpty()) {
         boolean isSkipped = skipsVolatile && blocks.isVolatile(blocks.getBlock(level, bar));
@@ -148,6 +149,18 @@ class ReductionState extends DerivedState {
       }
       bar += 1 << level;
     }
+  }
+
+  /**
+   * Tells whether the parts of a block, which have {@code maxLevel}, are blocks that are never
+   * cached.
+   */
+  private boolean areOmitted(int maxLevel) {
+    return omitsInnerBlocks && maxLevel == minBlockLevel;
+  }
+
+  private boolean isCached(int level, long start, int maxLevel) {
+    return !areOmitted(maxLevel) && blocks.getBlock(level, start).staleSlots.isEmpty();
   }
 
   private void refreshBlock(int level, long start) {
@@ -168,28 +181,35 @@ class ReductionState extends DerivedState {
   }
 
   private void listParts(long start, long end, int maxLevel) {
-    // Computing a block uses the parts, so those that are stale come first.
+    // Computing a block uses the parts, so those that are not cached come first.
     Iterator<double[][]> computedBlocks =
-        hasVolatileBlocks ? computeStaleBlocks(start, end, maxLevel) : Collections.emptyIterator();
+        hasVolatileBlocks || areOmitted(maxLevel)
+            ? computeBlocks(start, end, maxLevel)
+            : Collections.emptyIterator();
     parts.clear();
     for (long bar = start; bar < end; ) {
       int level = findLevel(bar, end, maxLevel);
       if (level == 0) {
         addBar(bar);
       } else {
-        Block block = blocks.getBlock(level, bar);
-        addBlock(block, block.staleSlots.isEmpty() ? null : computedBlocks.next(), 1 << level);
+        boolean isCached = isCached(level, bar, maxLevel);
+        addBlock(
+            isCached ? blocks.getBlock(level, bar).rows : computedBlocks.next(),
+            isCached,
+            1 << level);
       }
       bar += 1 << level;
     }
   }
 
-  /** Returns the selected slots of the stale blocks' states, in scratch rows. */
-  private Iterator<double[][]> computeStaleBlocks(long start, long end, int maxLevel) {
+  /**
+   * Returns the selected slots of the states of the blocks that are not cached, in scratch rows.
+   */
+  private Iterator<double[][]> computeBlocks(long start, long end, int maxLevel) {
     List<double[][]> states = new ArrayList<>();
     for (long bar = start; bar < end; ) {
       int level = findLevel(bar, end, maxLevel);
-      if (level > 0 && !blocks.getBlock(level, bar).staleSlots.isEmpty()) {
+      if (level > 0 && !isCached(level, bar, maxLevel)) {
         states.add(selection.allocateRows(state.length));
         int usedRowCount = selection.getUsedRowCount();
         listParts(bar, bar + (1 << level), level - 1);
@@ -223,19 +243,17 @@ class ReductionState extends DerivedState {
     return vector;
   }
 
-  private void addBlock(Block block, double @Nullable [][] computedState, int barCount) {
+  /** {@code rows} are those of a cached block, or else the selected slots of all components. */
+  private void addBlock(double[][] rows, boolean isCached, int barCount) {
     int part = parts.addPart(barCount);
     if (firstCachedComponent > 0) {
       parts.setRow(part, 0, selection.getConstantRow(barCount));
     }
-    for (int cached = 0; cached < block.rows.length; cached++) {
-      int component = firstCachedComponent + cached;
+    for (int component = firstCachedComponent; component < state.length; component++) {
       parts.setRow(
           part,
           component,
-          computedState == null
-              ? selection.gatherRow(block.rows[cached])
-              : computedState[component]);
+          isCached ? selection.gatherRow(rows[component - firstCachedComponent]) : rows[component]);
     }
   }
 

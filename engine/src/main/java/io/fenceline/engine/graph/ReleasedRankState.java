@@ -13,9 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link ReleasedRank} that only panels read. A rank is a multiple of 1/2 over the member count,
- * so an old bar keeps that multiple, and its values are computed again. Only recent bars have a
- * {@link #getRow}.
+ * A {@link ReleasedRank} that only panels read. An old bar keeps only its ranks, and its values are
+ * computed again. Only recent bars have a {@link #getRow}.
  */
 final class ReleasedRankState extends FirstReleaseState {
   /**

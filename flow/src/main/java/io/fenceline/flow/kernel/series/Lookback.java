@@ -41,6 +41,18 @@ public record Lookback(int barCount, int minCount, int horizon, Scope scope) {
   /** Returns the number of blocks of 2^level bars that a reduction caches. */
   public int getCachedBlockCount(int level, int retention) {
     boolean isCached = scope != Scope.TIME_OF_DAY && level >= getMinBlockLevel();
+    if (isCached && level == getMinBlockLevel() && omitsInnerBlocks(retention)) {
+      return 2;
+    }
     return isCached ? ((retention + barCount) >> level) : 0;
+  }
+
+  /**
+   * Returns true if the smallest blocks are cached only at the two ends of the lookback, and not as
+   * parts of larger ones. That halves the memory. The first block then has an odd number, and the
+   * last an even one.
+   */
+  public boolean omitsInnerBlocks(int retention) {
+    return retention == 0 && barCount >= 8 << getMinBlockLevel();
   }
 }
