@@ -33,6 +33,9 @@ final class WindowReader {
   /** More fetches would only delay the first one, which the consumer waits for. */
   private static final int MAX_PREFETCH_COUNT = 4;
 
+  /** A fetch of some keys or of hashes moves few bytes, and waits mostly for its round trips. */
+  private static final int MAX_PARTIAL_PREFETCH_COUNT = 16;
+
   private static final int MAX_FETCH_BLOB_COUNT = 64;
   private static final int MAX_PREFETCH_BYTES = 64 << 20;
 
@@ -131,8 +134,10 @@ final class WindowReader {
 
     /** Waits for memory only while it holds none, so readers cannot deadlock. */
     private void reserveMemory(int byteCount) throws IOException {
+      int maxCount =
+          selection.equals(RowSelection.ALL_ROWS) ? MAX_PREFETCH_COUNT : MAX_PARTIAL_PREFETCH_COUNT;
       while (!fetches.isEmpty()) {
-        if (fetches.size() < MAX_PREFETCH_COUNT
+        if (fetches.size() < maxCount
             && fetches.stream().mapToInt(Fetch::getByteCount).sum() < MAX_PREFETCH_BYTES
             && memory.tryAcquireBytes(byteCount, MemoryBudget.Priority.DOWNLOAD)) {
           return;
