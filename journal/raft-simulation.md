@@ -65,6 +65,8 @@ No seed of 2,000 notices the removal of these rules, so for them the simulation 
 
 - the least term of a vote, the extra term for a silent member, the limit on candidacy, and the leader among the witnesses, which `VoteGateTest` checks directly;
 - the lowering of the bound, and a recovering member's refusal to confirm reads;
-- the copy's own new term, its end at an election, and its checks of the source's position, of the committed index and of a log that changes while it is read.
+- the copy's own new term, its end at an election, and its checks of the source's position, of the committed index and of a log that changes while it is read, which `LogCopierTest` checks directly.
+
+A further invariant, that every acknowledgement that a leader counts stays true, held for 2,000 seeds but noticed none of the copy's rules either. It was not kept.
 
 The model has no changes of membership, no forced recovery and no transfers of leadership. It installs a snapshot in one step.
