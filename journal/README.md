@@ -7,8 +7,9 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 - [Fragments and shared columns](shared-columns.md)
 - [Keeping long runs from short ones](long-runs.md)
+- [Pooled forecasts and dense revisions](panels-and-dense-revisions.md)
 - [Kernels and revisions on a real desk](vector-kernels.md)
-- [Version 2 of `panel_forecast`](panel-sums.md)
+- [Version 2 of `panel_forecast`](panel-sums.md). *Its buckets are superseded by [panels-and-dense-revisions](panels-and-dense-revisions.md).*
 - [States and their checkpoints](states.md)
 - [Stage 2: the evaluator](evaluator.md)
 - [Stage 2 on the desk's flows](evaluator-desk-flows.md)
