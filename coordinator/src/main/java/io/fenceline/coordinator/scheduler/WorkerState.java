@@ -14,8 +14,6 @@ import io.fenceline.protocol.gate.WorkerCapacity;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.transport.PeerHealth;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -208,12 +206,7 @@ final class WorkerState {
    */
   void shedStandbys() {
     while (memory.hasStandbys() && memory.getIdleBytes() < capacity.memoryBytes() / 8) {
-      removeStandby(
-          Collections.max(
-                  standbys.planned.values(),
-                  Comparator.comparingLong(primary -> primary.run().flow().cost().memoryBytes()))
-              .run()
-              .runId());
+      removeStandby(standbys.findLargestRunId());
     }
   }
 
@@ -288,9 +281,7 @@ final class WorkerState {
     } else {
       streamCount += count;
       streamLoad.addStream(flow, count);
-      RunId runId = placement.run.spec.runId();
-      standbys.placedRunIds.merge(runId, count, Integer::sum);
-      standbys.placedRunIds.remove(runId, 0);
+      standbys.addPlacedStream(placement.run.spec.runId(), count);
     }
     onChange.accept(this);
   }

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class Segment {
   static final SectionFormat FORMAT = new SectionFormat("FLSG", 2);
 
-  private static final int DECODED_ROW_COUNT = 2048;
-
   private final @Nullable MemorySegment memory;
   private final Runnable verifier;
   private final SegmentStatistics statistics;
@@ -179,6 +177,10 @@ public final class Segment {
         minKeyIndex, keys.size(), minKeyIndex, each -> getKeyStart(each + 1) > row);
   }
 
+  boolean hasKnownDelays() {
+    return hasKnownDelays;
+  }
+
   public long getKnownTime(int row) {
     return !hasKnownDelays
         ? statistics.minKnownTime()
@@ -240,21 +242,7 @@ public final class Segment {
 
   /** Decodes the known time of every row. */
   public long[] readKnownTimes() {
-    long[] target = new long[statistics.rowCount()];
-    if (!hasKnownDelays) {
-      Arrays.fill(target, statistics.minKnownTime());
-      return target;
-    }
-    requirePart(knownDelays).read(0, target.length, target, 0);
-    long[] times = new long[Math.min(target.length, DECODED_ROW_COUNT)];
-    for (int fromRow = 0; fromRow < target.length; fromRow += times.length) {
-      int count = Math.min(times.length, target.length - fromRow);
-      getEventTimes().read(fromRow, fromRow + count, times, 0);
-      for (int index = 0; index < count; index++) {
-        target[fromRow + index] += times[index];
-      }
-    }
-    return target;
+    return SegmentRows.decodeKnownTimes(this);
   }
 
   /** Decodes the ordinals of the rows [fromRow, toRow) into {@code target} at {@code offset}. */

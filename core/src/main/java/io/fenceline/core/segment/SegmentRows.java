@@ -10,7 +10,26 @@ import java.util.stream.IntStream;
  * Decodes whole rows of a {@link Segment} onto the heap. Scans read its columns in place instead.
  */
 final class SegmentRows {
+  private static final int DECODED_ROW_COUNT = 2048;
+
   private SegmentRows() {}
+
+  static long[] decodeKnownTimes(Segment segment) {
+    long[] target = new long[segment.getStatistics().rowCount()];
+    if (!segment.hasKnownDelays()) {
+      Arrays.fill(target, segment.getStatistics().minKnownTime());
+      return target;
+    }
+    long[] eventTimes = new long[Math.min(target.length, DECODED_ROW_COUNT)];
+    long[] knownTimes = new long[eventTimes.length];
+    for (int fromRow = 0; fromRow < target.length; fromRow += eventTimes.length) {
+      int count = Math.min(eventTimes.length, target.length - fromRow);
+      segment.getEventTimes().read(fromRow, fromRow + count, eventTimes, 0);
+      segment.readKnownTimes(fromRow, fromRow + count, eventTimes, knownTimes, 0);
+      System.arraycopy(knownTimes, 0, target, fromRow, count);
+    }
+    return target;
+  }
 
   static RecordBatch decodeBatch(Segment segment, int fromRow, int toRow) {
     int rowCount = toRow - fromRow;
