@@ -92,17 +92,18 @@ class ObjectStoreFaultIT {
   @ParameterizedTest
   @EnumSource(names = {"HUNG", "SLOW"})
   void commitsImportsFeedsAndResultsWhileAMoveWaits(Fault fault) {
-
-    bucket.getProxy().setFault(fault);
-    importPrices("before_" + fault);
     String dataset = "before_" + fault.name().toLowerCase(Locale.ROOT);
+    Path ticks =
+        cluster.writeFile("ticks.csv", "symbol,event_time,price\nA,2024-01-01T00:00Z,1.5\n");
+    cluster.runCli("feed", "send", "feed_" + dataset, ticks, "--repeats=records").requireOutput();
+    tier.awaitAllMoved();
+    bucket.getProxy().setFault(fault);
+    importPrices(dataset);
 
     await()
         .atMost(TieredCluster.TIMEOUT)
         .until(() -> tier.sumStoreMetric("object_store_active_moves") > 0);
 
-    Path ticks =
-        cluster.writeFile("ticks.csv", "symbol,event_time,price\nA,2024-01-01T00:00Z,1.5\n");
     cluster.runCli("feed", "send", "feed_" + dataset, ticks, "--repeats=records").requireOutput();
 
     Path flow =

@@ -101,10 +101,10 @@ class ObjectStoreIT {
   }
 
   @Test
-  void takesSeveralTimesTheCapacityOfItsStores() throws IOException {
-    TestCluster cluster = createSmallCluster().stores(3).create();
+  void takesSeveralTimesItsCapacityAndDrainsAStore() throws IOException {
+    TestCluster cluster = createSmallCluster().stores(4).create();
     ClusterDirectory directory = cluster.getDirectory();
-    directory.writeTopology(directory.readTopology().withStoreCapacity(8_000_000L));
+    directory.writeTopology(directory.readTopology().withStoreCapacity(6_000_000L));
     try (var tier = TieredCluster.start(cluster, BUCKET, "pressure", Duration.ofDays(7))) {
       tier.importPrices("wide", 1_000);
 
@@ -131,7 +131,11 @@ class ObjectStoreIT {
       assertThat(tier.listStates().stream().mapToLong(TierState::blobByteCount).sum())
           .isGreaterThan(20_000_000);
       assertThat(tier.sumStoreMetric("blob_count")).isPositive();
-      cluster.runCli("results", "verify", runIds.getFirst()).requireOutput();
+      cluster.runCli("cluster", "drain", "store-1").requireOutput();
+      cluster.wipeNode(cluster.getNode("store-1"));
+      for (String runId : List.of(runIds.getFirst(), runIds.getLast())) {
+        cluster.runCli("results", "verify", runId).requireOutput();
+      }
     }
   }
 
