@@ -45,7 +45,7 @@ I expected to remove the hedge of a run's late last task, because its copies had
 4,598 tasks. But without them, when a worker was really slow, it won 25 times of 27. It stays.
 
 A trial of the first rule with minute flows met a load of over 300, and showed nothing. The rules for standbys, releases, roll-ups and
-retries were not measured again. The scheduler now has 54 constants.
+retries were not measured again.  With the rules that were added meanwhile, the scheduler has 56 constants.
 
 ## "Slow or dead?"
 

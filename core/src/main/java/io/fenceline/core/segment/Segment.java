@@ -276,9 +276,7 @@ public final class Segment {
     return SegmentRows.gatherBatch(this, rows);
   }
 
-  /**
-   * Returns an upper bound of the delays that are not exceptions, which the revision index lists.
-   */
+  /** Returns an upper bound of the delays that the revision index does not list as exceptions. */
   static long findMaxCodedDelay(MemorySegment delays) {
     return delays.byteSize() == 0 ? Long.MAX_VALUE : new PackedLongs(delays).getMaxCodedValue();
   }
