@@ -49,3 +49,17 @@ Tying a preview to one HTTP request would have needed a new streaming endpoint, 
 | lag of live levels 1, 2, 3 and 4 at a Python subscriber | 22, 39, 55 and 72 ms | 83, 95, 106 and 125 ms |
 
 A level adds about 17 ms. The preview was not faster: it saves the three copies, but needs a second submission, and the difference is within this machine's noise.
+
+## A preview that starts at its submission
+
+The read had to find the run, compile its flow and submit a second run before any worker began. The gateway now starts that run while it commits the first, and the first read of the whole range takes it over. One that nobody reads within 5 seconds is cancelled. Sending a download before all its windows are computed would gain more, but an error could then only break the connection.
+
+`benchmarks/pipelines.py` with 2,000 keys, 2 workers of 4 slots and a load of about 45 from other work. Each figure is the median of 15 trials that alternate, in seconds. The column before the change is from a run at a load of up to 120, so compare only within a column.
+
+| range | publish, and preview, before | after |
+|---|---|---|
+| 1 month | 0.070, 0.076 | 0.055, 0.038 |
+| 2 years | 0.128, 0.125 | 0.078, 0.067 |
+| 5 years | 0.297, 0.258 | 0.173, 0.155 |
+
+In the same run, live levels 1 to 4 lagged by 20, 34, 58 and 80 ms at the median. The next day's run of 20 five-year states took 0.104 s, at worst 0.304 s. Evaluating 20 states took 0.18 s, or 0.32 s with hidden states, against 0.59 s for 20 `ts_mean`; the latter adds up parallel tasks, each with its own warm-up.

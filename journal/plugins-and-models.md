@@ -40,3 +40,16 @@ Categorical splits are refused. Both libraries can recode categories in their Py
 | 128 rows descend one level at a time, over flat arrays without branches | 2.6 to 4.8 | 2.1 to 4.0 |
 
 The first design waits on a mispredicted branch and dependent loads at each split. In the second, a missing value is replaced in advance by the infinity that selects its child, and the sign bit of threshold - feature is the child's index. Its floor is 5 loads and a store for each split, about 0.7 ns.
+
+## Files of 256 MiB
+
+A version was one JSON string in a record. It was therefore copied into every block of bars and every live step, and each evaluator parsed it again. A 256 MiB file has about 5 million nodes, and parsing it whole would take over 1 GB of the gateway's heap. The options were compared on paper.
+
+| where the trees go | why not, or why |
+|---|---|
+| In the record, in a denser text | Still about 100 MB in each block, above the size of a blob |
+| In further records of the model's dataset, outside the flows' reach | Compaction and the live partitions would carry them, and merge them with the records that flows read |
+| In a second dataset | It has its own frontier, grants and line in every listing |
+| **In blobs that the catalog keeps under their hash** | Chosen. Repair, backup and the object store treat them like any committed blob. The cost is that an export lacks them, so models of up to 25,000 nodes stay in their record |
+
+The readers now convert one tree at a time. On a busy machine, adding a LightGBM file of 254 MiB with 2,800 trees took 9 s, and an XGBoost file of 250 MiB with 248,000 trees took 20 s. Scoring 1,000 keys with the former took 2.1 s the first time and 0.8 s the second, and agreed with LightGBM to 6e-14.

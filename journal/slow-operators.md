@@ -69,3 +69,13 @@ that are long enough for the vectorized paths. It found none either.
 Running operators at the language's limits over 3 keys found that the memory estimate omitted a panel's moments:
 64 regressors over 5,000 bars took 346 MB against an estimate of 1 MB, so admission would have passed a flow that
 exhausts a worker's heap.
+
+## Later: shapes, weights and wide reads
+
+`ts_skew` and `ts_kurtosis` read their whole lookback twice. As a reduction of the sums of four powers around a pivot, they went from 1,260 and 1,410 ns to 64 and 68 ns over 250 bars, and from 93 and 128 ns to 26 and 37 ns over 20 (separate JVMs). The earlier kernel scaled its deviations, and so had a wider range; the new one is null outside about 1e-70 to 1e75. The bits differ, hence language version 3.
+
+Weighted forecasts take as their pivots those of the part with the greatest weight. With the first observation, a row of weight 1e-30 and value 1e9 cost the reference evaluator its accuracy, which a test showed. A weighted panel sums a revised bar again, and took 190 ns against 34 ns without revisions.
+
+`OperatorBenchmark --expressions` then timed 16 inputs that nothing was tuned to: thousands of groups, half nulls, ties, trends and underflow. With 2% revisions, none took over 240 ns. The worst of all cases are a quantile over a revised cross-section (1,300 ns) and, at 20% revisions, a lookback over `ts_rank` or `ts_corr` (1,100 and 1,400 ns). A better hash for the pairs of `by = [a, b]` changed nothing (150 ns).
+
+Reading 160,000 rows of a dataset took 1.4 s with 100 columns and 7.4 s with 300, because each key's few rows looked up every column by name. Indexing the columns and decoding across keys gave 1.1 and 3.1 s. Copying by column gave 2.4 s for 300, and omitting the flags of columns without nulls 2.0 s. An export went from 6.0 to 1.6 s by gathering each segment's rows at once.

@@ -1,4 +1,4 @@
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 
 import polars as pl
 import pytest
@@ -47,3 +47,28 @@ def test_preview_has_the_rows_and_hashes_of_a_run_but_no_version(client):
     with pytest.raises(fenceline.FencelineError, match="no flow named 'draft'"):
         client.get_results("draft@1").to_arrow()
     assert client.run_flow(flow).get_hashes() == hashes
+
+
+def test_calendar_is_extended_and_closed_under_one_flow_id(client, tmp_path):
+    def write_sessions(*days):
+        lines = [f"2024-01-0{day}T00:00Z,2024-01-0{day}T12:00Z\n" for day in days]
+        (tmp_path / "sessions.csv").write_text("open,close\n" + "".join(lines))
+        return tmp_path / "sessions.csv"
+
+    flow = "input sessions\ncalendar MORNINGS\nbar 1d\noutput x = sum(sessions.price)"
+    seal_days(client, "sessions", 1, 2, 3, 4, 5, 6)
+    client.add_calendar("MORNINGS", write_sessions(1, 2))
+    first = client.run_flow(flow)
+
+    client.update_calendar("MORNINGS", write_sessions(3, 4, 5))
+    client.close_session("MORNINGS", date(2024, 1, 3))
+    client.close_session("MORNINGS", datetime(2024, 1, 5, 6, tzinfo=UTC))
+    second = client.run_flow(flow)
+
+    assert second.status.flow_id == first.status.flow_id
+    assert second.to_polars()["x"].to_list() == [1, 2, 7, 5]
+    assert {each["name"]: each["last_close"] for each in client.list_calendars()}[
+        "MORNINGS"
+    ] == "2024-01-05T06:00:00Z"
+    with pytest.raises(fenceline.ConflictError, match="may be published"):
+        client.close_session("MORNINGS", "2024-01-04")

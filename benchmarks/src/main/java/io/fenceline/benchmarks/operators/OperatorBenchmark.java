@@ -10,6 +10,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.generator.OperatorCases;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -21,7 +22,8 @@ import java.util.stream.DoubleStream;
  * each key, window and output, and includes assembling the result. The last window must equal an
  * evaluation from scratch.
  *
- * <p>The optional argument is a regular expression that selects cases.
+ * <p>The optional argument is a regular expression that selects cases. After {@code --expressions},
+ * each argument is an expression over {@code x}, {@code y} and {@code sector}.
  */
 public final class OperatorBenchmark {
   private static final int KEY_COUNT = 8_000;
@@ -45,8 +47,10 @@ public final class OperatorBenchmark {
   }
 
   public static void main(String[] arguments) {
-    if (arguments.length > 1 || List.of(arguments).contains("--help")) {
-      System.err.println("Usage: bin/benchmark OperatorBenchmark [REGEX]");
+    boolean hasExpressions = arguments.length > 1 && arguments[0].equals("--expressions");
+    if ((arguments.length > 1 && !hasExpressions) || List.of(arguments).contains("--help")) {
+      System.err.println(
+          "Usage: bin/benchmark OperatorBenchmark [REGEX | --expressions EXPRESSION...]");
       System.exit(2);
     }
     System.out.println(
@@ -55,6 +59,10 @@ public final class OperatorBenchmark {
     // Without this, the first cases would pay for compiling the code that all cases share.
     for (int repeat = 0; repeat < 4; repeat++) {
       measureMedian(OperatorCases.compileCase("ts_sum(x + y, 8)", 1), 0.02, true);
+    }
+    if (hasExpressions) {
+      Arrays.stream(arguments).skip(1).forEach(OperatorBenchmark::printCase);
+      return;
     }
     OperatorCases.listCases()
         .filter(Pattern.compile(arguments.length == 0 ? "" : arguments[0]).asPredicate())

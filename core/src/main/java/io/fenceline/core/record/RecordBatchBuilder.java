@@ -100,6 +100,49 @@ public final class RecordBatchBuilder {
    */
   public RecordBatchBuilder addRows(RecordBatch source, int fromRow, int toRow) {
     int count = toRow - fromRow;
+    copySystemColumns(source, fromRow, count);
+    int[] indexes = sourceIndexes.computeIfAbsent(source.schema(), this::matchColumns);
+    for (int index = 0; index < values.length; index++) {
+      Arrays.fill(nulls[index], rowCount, rowCount + count, true);
+      int sourceIndex = indexes[index];
+      if (sourceIndex >= 0) {
+        ValueColumn column = source.columns().get(sourceIndex);
+        for (int row = 0; row < count; row++) {
+          copyValue(index, column, fromRow + row, rowCount + row);
+        }
+      }
+    }
+    rowCount += count;
+    return this;
+  }
+
+  /**
+   * Copies row {@code rows[i]} of {@code sources[i]} for each i below {@code count}, as {@link
+   * #addRows} would. It copies by column, because the columns of a wide row exceed the cache.
+   */
+  public RecordBatchBuilder gatherRows(RecordBatch[] sources, int[] rows, int count) {
+    int firstRow = rowCount;
+    int[][] indexes = new int[count][];
+    for (int index = 0; index < count; index++, rowCount++) {
+      copySystemColumns(sources[index], rows[index], 1);
+      indexes[index] = sourceIndexes.computeIfAbsent(sources[index].schema(), this::matchColumns);
+    }
+    for (int column = 0; column < values.length; column++) {
+      Arrays.fill(nulls[column], firstRow, rowCount, true);
+      for (int index = 0; index < count; index++) {
+        if (indexes[index][column] >= 0) {
+          copyValue(
+              column,
+              sources[index].columns().get(indexes[index][column]),
+              rows[index],
+              firstRow + index);
+        }
+      }
+    }
+    return this;
+  }
+
+  private void copySystemColumns(RecordBatch source, int fromRow, int count) {
     if (count > keyCodes.length - rowCount) {
       resize(Math.addExact(rowCount, Math.max(rowCount, count)));
     }
@@ -111,16 +154,6 @@ public final class RecordBatchBuilder {
     System.arraycopy(source.knownTimes(), fromRow, knownTimes, rowCount, count);
     System.arraycopy(source.ordinals(), fromRow, ordinals, rowCount, count);
     System.arraycopy(source.deleted(), fromRow, deleted, rowCount, count);
-    int[] indexes = sourceIndexes.computeIfAbsent(source.schema(), this::matchColumns);
-    for (int index = 0; index < values.length; index++) {
-      Arrays.fill(nulls[index], rowCount, rowCount + count, true);
-      int sourceIndex = indexes[index];
-      if (sourceIndex >= 0) {
-        copyValues(index, source.columns().get(sourceIndex), fromRow, count);
-      }
-    }
-    rowCount += count;
-    return this;
   }
 
   /** Returns the rows added so far. The batch shares this builder's arrays. */
@@ -151,22 +184,21 @@ public final class RecordBatchBuilder {
         : schema.columns().stream().mapToInt(column -> source.indexOf(column.name())).toArray();
   }
 
-  private void copyValues(int columnIndex, ValueColumn source, int fromRow, int count) {
-    boolean isWidened =
-        source.type() == ColumnType.INT64 && types[columnIndex] == ColumnType.FLOAT64;
-    for (int index = 0; index < count; index++) {
-      if (!source.isNull(fromRow + index)) {
-        long bits = source.values()[fromRow + index];
-        checkType(columnIndex, isWidened ? ColumnType.FLOAT64 : source.type());
-        if (isWidened) {
-          bits = Double.doubleToRawLongBits((double) bits);
-        } else if (source.type() == ColumnType.STRING) {
-          bits = dictionaries[columnIndex].intern(source.dictionary()[(int) bits]);
-        }
-        values[columnIndex][rowCount + index] = bits;
-        nulls[columnIndex][rowCount + index] = false;
+  private void copyValue(int columnIndex, ValueColumn source, int sourceRow, int row) {
+    if (source.isNull(sourceRow)) {
+      return;
+    }
+    long bits = source.values()[sourceRow];
+    if (source.type() == ColumnType.INT64 && types[columnIndex] == ColumnType.FLOAT64) {
+      bits = Double.doubleToRawLongBits((double) bits);
+    } else {
+      checkType(columnIndex, source.type());
+      if (source.type() == ColumnType.STRING) {
+        bits = dictionaries[columnIndex].intern(source.dictionary()[(int) bits]);
       }
     }
+    values[columnIndex][row] = bits;
+    nulls[columnIndex][row] = false;
   }
 
   private void checkType(int columnIndex, ColumnType type) {

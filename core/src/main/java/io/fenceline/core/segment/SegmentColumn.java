@@ -61,7 +61,8 @@ public final class SegmentColumn {
   ValueColumn readValues(int fromRow, int toRow) {
     long[] bits = new long[toRow - fromRow];
     values.read(fromRow, toRow, bits, 0);
-    return createColumn(bits, nulls.toArray(fromRow, toRow));
+    return createColumn(
+        bits, nulls.findNext(fromRow, toRow) == toRow ? null : nulls.toArray(fromRow, toRow));
   }
 
   ValueColumn gatherValues(int[] rows) {

@@ -1,7 +1,5 @@
 package io.fenceline.core.segment;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
@@ -131,7 +129,12 @@ public final class SliceDecoder {
         Arrays.setAll(bits, row -> Double.doubleToRawLongBits((double) bits[row]));
       }
       System.arraycopy(bits, 0, values, offset, bits.length);
-      System.arraycopy(requireNonNull(run.nulls()), 0, nulls, offset, bits.length);
+      boolean[] runNulls = run.nulls();
+      if (runNulls == null) {
+        Arrays.fill(nulls, offset, offset + bits.length, false);
+      } else {
+        System.arraycopy(runNulls, 0, nulls, offset, bits.length);
+      }
     }
   }
 }

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -147,17 +149,24 @@ class CalendarChangeIT {
     waitUntil(() -> !client.listAttempts(follower.runId()).isEmpty());
 
     Instant close = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(2);
-    client.updateCalendar(
-        "LIVE",
-        "open,close\n%s,%s\n%s,%s\n%s,%s\n"
-            .formatted(
-                open,
-                close,
-                close,
-                close.plusSeconds(1),
-                close.plusSeconds(1),
-                close.plusSeconds(36_000))
-            .getBytes(UTF_8));
+    // The workers wake with the earlier calendar.
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    workers.forEach(NodeProcess::pause);
+    try {
+      client.updateCalendar(
+          "LIVE",
+          "open,close\n%s,%s\n%s,%s\n%s,%s\n"
+              .formatted(
+                  open,
+                  close,
+                  close,
+                  close.plusSeconds(1),
+                  close.plusSeconds(1),
+                  close.plusSeconds(36_000))
+              .getBytes(UTF_8));
+    } finally {
+      workers.forEach(NodeProcess::resume);
+    }
 
     waitUntil(() -> client.getRun(follower.runId()).checkNotFailed().windowCount() == 2);
     assertThat(client.readHashes(upstream.runId()).keySet())

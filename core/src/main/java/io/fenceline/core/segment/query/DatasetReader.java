@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a dataset's record versions from its segments, with bounded heap. Each method passes
@@ -26,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DatasetReader {
   private static final int OUTPUT_ROW_COUNT = 8192;
+  private static final int PENDING_ROW_COUNT = 64;
   private static final int SORTED_FIELD_COUNT = 1 << 22;
   private static final int FIXED_FIELD_COUNT = 6;
   private static final long MAX_HEAP_BYTES = 32 << 20;
@@ -38,11 +38,10 @@ public final class DatasetReader {
   private RecordBatchBuilder output;
   private long heapBytes;
 
-  /** Consecutive rows of one batch that are not copied to {@link #output} yet. */
-  private @Nullable RecordBatch runBatch;
-
-  private int runStart;
-  private int runEnd;
+  // The rows that are not copied to the output yet.
+  private final RecordBatch[] pendingBatches = new RecordBatch[PENDING_ROW_COUNT];
+  private final int[] pendingRows = new int[PENDING_ROW_COUNT];
+  private int pendingCount;
 
   /** Creates a reader that moves open segments to {@code scratchMemory} once they pass 32 MiB. */
   public DatasetReader(
@@ -187,30 +186,25 @@ public final class DatasetReader {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // A run lies in one batch.
   private void emitRow(RecordBatch batch, int row, Consumer<RecordBatch> consumer) {
-    if (batch != runBatch || row != runEnd) {
-      copyRun();
-      runBatch = batch;
-      runStart = row;
-    }
-    runEnd = row + 1;
-    if (output.getRowCount() + runEnd - runStart == OUTPUT_ROW_COUNT) {
+    pendingBatches[pendingCount] = batch;
+    pendingRows[pendingCount++] = row;
+    if (pendingCount == PENDING_ROW_COUNT && copyPendingRows() == OUTPUT_ROW_COUNT) {
       flushOutput(consumer);
     }
   }
 
-  private void copyRun() {
-    if (runBatch != null) {
-      output.addRows(runBatch, runStart, runEnd);
-      runBatch = null;
-    }
+  /** Returns the output's row count. */
+  private int copyPendingRows() {
+    output.gatherRows(pendingBatches, pendingRows, pendingCount);
+    pendingCount = 0;
+    return output.getRowCount();
   }
 
   private void flushOutput(Consumer<RecordBatch> consumer) {
-    copyRun();
+    copyPendingRows();
     RecordBatch batch = output.build();
-    output = new RecordBatchBuilder(schema);
+    output = new RecordBatchBuilder(schema, batch.rowCount());
     if (batch.rowCount() > 0) {
       consumer.accept(batch);
     }
