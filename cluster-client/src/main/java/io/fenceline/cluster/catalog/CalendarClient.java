@@ -134,13 +134,14 @@ public final class CalendarClient {
       if (updated.isEmpty()) {
         return old.state;
       }
+      long startNanos = System.nanoTime();
       try {
         long version =
             catalog
                 .putEntry(
                     NAMESPACE, changeKey.toString(), Codec.encode(updated.get()), old.entryVersion)
                 .version();
-        cacheReading(changeKey, new Reading(updated.get(), version, old.startNanos));
+        cacheReading(changeKey, new Reading(updated.get(), version, startNanos));
         return updated.get();
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT) {
@@ -165,8 +166,10 @@ public final class CalendarClient {
   }
 
   private Reading cacheReading(ContentHash changeKey, Reading reading) {
-    return readings.merge(
-        changeKey, reading, (old, added) -> added.entryVersion >= old.entryVersion ? added : old);
+    // Not by version, which a restore of the catalog can lower.
+    readings.merge(
+        changeKey, reading, (old, added) -> added.startNanos - old.startNanos >= 0 ? added : old);
+    return reading;
   }
 
   private static State decodeState(RegistryEntry entry) {

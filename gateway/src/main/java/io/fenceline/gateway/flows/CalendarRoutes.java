@@ -10,6 +10,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.CalendarChange;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.Arguments;
@@ -135,10 +136,9 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
                     ErrorCode.NOT_FOUND,
                     "Unknown calendar '%s'; see 'fenceline calendar list'".formatted(name)));
     ContentHash changeKey = BuiltInCalendars.getChangeKey(original);
-    long usedTime =
-        cluster.calendars().readChanges(changeKey).isEmpty()
-            ? findLastUsedTime(changeKey)
-            : Long.MIN_VALUE;
+    // Refreshes the calendar by which the runs' windows get their times.
+    var _ = cluster.calendars().readChanges(changeKey);
+    long usedTime = findLastUsedTime(changeKey);
     cluster
         .calendars()
         .appendChange(
@@ -164,7 +164,7 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
     return registry.describeCalendar(name);
   }
 
-  /** Covers the runs of release 0.3.0 and earlier, which fixed no sessions. */
+  /** Covers runs whose fixed time the catalog lacks: those of 0.3.0, or before a restore. */
   private long findLastUsedTime(ContentHash changeKey) {
     return cluster
         .gate()
@@ -186,6 +186,7 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
         || !registry.findChangeKey(name).orElseThrow().equals(changeKey)) {
       return Long.MIN_VALUE;
     }
-    return metadata.createSchedule(registry::findOriginal).getWindowEnd(end - 1);
+    Schedule schedule = metadata.createSchedule(registry::findCalendar);
+    return schedule.getWindowEnd(Math.min(end - 1, schedule.getLastWindow()));
   }
 }
