@@ -235,7 +235,7 @@ final class FlowGenerator {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  private static String readFile(String name) {
+  static String readFile(String name) {
     try (InputStream input = requireNonNull(FlowGenerator.class.getResourceAsStream(name))) {
       return new String(input.readAllBytes(), UTF_8);
     } catch (IOException e) {

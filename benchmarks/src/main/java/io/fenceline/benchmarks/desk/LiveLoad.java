@@ -32,7 +32,7 @@ final class LiveLoad {
       int warmUpSeconds,
       ResultApi.EventEncoding encoding) {
     this.clock = clock;
-    String calendarName = addCalendar(admin);
+    String calendarName = addCalendar(admin, clock.originTime(), SESSION_DURATION);
     for (int index = 0; index < streamCount; index++) {
       boolean isWide = index % STREAMS_PER_WIDE_STREAM == 1;
       String flow =
@@ -70,17 +70,17 @@ final class LiveLoad {
   }
 
   /**
-   * Adds a calendar of consecutive sessions for the days around the trial, and returns its name.
+   * Adds a calendar of consecutive sessions for the days around {@code time}, and returns its name.
    */
-  private String addCalendar(FencelineClient admin) {
-    long midnight = clock.originTime() / Times.DAY * Times.DAY;
+  static String addCalendar(FencelineClient admin, long time, long sessionDuration) {
+    long midnight = time / Times.DAY * Times.DAY;
     var file = new StringBuilder("open,close\n");
-    for (long open = midnight - Times.DAY;
+    for (long open = midnight - Math.max(Times.DAY, 12 * sessionDuration);
         open < midnight + 2 * Times.DAY;
-        open += SESSION_DURATION) {
-      file.append(Times.format(open) + "," + Times.format(open + SESSION_DURATION) + "\n");
+        open += sessionDuration) {
+      file.append(Times.format(open) + "," + Times.format(open + sessionDuration) + "\n");
     }
-    var name = new CalendarApi.CalendarName("desk_" + clock.originTime() / Times.SECOND);
+    var name = new CalendarApi.CalendarName("desk_" + time / Times.SECOND);
     admin.getConnection().upload(CalendarApi.ADD_CALENDAR, name, file.toString().getBytes(UTF_8));
     return name.name();
   }

@@ -116,6 +116,11 @@ public final class MeasuredStream {
   }
 
   String findOwner() {
+    return findOwner(client, runId);
+  }
+
+  /** Returns the id of the worker that holds a stream. */
+  public static String findOwner(FencelineClient client, String runId) {
     return client.listAttempts(runId).stream()
         .filter(attempt -> attempt.kind().equals("stream") && attempt.outcome().equals("running"))
         .findFirst()
