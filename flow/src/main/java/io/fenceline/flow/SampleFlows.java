@@ -62,19 +62,37 @@ public final class SampleFlows {
           output b = cs_residual(inside(order), [shape, beta], by = group)
           """);
 
+  private static final String STREAM =
+      """
+      bar 10s
+      let total(x) = ts_sum(x, 600, min_count = 1)
+      output a = latest(ticks.price, 8h)
+      output b = total(sum(pow(log(ticks.price / previous(ticks.price, 8h)), 2)))
+      output c = total(sum(ticks.size * abs(ticks.price - asof(ticks.price, 1h)))) / total(volume)
+      """;
+
   private SampleFlows() {}
+
+  /** Returns a flow that is typical of live streams. */
+  public static Plan compileStream() {
+    return compilePlan(STREAM);
+  }
 
   /** Compiles, encodes and plans each flow, as a gateway and a worker do for a run. */
   public static List<Fragment> compileFlows() {
     return FLOWS.stream().map(SampleFlows::compileFlow).toList();
   }
 
-  private static Fragment compileFlow(String body) {
+  private static Plan compilePlan(String body) {
     var binding = new DatasetBinding(ContentHash.ZERO, SCHEMA);
     FlowDefinition definition =
         FlowCompiler.compile(FlowSource.of(HEADER + body), Map.of(), _ -> Optional.of(binding))
             .definition();
-    Plan plan = FlowCompiler.compile(FlowDefinition.decode(definition.encode()));
+    return FlowCompiler.compile(FlowDefinition.decode(definition.encode()));
+  }
+
+  private static Fragment compileFlow(String body) {
+    Plan plan = compilePlan(body);
     int[] useCounts = new int[plan.getNodes().size()];
     Arrays.setAll(useCounts, id -> plan.getNodes().get(id).readsOtherKeys() ? 1 : 100);
     return FragmentPlanner.planFlow(

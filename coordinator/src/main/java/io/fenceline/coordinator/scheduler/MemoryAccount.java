@@ -22,8 +22,8 @@ final class MemoryAccount {
   }
 
   void addStandby(FlowDescriptor flow, int count) {
-    usedBytes += count * flow.cost().memoryBytes();
-    standbyBytes += count * flow.cost().memoryBytes();
+    usedBytes += count * flow.cost().getStandbyMemoryBytes();
+    standbyBytes += count * flow.cost().getStandbyMemoryBytes();
   }
 
   boolean hasStandbys() {

@@ -25,7 +25,11 @@ class StandbyTest {
     cluster.addWorkers(3, 1);
     runId =
         cluster.submitRun(
-            "alice", RunMode.LIVE, WindowRange.startingAt(0), "ticks", new CostEstimate(0, 1, 500));
+            "alice",
+            RunMode.LIVE,
+            WindowRange.startingAt(0),
+            "ticks",
+            new CostEstimate(0, 1, 500, true, 0, 0));
     cluster.advanceMillis(2_000);
     holder = cluster.workers.get(0);
     standby = cluster.workers.get(1);

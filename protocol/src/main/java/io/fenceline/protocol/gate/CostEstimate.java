@@ -33,6 +33,11 @@ public record CostEstimate(
     return !isSequential && memoryBytes <= MAX_SMALL_STATE_BYTE_COUNT;
   }
 
+  /** An idle standby keeps only a part, because one failure promotes only some of a worker's. */
+  public long getStandbyMemoryBytes() {
+    return hasSmallState() ? memoryBytes / 3 : memoryBytes;
+  }
+
   public double estimateTaskNanos(WindowRange windows) {
     return setupNanos + (double) windowNanos * windows.getWindowCount();
   }

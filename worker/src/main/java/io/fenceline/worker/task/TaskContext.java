@@ -138,7 +138,7 @@ public final class TaskContext {
    * at the run's cursor.
    */
   public void idleUntilPromotion() {
-    await(reservation.requestGrowth(getRun().flow().cost().memoryBytes()));
+    await(reservation.requestGrowth(getRun().flow().cost().getStandbyMemoryBytes()));
     idleUntil(attempt.getLeaseStart());
     output.rewindTo(attempt.getLeaseStart().join());
   }

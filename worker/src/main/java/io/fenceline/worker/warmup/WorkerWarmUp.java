@@ -4,23 +4,31 @@ import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.bars.live.AggregatorContext;
+import io.fenceline.engine.bars.live.KeyTails;
+import io.fenceline.engine.bars.live.PrivateAggregator;
+import io.fenceline.engine.bars.live.Recording;
+import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.engine.columns.FragmentLoader;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.SampleFlows;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.kernel.series.KernelWarmUp;
 import io.fenceline.flow.plan.Plan;
 import java.lang.foreign.Arena;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs sample flows on a new worker while it is idle, so that the JIT compiles the batch path
- * before a user waits for it. Nothing is cached or published. journal/cold-start.md has the
+ * Runs sample flows on a new worker while it is idle, so that the JIT compiles the batch and live
+ * paths before a user waits for them. Nothing is cached or published. journal/cold-start.md has the
  * measurements.
  */
 public final class WorkerWarmUp implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerWarmUp.class);
   private static final int ROUND_COUNT = 5;
+  private static final int STREAM_WINDOW_COUNT = 100;
 
   private final ScratchMemory scratchMemory;
   private volatile boolean isStopped;
@@ -54,6 +62,30 @@ public final class WorkerWarmUp implements Runnable {
     for (int round = 0; round < roundCount && !isStopped; round++) {
       for (Fragment fragment : SampleFlows.compileFlows()) {
         windowCount += isStopped ? 0 : runFlow(fragment, ticks);
+      }
+    }
+    for (int round = 0; round < roundCount && !isStopped; round++) {
+      windowCount += runStream(SampleFlows.compileStream(), ticks);
+    }
+    return windowCount;
+  }
+
+  /** Folds a lookback from segments, and then follows the rest of the ticks step by step. */
+  private long runStream(Plan plan, SampleTicks ticks) {
+    long endTime = SampleTicks.START_TIME + SampleTicks.DURATION;
+    long firstWindow = plan.getSchedule().findWindowAtOrBefore(endTime) - STREAM_WINDOW_COUNT;
+    long windowCount = 0;
+    try (Arena arena = Arena.ofShared()) {
+      var aggregator =
+          new PrivateAggregator(
+              plan,
+              firstWindow,
+              AggregatorContext.forCallingThread(ticks, arena),
+              Map.of("ticks", new Recording(ticks.listSegments(), endTime, KeyTails.NONE)));
+      try (StepEvaluator evaluator = aggregator.createEvaluator(new StateCursor(), _ -> {})) {
+        for (; windowCount < STREAM_WINDOW_COUNT && !isStopped; windowCount++) {
+          evaluator.evaluateWindow(firstWindow + windowCount);
+        }
       }
     }
     return windowCount;

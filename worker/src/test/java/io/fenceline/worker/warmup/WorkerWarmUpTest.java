@@ -12,7 +12,7 @@ class WorkerWarmUpTest {
   void evaluatesEveryFlowUnlessStopped(@TempDir Path directory) {
     var warmUp = new WorkerWarmUp(new ScratchMemory(directory));
 
-    assertThat(warmUp.runFlows(1)).isEqualTo(160 + 20 + 80 + 80);
+    assertThat(warmUp.runFlows(1)).isEqualTo(160 + 20 + 80 + 80 + 100);
     warmUp.stop();
     assertThat(warmUp.runFlows(1)).isZero();
   }
