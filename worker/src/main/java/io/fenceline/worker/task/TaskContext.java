@@ -91,10 +91,15 @@ public final class TaskContext {
           reservedKeyCount < 0
               ? keyCount
               : Math.max(keyCount, reservedKeyCount + reservedKeyCount / 8);
+      // The spare slots alone must not exceed what the scheduler has counted.
+      long maxByteCount =
+          Math.max(
+              evaluatedPlan.estimateMemoryBytes(keyCount), getRun().flow().cost().memoryBytes());
+      long byteCount = evaluatedPlan.estimateMemoryBytes(slotCount);
       awaitWork(
-          reservation.requestGrowth(evaluatedPlan.estimateMemoryBytes(slotCount)),
+          reservation.requestGrowth(Math.min(byteCount, maxByteCount)),
           () -> System.nanoTime() / Times.MILLISECOND);
-      reservedKeyCount = slotCount;
+      reservedKeyCount = byteCount <= maxByteCount ? slotCount : keyCount;
     }
   }
 

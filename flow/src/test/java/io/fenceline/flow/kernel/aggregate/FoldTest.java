@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntToDoubleFunction;
@@ -49,6 +51,50 @@ class FoldTest {
   @Test
   void countFollowsReplacements() {
     checkFold(new CountFold(), values -> (double) values.count());
+  }
+
+  @Test
+  void mergedPartialStatesEqualTheWholeFold() {
+    List<MergeableFold> kernels =
+        List.of(
+            SumFold.createSum(),
+            SumFold.createMean(),
+            ExtremeFold.createMinimum(),
+            ExtremeFold.createMaximum(),
+            new CountFold(),
+            EdgeFold.FIRST,
+            EdgeFold.LAST);
+    int undecidedCount = 0;
+    for (int seed = 0; seed < 1500; seed++) {
+      var random = new SplittableRandom(seed);
+      DoubleSupplier numbers = chooseNumbers(random);
+      double nullRate = random.nextDouble();
+      int[] starts = random.ints(random.nextInt(2, 12), 0, 1 << random.nextInt(8)).toArray();
+      Arrays.parallelPrefix(starts, Integer::sum);
+      int partCount = starts.length - 1;
+      double[] values =
+          random
+              .doubles(starts[partCount])
+              .map(draw -> draw < nullRate ? Double.NaN : numbers.getAsDouble())
+              .toArray();
+      for (MergeableFold kernel : kernels) {
+        double[] partials = new double[partCount * kernel.getPartialWidth()];
+        for (int part = 0; part < partCount; part++) {
+          kernel.writePartial(values, starts[part], starts[part + 1], partials, part);
+        }
+
+        OptionalDouble merged = kernel.mergePartials(partials, partCount);
+
+        if (merged.isEmpty()) {
+          undecidedCount++;
+        } else {
+          assertThat(format(merged.getAsDouble()))
+              .as("seed %d", seed)
+              .isEqualTo(format(kernel.fold(values, starts[0], starts[partCount])));
+        }
+      }
+    }
+    assertThat(undecidedCount).isBetween(1, 600);
   }
 
   /** Reuses one kernel, so that state left by an earlier fold would show. */
