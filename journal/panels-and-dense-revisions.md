@@ -16,6 +16,7 @@ on equal code. So both versions ran in one JVM, each in its own class loader, an
 | case | 59c6d106 | now |
 |---|---|---|
 | `large` on a cluster, 4,000 instruments and 60 sessions, core-seconds (with other changes of the same day) | 60, 50 | 16, 17 |
+| `risk` on a cluster, 8,000 instruments, likewise | 16.4, 12.3 | 11.9, 11.9 |
 | `pooled`, 6,600 keys | 1,217, 1,158, 1,184 | 849, 769, 777 |
 | rows that `pooled` keeps for each bar of its lookback | 8.4 | 4 |
 | `tail_risk`, 8,000 keys | 8,296, 7,387, 7,850 | 7,794, 6,485, 6,782 |
@@ -23,7 +24,7 @@ on equal code. So both versions ran in one JVM, each in its own class loader, an
 | `ts_quantile(ret - market, 189, 0.02)`; `ts_median(ret - industry, 126)` | 8,303; 16,030 | 4,268; 8,839 |
 | `positions` and `performance`, 2,000 keys | 396; 381 | 389; 369 |
 
-The goal for `risk`, and that of 100 µs for an interactive step, **were missed.**
+On the cluster, the gain of `risk` is within the noise. The goal for `risk`, and that of 100 µs for an interactive step, **were missed.**
 
 ## The large class
 
@@ -108,3 +109,8 @@ The cost model was said to underestimate this class 4x. On one thread I could no
 The profiler misled me twice: it charges inlined loops to a neighbouring Vector API frame, unless `Rows::*` is excluded from inlining.
 
 An interactive step has no dominant cost left. In tasks of 126 windows, merges of reductions are 21%, reading blocks 15%, cross-sections 12% and a source's key tables 9%.
+
+## Checking
+
+A scratch driver compared the hashes of 2,462 random flows over revised bars with those of 59c6d106, and they were equal. About half were nested
+flows, and the others used the changed operators with long lookbacks. Another 23 differed, and all of them use `ts_skew` or `ts_kurtosis`, which have a new version.

@@ -28,6 +28,23 @@ class MemoryPoolTest {
   }
 
   @Test
+  void isBlockedOnlyWhileARequestWaitsForMemoryThatTasksCanHold() {
+    Reservation column = reserve(Use.COLUMN, 300);
+    Reservation overShare = open(Use.COLUMN);
+    assertThat(overShare.requestGrowth(100)).isNotDone();
+    assertThat(pool.isBlocked()).isFalse();
+    overShare.close();
+    column.close();
+
+    Reservation task = reserve(Use.TASK, 450);
+    assertThat(open(Use.SCAN).requestGrowth(100)).isNotDone();
+    assertThat(pool.isBlocked()).isTrue();
+
+    task.close();
+    assertThat(pool.isBlocked()).isFalse();
+  }
+
+  @Test
   void taskPassesColumnsThatAreOverTheirShare() {
     Reservation running = reserve(Use.COLUMN, 300);
     CompletableFuture<?> column = open(Use.COLUMN).requestGrowth(100);
