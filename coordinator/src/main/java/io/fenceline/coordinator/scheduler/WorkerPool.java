@@ -39,7 +39,10 @@ final class WorkerPool {
 
   private static final double MAX_SHARED_INPUT_NANOS = 60e6;
 
-  /** The window time of streams and standbys above which a worker gets no standby that computes. */
+  /**
+   * The window time of streams and standbys, for each slot, above which a worker gets no standby
+   * that computes.
+   */
   private static final double MAX_STANDBY_LOAD_NANOS = 200e6;
 
   private static final double NEWCOMER_PENALTY = 1e1;
@@ -230,7 +233,8 @@ final class WorkerPool {
     return workers.values().stream()
         .filter(worker ->
             (flow.cost().hasSmallState()
-                    || worker.streamLoad.getWindowNanos() <= MAX_STANDBY_LOAD_NANOS)
+                    || worker.streamLoad.getWindowNanos()
+                        <= MAX_STANDBY_LOAD_NANOS * worker.getCapacity().slotCount())
                 && worker.memory.getFreeBytes() >= flow.cost().memoryBytes()
                 && worker.memory.getIdleBytes() - flow.cost().memoryBytes()
                     >= worker.getCapacity().memoryBytes() / 4)

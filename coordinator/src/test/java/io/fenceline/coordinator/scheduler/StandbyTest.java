@@ -9,6 +9,7 @@ import io.fenceline.protocol.gate.GateCommand.StopStream;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.WorkerCapacity;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -195,6 +196,26 @@ class StandbyTest {
     assertThat(cluster.workers.stream().flatMap(worker -> worker.standbyRunIds.stream()))
         .hasSize(7)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void computingStandbyNeedsSpareTimeInProportionToSlots() {
+    var large =
+        cluster.addWorker(new WorkerCapacity(16, SchedulerFixture.WORKER_MEMORY_BYTES, Set.of(1)));
+    List<RunId> runIds = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      runIds.add(
+          cluster.submitRun(
+              "alice",
+              RunMode.LIVE,
+              WindowRange.startingAt(0),
+              "ticks",
+              new CostEstimate(0, Times.SECOND / 2, 1, true, 0, 0)));
+    }
+    cluster.advanceMillis(2_000);
+
+    assertThat(large.standbyRunIds).filteredOn(runIds::contains).hasSize(3);
+    assertThat(holder.standbyRunIds).isEmpty();
   }
 
   @Test
