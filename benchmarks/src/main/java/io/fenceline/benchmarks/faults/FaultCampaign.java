@@ -1,6 +1,7 @@
 package io.fenceline.benchmarks.faults;
 
 import io.fenceline.core.Futures;
+import io.fenceline.testing.bucket.TestBucket;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.testing.faults.check.Report;
 import io.fenceline.testing.faults.inject.FaultTrial;
@@ -43,6 +44,11 @@ public final class FaultCampaign implements Callable<Integer> {
           "The first cluster's seed. A cluster whose seed is a multiple of 3 has 5 coordinators.")
   long firstSeed = 1;
 
+  @Option(
+      names = "--object-store",
+      description = "Move blobs to a local MinIO server, which has faults too.")
+  boolean usesObjectStore;
+
   @Option(names = "--output-directory", description = "Receives each cluster's history and logs.")
   Path outputDirectory = Path.of("target", "fault-campaign");
 
@@ -68,10 +74,15 @@ public final class FaultCampaign implements Callable<Integer> {
     TestCluster.Builder builder =
         TestCluster.builder().coordinators(seed % 3 == 0 ? 5 : 3).stores(4).gateways(2).workers(3);
     Path directory = outputDirectory.resolve("seed-" + seed);
-    try {
+    try (TestBucket bucket = usesObjectStore ? TestBucket.start() : null) {
       Report report =
           FaultTrial.runTrial(
-              builder, seed, concurrentFaultCount, Duration.ofSeconds(durationSeconds), directory);
+              builder,
+              bucket,
+              seed,
+              concurrentFaultCount,
+              Duration.ofSeconds(durationSeconds),
+              directory);
       Files.writeString(directory.resolve("report.txt"), report.formatText());
       return report;
     } catch (IOException | RuntimeException e) {

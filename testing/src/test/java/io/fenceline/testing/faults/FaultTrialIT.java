@@ -19,6 +19,7 @@ class FaultTrialIT {
     Report report =
         FaultTrial.runTrial(
             TestCluster.builder(),
+            null,
             SEED,
             CONCURRENT_FAULT_COUNT,
             Duration.ofSeconds(24),

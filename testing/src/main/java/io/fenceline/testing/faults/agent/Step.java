@@ -16,7 +16,7 @@ public enum Step {
   STORE_DELETE("store.disk.BlobDisk", "deleteBlob"),
   STORE_PACK_REWRITE("store.disk.PackRewriter", "moveSurvivors"),
   STORE_REPAIR("store.Replicator", "sendCopy"),
-  // Only a store with a bucket reaches these, so listSteps omits them.
+  // Only a store with a bucket reaches these.
   TIER_BEGIN("store.tier.Mover", "beginMove"),
   TIER_UPLOAD("store.tier.Mover", "uploadObject"),
   TIER_VERIFY("store.tier.Mover", "verifyObject"),
@@ -44,8 +44,13 @@ public enum Step {
     this.methodName = methodName;
   }
 
-  public static List<Step> listSteps(NodeRole role) {
-    return Stream.of(values()).filter(step -> step.name().startsWith(role.name())).toList();
+  public static List<Step> listSteps(NodeRole role, boolean hasBucket) {
+    return Stream.of(values())
+        .filter(step ->
+            step.name().startsWith("TIER_")
+                ? hasBucket && role == NodeRole.STORE
+                : step.name().startsWith(role.name()))
+        .toList();
   }
 
   /** Tells whether the workload often takes tens of seconds to reach this step again. */

@@ -5,6 +5,7 @@ import io.fenceline.testing.faults.history.Event.Append;
 import io.fenceline.testing.faults.history.Event.Attempt;
 import io.fenceline.testing.faults.history.Event.Counters;
 import io.fenceline.testing.faults.history.Event.Delivery;
+import io.fenceline.testing.faults.history.Event.FaultsEnd;
 import io.fenceline.testing.faults.history.Event.Export;
 import io.fenceline.testing.faults.history.Event.HashesRead;
 import io.fenceline.testing.faults.history.Event.Import;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -99,7 +101,14 @@ public record Report(
         case Seal _ -> counter.accept("snapshots", 1);
         case Outage _ -> counter.accept("outages", 1);
         case Export export -> counter.accept("input versions compared", export.versions().size());
-        case Delivery _ -> counter.accept("windows delivered and recomputed", 1);
+        case Delivery delivery -> {
+          counter.accept("windows delivered and recomputed", 1);
+          counter.accept(
+              "windows delivered through an alias", delivery.runId().contains("@") ? 1 : 0);
+          counter.accept(
+              "windows delivered on a growing calendar",
+              delivery.flow().calendar().isEmpty() ? 0 : 1);
+        }
         case RowsRead read -> {
           long windowCount = (read.to() - read.from()) / read.flow().getBarNanos();
           counter.accept("windows downloaded and recomputed", windowCount);
@@ -147,12 +156,19 @@ public record Report(
             maxima.merge(
                 "ms at most without a window after the last fault", gap.toMillis(), Math::max));
     Map<String, Long> previousTimes = new HashMap<>();
+    Set<String> streamRunIds =
+        history.listEvents(FaultsEnd.class).stream()
+            .flatMap(end -> end.streamRunIds().stream())
+            .collect(Collectors.toSet());
     for (Delivery delivery : history.listEvents(Delivery.class)) {
+      if (!streamRunIds.contains(delivery.runId())) {
+        continue;
+      }
       long time = delivery.span().receiveTime();
       long previousTime =
           Objects.requireNonNullElse(previousTimes.put(delivery.runId(), time), time);
       maxima.merge(
-          "ms at most between two windows of a subscription",
+          "ms at most between two windows of a live subscription",
           TimeUnit.NANOSECONDS.toMillis(time - previousTime),
           Math::max);
     }

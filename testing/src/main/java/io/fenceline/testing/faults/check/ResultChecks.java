@@ -143,6 +143,18 @@ final class ResultChecks {
               windowEnds,
               violations);
         });
+    // An alias has no status, so only this covers its subscribers.
+    deliveries.forEach((source, windows) -> {
+      FlowSpec flow = windows.getFirst().flow();
+      if (source.contains("@")) {
+        ListComparison.compareLists(
+            "The deliveries of " + source,
+            listWindowEnds(
+                flow, windows.getFirst().windowEnd() - flow.getBarNanos(), windows.size()),
+            windows.stream().map(Delivery::windowEnd).toList(),
+            violations);
+      }
+    });
     for (HashesRead read : history.listEvents(HashesRead.class)) {
       ListComparison.compareLists(
           "The windows of run " + read.runId(),

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param keys the keys that the flow reads; empty for all keys
  * @param startTime where the state of a {@link FlowShape#STATE} begins
+ * @param calendar empty, or one whose sessions leave no gap, so that it changes no value
  */
 public record FlowSpec(
     String dataset,
@@ -18,7 +19,8 @@ public record FlowSpec(
     int offset,
     List<String> keys,
     FlowShape shape,
-    long startTime) {
+    long startTime,
+    String calendar) {
   /** Creates a {@link FlowShape#SUM}. */
   public FlowSpec(
       String dataset,
@@ -27,7 +29,7 @@ public record FlowSpec(
       int lookback,
       int offset,
       List<String> keys) {
-    this(dataset, barMillis, delayMillis, lookback, offset, keys, FlowShape.SUM, 0);
+    this(dataset, barMillis, delayMillis, lookback, offset, keys, FlowShape.SUM, 0, "");
   }
 
   /** Creates a flow over all keys. */
@@ -37,17 +39,34 @@ public record FlowSpec(
 
   public FlowSpec withOffset(int newOffset) {
     return new FlowSpec(
-        dataset, barMillis, delayMillis, lookback, newOffset, keys, shape, startTime);
+        dataset, barMillis, delayMillis, lookback, newOffset, keys, shape, startTime, calendar);
   }
 
   public FlowSpec withShape(FlowShape newShape) {
     return new FlowSpec(
-        dataset, barMillis, delayMillis, lookback, offset, keys, newShape, startTime);
+        dataset, barMillis, delayMillis, lookback, offset, keys, newShape, startTime, calendar);
   }
 
   public FlowSpec withState(long newStartTime) {
     return new FlowSpec(
-        dataset, barMillis, delayMillis, lookback, offset, keys, FlowShape.STATE, newStartTime);
+        dataset,
+        barMillis,
+        delayMillis,
+        lookback,
+        offset,
+        keys,
+        FlowShape.STATE,
+        newStartTime,
+        calendar);
+  }
+
+  public FlowSpec withCalendar(String newCalendar) {
+    return new FlowSpec(
+        dataset, barMillis, delayMillis, lookback, offset, keys, shape, startTime, newCalendar);
+  }
+
+  public String getFlowName() {
+    return "fault_%s_%d".formatted(shape == FlowShape.READER ? "reader" : "load", offset);
   }
 
   /** Half of the flows have the same universe, and the others only the same liquidity. */
@@ -78,8 +97,9 @@ public record FlowSpec(
     String input =
         shape == FlowShape.READER ? "fault_load_%d@latest".formatted(offset) : getName(dataset);
     return """
-    flow fault_%s_%d
+    flow %s
     input "%s" as d%s
+    %s
     bar %dms
     delay %dms
     param offset = %d
@@ -87,10 +107,10 @@ public record FlowSpec(
     output excess = total - cs_max(total) + offset
     """
         .formatted(
-            shape == FlowShape.READER ? "reader" : "load",
-            offset,
+            getFlowName(),
             input,
             keyClause,
+            calendar.isEmpty() ? "" : "calendar " + calendar,
             barMillis,
             delayMillis,
             offset,

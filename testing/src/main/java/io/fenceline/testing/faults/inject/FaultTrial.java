@@ -6,6 +6,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.gate.GateQuery.GetGateStatistics;
+import io.fenceline.testing.bucket.TestBucket;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.testing.faults.agent.Step;
 import io.fenceline.testing.faults.check.Report;
@@ -27,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a new local cluster while several roles have faults at once, and checks the history.
@@ -39,18 +41,25 @@ public final class FaultTrial {
   private final FaultCluster cluster;
   private final Path faultLogFile;
   private final Semaphore faultPermits;
+  private final @Nullable BucketFaults bucketFaults;
   private final Map<NodeRole, RoleFaults> faultsByRole = new EnumMap<>(NodeRole.class);
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final List<String> violations = new CopyOnWriteArrayList<>();
 
-  private FaultTrial(FaultCluster cluster, Path faultLogFile, long seed, int concurrentFaultCount) {
+  private FaultTrial(
+      FaultCluster cluster,
+      @Nullable TestBucket bucket,
+      Path faultLogFile,
+      long seed,
+      int concurrentFaultCount) {
     faultPermits = new Semaphore(concurrentFaultCount, true);
     this.cluster = cluster;
     this.faultLogFile = faultLogFile;
     var random = new SplittableRandom(seed);
     for (NodeRole role : NodeRole.values()) {
-      faultsByRole.put(role, new RoleFaults(cluster, role, random.split()));
+      faultsByRole.put(role, new RoleFaults(cluster, role, bucket != null, random.split()));
     }
+    bucketFaults = bucket == null ? null : new BucketFaults(bucket, random.split());
     // The report shows a fault that never occurred as 0.
     for (FaultKind kind : FaultKind.values()) {
       counts.put("faults by kind: " + kind, 0L);
@@ -61,9 +70,14 @@ public final class FaultTrial {
     }
   }
 
-  /** Leaves the history, the list of faults and the nodes' logs in {@code outputDirectory}. */
+  /**
+   * Leaves the history, the list of faults and the nodes' logs in {@code outputDirectory}.
+   *
+   * @param bucket if not null, blobs move there within seconds, and it has faults too
+   */
   public static Report runTrial(
       TestCluster.Builder builder,
+      @Nullable TestBucket bucket,
       long seed,
       int concurrentFaultCount,
       Duration duration,
@@ -72,10 +86,17 @@ public final class FaultTrial {
     Path historyFile = Files.createDirectories(outputDirectory).resolve("history.jsonl");
     FaultTrial trial;
     try (var cluster = new FaultCluster(builder, outputDirectory)) {
+      if (bucket != null) {
+        cluster
+            .getCluster()
+            .getDirectory()
+            .writeTierSettings(bucket.createSettings(BucketFaults.PREFIX, BucketFaults.MOVE_AFTER));
+      }
       cluster.startNodes();
       trial =
           new FaultTrial(
               cluster,
+              bucket,
               Files.writeString(outputDirectory.resolve("faults.txt"), ""),
               seed,
               concurrentFaultCount);
@@ -91,6 +112,7 @@ public final class FaultTrial {
             trial.restartAllNodes();
             trial.injectFaults(duration.dividedBy(2));
           });
+      trial.checkBucket();
     }
     return Report.checkHistory(History.read(historyFile))
         .merge(Report.ofCounts(trial.counts, trial.violations));
@@ -112,6 +134,9 @@ public final class FaultTrial {
   private void injectFaults(Duration duration) {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      if (bucketFaults != null) {
+        executor.execute(() -> injectBucketFaults(bucketFaults, deadlineNanos));
+      }
       faultsByRole.forEach((role, faults) ->
           executor.execute(() -> {
             while (System.nanoTime() - deadlineNanos < 0) {
@@ -123,6 +148,23 @@ public final class FaultTrial {
               }
             }
           }));
+    }
+  }
+
+  private void injectBucketFaults(BucketFaults faults, long deadlineNanos) {
+    while (System.nanoTime() - deadlineNanos < 0) {
+      Instant startTime = Instant.now();
+      faults.injectNextFault().ifPresent(fault -> recordFault(startTime, "BUCKET_" + fault, ""));
+    }
+  }
+
+  private void checkBucket() {
+    if (bucketFaults != null) {
+      if (!bucketFaults.awaitCollection(cluster.getCluster().getContext())) {
+        violations.add(
+            "OBJECTS_MATCH_COMMITS: the bucket's bytes differ from those of the committed objects");
+      }
+      counts.put("objects in buckets", (long) bucketFaults.countObjects());
     }
   }
 

@@ -37,9 +37,11 @@ final class RoleFaults {
   private final List<NodeProcess> nodes;
   private final SplittableRandom random;
   private final List<FaultKind> remainingKinds = new ArrayList<>();
+  private final List<Step> steps;
   private final List<Step> remainingSteps = new ArrayList<>();
 
-  RoleFaults(FaultCluster cluster, NodeRole role, SplittableRandom random) {
+  RoleFaults(FaultCluster cluster, NodeRole role, boolean hasBucket, SplittableRandom random) {
+    steps = Step.listSteps(role, hasBucket);
     this.cluster = cluster;
     this.role = role;
     this.random = random;
@@ -260,7 +262,7 @@ final class RoleFaults {
   /** Returns each of the role's steps once before it repeats one. */
   private Step drawStep() {
     if (remainingSteps.isEmpty()) {
-      remainingSteps.addAll(Step.listSteps(role));
+      remainingSteps.addAll(steps);
       Collections.shuffle(remainingSteps, random);
     }
     return remainingSteps.removeLast();

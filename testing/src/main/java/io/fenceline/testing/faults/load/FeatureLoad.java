@@ -14,12 +14,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The load on columns, previews, long live lookbacks, pipelines, states and reverts. */
+/** The load on columns, previews, long live lookbacks, pipelines, states, reverts and calendars. */
 final class FeatureLoad {
   static final int WIDE_KEY_COUNT = 400;
   private static final int QUIET_KEY_COUNT = 40;
   private static final int SPLIT_BAR_COUNT = 40_000;
   private static final int MAX_UNSHARED_RUN_COUNT = 30;
+  private static final long CALENDAR_LEAD_NANOS = 90 * Times.SECOND;
   private static final long START_TIME = Times.parse("2024-01-02T00:00:00Z");
 
   /** A reader names its input by the offset, which no other flow may have. */
@@ -38,6 +39,7 @@ final class FeatureLoad {
     startLiveLoad();
     SplittableRandom choices = random.split();
     clients.startLoop(Duration.ofSeconds(4), () -> revertNewDataset(choices));
+    new ProductionLoad(clients, random.split()).startLoad();
   }
 
   static FlowSpec drawUniverseFlow(String dataset, SplittableRandom choices) {
@@ -131,6 +133,7 @@ final class FeatureLoad {
             upstream.withShape(FlowShape.READER),
             new FlowSpec(dataset.name(), 500, 300, 1, 2).withState(firstTime));
     flows.forEach(flow -> clients.startStream(dataset, flow, from));
+    startCalendarStream(dataset, firstTime, from);
     SplittableRandom choices = random.split();
     Analyst analyst = clients.createAnalyst(choices);
     clients.startLoop(
@@ -142,6 +145,19 @@ final class FeatureLoad {
                 flows.get(choices.nextInt(flows.size())),
                 firstTime));
     clients.startLoop(Duration.ofSeconds(8), dataset::requestCompaction);
+  }
+
+  /** Its calendar never reaches more than a few minutes ahead. */
+  private void startCalendarStream(DatasetClient dataset, long firstTime, long from) {
+    var calendar =
+        new GrowingCalendar(dataset, firstTime - Times.MINUTE, from + CALENDAR_LEAD_NANOS);
+    clients.startStream(
+        dataset,
+        new FlowSpec(dataset.name(), 1_000, 0, 70, 3).withCalendar(calendar.getName()),
+        from);
+    clients.startLoop(
+        Duration.ofSeconds(5),
+        () -> calendar.extendUntil(dataset.history().getTime() + CALENDAR_LEAD_NANOS));
   }
 
   /** The same flow must read each generation's rows, and the reverted snapshot must stay. */

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -146,13 +147,22 @@ final class RunClient {
   }
 
   RunStatus awaitSuccess() {
+    return awaitStatus(RunStatus::hasSucceeded, to == null, 2_000);
+  }
+
+  /** Waits until a run without an end has published the window that ends at {@code windowEnd}. */
+  void awaitWindow(long windowEnd) {
+    awaitStatus(status -> status.publishedThrough() >= windowEnd, false, 250);
+  }
+
+  private RunStatus awaitStatus(Predicate<RunStatus> condition, boolean stopsRun, long waitMillis) {
     long deadline = history.getTime() + HttpApi.RETRY_TIMEOUT.toNanos();
     while (true) {
-      if (to == null) {
+      if (stopsRun) {
         sendAction("stop");
       }
-      RunStatus status = pollStatus(2_000);
-      if (status.hasSucceeded()) {
+      RunStatus status = pollStatus(waitMillis);
+      if (condition.test(status)) {
         return status;
       }
       if (history.getTime() > deadline) {
@@ -242,7 +252,10 @@ final class RunClient {
             idempotencyKey,
             getText(run, "run_id"),
             flow,
-            request.containsKey("recompute") ? "recompute" : getText(run, "mode"),
+            Stream.of("recompute", "on_seal")
+                .filter(request::containsKey)
+                .findFirst()
+                .orElseGet(() -> getText(run, "mode")),
             from,
             to,
             getText(run, "state"),
@@ -270,7 +283,7 @@ final class RunClient {
             .toList());
   }
 
-  private static ResultRow parseRow(JsonNode row) {
+  static ResultRow parseRow(JsonNode row) {
     return new ResultRow(
         getTime(row, "window_end"),
         getText(row, "key"),
@@ -279,7 +292,7 @@ final class RunClient {
             .toList());
   }
 
-  private static String formatRange(long from, long to) {
+  static String formatRange(long from, long to) {
     return "from=" + Times.format(from) + "&to=" + Times.format(to);
   }
 }

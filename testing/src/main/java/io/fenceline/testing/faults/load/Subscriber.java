@@ -6,6 +6,7 @@ import io.fenceline.testing.faults.history.Event.Delivery;
 import io.fenceline.testing.faults.history.Event.RunStatus;
 import io.fenceline.testing.faults.history.Event.ServerError;
 import io.fenceline.testing.faults.history.Event.SubscriptionEnd;
+import io.fenceline.testing.faults.history.FlowSpec;
 import io.fenceline.testing.faults.history.HistoryWriter;
 import io.fenceline.testing.faults.history.ResultRow;
 import io.fenceline.testing.faults.history.Span;
@@ -15,35 +16,60 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import tools.jackson.databind.JsonNode;
 
-/** Follows a run to its end, resuming on any gateway after the last window. Not thread-safe. */
+/** Follows a run or an alias, resuming on any gateway after the last window. Not thread-safe. */
 final class Subscriber {
   private final HttpApi api;
   private final HistoryWriter history;
-  private final RunStatus run;
+  private final String source;
+  private final LongFunction<FlowSpec> flowsByWindowEnd;
   private long lastWindowEnd;
   private long lastDeliveryTime;
 
   Subscriber(DatasetClient dataset, RunStatus run) {
+    this(dataset, run.runId(), _ -> run.flow(), run.from());
+  }
+
+  /** {@code flowsByWindowEnd} gives the flow whose values each window must have. */
+  Subscriber(
+      DatasetClient dataset, String source, LongFunction<FlowSpec> flowsByWindowEnd, long from) {
     api = dataset.api();
     history = dataset.history();
-    this.run = run;
-    lastWindowEnd = run.from();
+    this.source = source;
+    this.flowsByWindowEnd = flowsByWindowEnd;
+    lastWindowEnd = from;
     lastDeliveryTime = history.getTime();
   }
 
   void followRun() {
-    while (!readConnection()) {
+    readWindows("");
+    history.writeEvent(new SubscriptionEnd(source));
+  }
+
+  /** Receives the windows through {@code to}, of a source that has no end. */
+  void followUntil(long to) {
+    lastDeliveryTime = history.getTime();
+    readWindows("&to=" + Times.format(to));
+    if (lastWindowEnd != to) {
+      throw new IllegalStateException(
+          "The subscription of %s to=%s ended at %s"
+              .formatted(source, Times.format(to), Times.format(lastWindowEnd)));
+    }
+  }
+
+  private void readWindows(String parameters) {
+    while (!readConnection(parameters)) {
       checkProgress();
       Futures.sleep(HttpApi.RETRY_INTERVAL);
     }
-    history.writeEvent(new SubscriptionEnd(run.runId()));
   }
 
   /** Returns true after the run's end, and false if the subscription must be resumed. */
-  private boolean readConnection() {
-    String path = "results/" + run.runId() + "/subscription?after=" + Times.format(lastWindowEnd);
+  private boolean readConnection(String parameters) {
+    String path =
+        "results/" + source + "/subscription?after=" + Times.format(lastWindowEnd) + parameters;
     try (var reader =
         new BufferedReader(
             new InputStreamReader(
@@ -70,8 +96,8 @@ final class Subscriber {
   private void checkProgress() {
     if (history.getTime() - lastDeliveryTime > HttpApi.RETRY_TIMEOUT.toNanos()) {
       throw new IllegalStateException(
-          "Run %s delivered no window after %s within %s"
-              .formatted(run.runId(), Times.format(lastWindowEnd), HttpApi.RETRY_TIMEOUT));
+          "%s delivered no window after %s within %s"
+              .formatted(source, Times.format(lastWindowEnd), HttpApi.RETRY_TIMEOUT));
     }
   }
 
@@ -94,8 +120,8 @@ final class Subscriber {
     history.writeEvent(
         new Delivery(
             new Span(lastDeliveryTime, lastDeliveryTime),
-            run.runId(),
-            run.flow(),
+            source,
+            flowsByWindowEnd.apply(lastWindowEnd),
             lastWindowEnd,
             JsonFields.getText(window, "content_hash"),
             rows));
