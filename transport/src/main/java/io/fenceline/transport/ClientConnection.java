@@ -32,6 +32,7 @@ final class ClientConnection {
   }
 
   private final Address address;
+  private final Lane lane;
   private final Connection connection;
   private final Runnable activityListener;
   private final Map<Long, Call<?>> calls = new ConcurrentHashMap<>();
@@ -39,8 +40,10 @@ final class ClientConnection {
   private volatile boolean wasOpened;
 
   /** Connects in the background. {@code activityListener} runs whenever the server is heard. */
-  ClientConnection(Address address, NodeCredentials credentials, Runnable activityListener) {
+  ClientConnection(
+      Address address, Lane lane, NodeCredentials credentials, Runnable activityListener) {
     this.address = address;
+    this.lane = lane;
     this.activityListener = activityListener;
     connection = new Connection(new Socket(Proxy.NO_PROXY), credentials);
     ReaderLoop.start("rpc-client", this::openConnection, this::handleReaderStop);
@@ -79,7 +82,7 @@ final class ClientConnection {
   }
 
   private ReaderLoop.FrameSource openConnection() throws IOException {
-    DataInputStream input = connection.openAsClient(address).input();
+    DataInputStream input = connection.openAsClient(address, lane).input();
     wasOpened = true;
     return () -> completeCall(connection.readFrame(input, _ -> activityListener.run()));
   }

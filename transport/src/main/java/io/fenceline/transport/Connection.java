@@ -31,8 +31,11 @@ final class Connection {
     this.credentials = credentials;
   }
 
-  Inbound openAsClient(Address address) throws IOException {
+  Inbound openAsClient(Address address, Lane lane) throws IOException {
     credentials.checkTlsRequirement(address);
+    if (lane.receiveBufferByteCount > 0) {
+      socket.setReceiveBufferSize(lane.receiveBufferByteCount);
+    }
     socket.connect(address.toSocketAddress(), CONNECT_TIMEOUT_MILLIS);
     return open(true);
   }

@@ -1,10 +1,9 @@
 package io.fenceline.transport;
 
 import io.fenceline.core.Times;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The connections to one address and the evidence that its process is alive. Pings use the control
@@ -17,8 +16,7 @@ final class Peer {
   private final NodeCredentials credentials;
   private final PeerHealth health = new PeerHealth(System.nanoTime());
   private final CallWatchdog watchdog = new CallWatchdog(this);
-  private volatile @Nullable ClientConnection controlConnection;
-  private volatile @Nullable ClientConnection bulkConnection;
+  private final Map<Lane, ClientConnection> connections = new ConcurrentHashMap<>();
   private volatile boolean isPingPending;
   private volatile long pingStartNanos = System.nanoTime() - MIN_PING_INTERVAL_NANOS;
 
@@ -28,7 +26,7 @@ final class Peer {
   }
 
   <R> CompletableFuture<R> send(Request<R> request) {
-    CompletableFuture<R> reply = getConnection(request.isBulk()).send(request);
+    CompletableFuture<R> reply = getConnection(Lane.selectLane(request)).send(request);
     watchdog.watchCall(request, reply);
     reply.whenComplete((_, failure) -> {
       if (failure != null && isControlConnectionClosed()) {
@@ -82,9 +80,7 @@ final class Peer {
   }
 
   synchronized void closeConnections(String reason) {
-    Stream.of(controlConnection, bulkConnection)
-        .filter(Objects::nonNull)
-        .forEach(connection -> connection.close(reason));
+    connections.values().forEach(connection -> connection.close(reason));
   }
 
   Address getAddress() {
@@ -96,33 +92,29 @@ final class Peer {
    * continues, because repeating it would add to the overload that delays it.
    */
   private synchronized void closeSilentConnections() {
+    ClientConnection controlConnection = connections.get(Lane.CONTROL);
     if (controlConnection != null && !controlConnection.isConnecting()) {
       closeConnections("no reply to a ping");
     }
   }
 
   private synchronized boolean isControlConnectionClosed() {
+    ClientConnection controlConnection = connections.get(Lane.CONTROL);
     return controlConnection != null && controlConnection.isClosed();
   }
 
-  private ClientConnection getConnection(boolean isBulk) {
-    ClientConnection connection = isBulk ? bulkConnection : controlConnection;
-    return connection == null || connection.isClosed() ? openConnection(isBulk) : connection;
+  private ClientConnection getConnection(Lane lane) {
+    ClientConnection connection = connections.get(lane);
+    return connection == null || connection.isClosed() ? openConnection(lane) : connection;
   }
 
-  private synchronized ClientConnection openConnection(boolean isBulk) {
-    if (isBulk) {
-      bulkConnection = reopenIfClosed(bulkConnection);
-      return bulkConnection;
+  private synchronized ClientConnection openConnection(Lane lane) {
+    ClientConnection connection = connections.get(lane);
+    if (connection == null || connection.isClosed()) {
+      connection = new ClientConnection(address, lane, credentials, this::recordActivity);
+      connections.put(lane, connection);
     }
-    controlConnection = reopenIfClosed(controlConnection);
-    return controlConnection;
-  }
-
-  private ClientConnection reopenIfClosed(@Nullable ClientConnection connection) {
-    return connection == null || connection.isClosed()
-        ? new ClientConnection(address, credentials, this::recordActivity)
-        : connection;
+    return connection;
   }
 
   private void recordActivity() {

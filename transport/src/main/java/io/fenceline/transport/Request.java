@@ -24,4 +24,9 @@ public interface Request<R> {
   default boolean isBulk() {
     return false;
   }
+
+  /** Returns whether its reply is large, and should yield the network to all other traffic. */
+  default boolean isBackground() {
+    return false;
+  }
 }

@@ -55,13 +55,13 @@ final class BlockOwners {
   Optional<List<Payload>> fetchBlocks(
       long placementKey, List<ContentHash> blockIds, KeyBucket bucket, Definition definition) {
     List<NodeInfo> owners = listOwners(placementKey);
-    return findCachedBlocks(owners, blockIds, bucket)
+    return findCachedBlocks(owners, blockIds, bucket, definition.isBackground())
         .or(() -> requestComputation(owners, blockIds, bucket, definition));
   }
 
   /** A restarted owner has lost its blocks, but its substitute or another reader still has them. */
   private Optional<List<Payload>> findCachedBlocks(
-      List<NodeInfo> owners, List<ContentHash> blockIds, KeyBucket bucket) {
+      List<NodeInfo> owners, List<ContentHash> blockIds, KeyBucket bucket, boolean isBackground) {
     int failedOwnerCount = 0;
     for (NodeInfo owner : owners) {
       if (!isLocal(owner) && !isSuspected(owner)) {
@@ -71,7 +71,8 @@ final class BlockOwners {
                 bucket,
                 null,
                 failedOwnerCount,
-                !contactedOwners.contains(owner.nodeId()));
+                !contactedOwners.contains(owner.nodeId()),
+                isBackground);
         Optional<List<Payload>> blocks =
             callOwner(owner, () -> transport.call(owner.address(), request).getVerifiedBlocks());
         if (blocks.isEmpty()) {
@@ -93,7 +94,14 @@ final class BlockOwners {
     ordered.addAll(suspected);
     for (int index = 0; index < ordered.size() && !isLocal(ordered.get(index)); index++) {
       NodeInfo owner = ordered.get(index);
-      var request = new GetBlocks(blockIds, bucket, definition, index + suspected.size(), false);
+      var request =
+          new GetBlocks(
+              blockIds,
+              bucket,
+              definition,
+              index + suspected.size(),
+              false,
+              definition.isBackground());
       Optional<List<Payload>> blocks = callOwner(owner, () -> pollOwner(owner, request));
       if (blocks.isPresent()) {
         return blocks;

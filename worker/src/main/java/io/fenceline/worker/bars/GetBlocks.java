@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  *     operator jars
  * @param failedOwnerCount the owners that the caller has already given up on
  * @param isFirstContact whether no earlier call from the caller to this owner has ended
+ * @param isBackground whether a long run needs the blocks
  */
 record GetBlocks(
     List<ContentHash> blockIds,
     KeyBucket bucket,
     @Nullable Definition definition,
     int failedOwnerCount,
-    boolean isFirstContact)
+    boolean isFirstContact,
+    boolean isBackground)
     implements Request<GetBlocks.Reply> {
   static final Duration POLL_WAIT = Duration.ofSeconds(1);
 
@@ -60,6 +62,10 @@ record GetBlocks(
 
   /** What the owner should compute. */
   record Definition(BlockRecipe recipe, BlockPriority priority) {
+    boolean isBackground() {
+      return priority == BlockPriority.LONG;
+    }
+
     /** Returns the time that another worker would need to download the segments. */
     Duration estimateDownloadTime() {
       if (!(recipe instanceof BlockRecipe.Bars bars)) {
@@ -85,6 +91,11 @@ record GetBlocks(
         .multipliedBy(failedOwnerCount == 0 ? 1 : 4)
         .plus(isFirstContact ? FIRST_CONTACT_TIMEOUT : Duration.ZERO)
         .plus(definition == null ? Duration.ZERO : definition.estimateDownloadTime());
+  }
+
+  @Override
+  public Duration getTimeout() {
+    return Request.super.getTimeout().multipliedBy(isBackground ? 3 : 1);
   }
 
   @Override
