@@ -1,7 +1,9 @@
 package io.fenceline.worker.bars;
 
 import io.fenceline.worker.memory.MemoryPool;
+import io.fenceline.worker.task.BatchThreads;
 import io.fenceline.worker.task.CorePool;
+import java.util.concurrent.ThreadFactory;
 
 /** How soon a requester needs a block. Each priority has its own queues. */
 enum BlockPriority {
@@ -24,6 +26,15 @@ enum BlockPriority {
       case LONG -> CorePool.Use.LONG;
       case LONG_RETRY -> CorePool.Use.LONG_RETRY;
       case BATCH, URGENT, LOCAL -> CorePool.Use.SHORT;
+    };
+  }
+
+  /** Creates the threads that compute blocks of this priority. */
+  ThreadFactory createThreadFactory(String purpose) {
+    return switch (this) {
+      case LONG -> BatchThreads.createLongRunFactory("long-" + purpose + "-");
+      case BATCH -> BatchThreads.createFactory(purpose + "-");
+      case LONG_RETRY, URGENT, LOCAL -> BatchThreads.createRetryFactory("urgent-" + purpose + "-");
     };
   }
 

@@ -20,7 +20,6 @@ import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.memory.WorkerMemory;
-import io.fenceline.worker.task.BatchThreads;
 import io.fenceline.worker.task.CorePool;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -99,7 +97,7 @@ public final class BlockService implements AutoCloseable {
               priority == BlockPriority.BATCH
                   ? threadCount
                   : Math.min(threadCount, Math.max(slotCount, Math.ceilDiv(threadCount, 2))),
-              createScanThreadFactory(priority),
+              priority.createThreadFactory("scan"),
               computedBlockCount));
     }
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
@@ -181,14 +179,6 @@ public final class BlockService implements AutoCloseable {
     scanPools.values().forEach(ScanPool::close);
     columns.close();
     cache.close();
-  }
-
-  private static ThreadFactory createScanThreadFactory(BlockPriority priority) {
-    return switch (priority) {
-      case LONG, LONG_RETRY -> BatchThreads.createLongRunFactory("long-scan-");
-      case BATCH -> BatchThreads.createFactory("scan-");
-      case URGENT, LOCAL -> Thread.ofPlatform().daemon().name("urgent-scan-", 0).factory();
-    };
   }
 
   private long getScanProgressCount() {

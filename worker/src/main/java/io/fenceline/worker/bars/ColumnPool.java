@@ -9,13 +9,15 @@ import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.memory.MemoryPool;
-import io.fenceline.worker.task.BatchThreads;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Computes blocks of columns, a bounded number at a time.
@@ -35,10 +37,13 @@ final class ColumnPool implements AutoCloseable {
   private final LongAdder computedBlockCount;
   private final LongAdder progressCount = new LongAdder();
   private final Map<QueueKey, ScanQueue> queues = new ConcurrentHashMap<>();
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(BatchThreads.createFactory("column-"));
-  private final ExecutorService longRunThreads =
-      Executors.newCachedThreadPool(BatchThreads.createLongRunFactory("long-column-"));
+  private final Map<BlockPriority, ExecutorService> threads =
+      Stream.of(BlockPriority.values())
+          .collect(
+              Collectors.toMap(
+                  priority -> priority,
+                  priority ->
+                      Executors.newCachedThreadPool(priority.createThreadFactory("column"))));
 
   ColumnPool(
       BlockService service, ManifestCache manifests, int slotCount, LongAdder computedBlockCount) {
@@ -57,7 +62,7 @@ final class ColumnPool implements AutoCloseable {
     queue.acquirePermit(recipe.key().flow().flowId(), recipe.range().firstWindow()).join();
     try {
       return Futures.await(
-          (priority.isLong() ? longRunThreads : threads)
+          Objects.requireNonNull(threads.get(priority))
               .submit(() ->
                   BlockJob.Result.measure(() -> List.of(evaluateBlock(column, recipe, priority)))));
     } catch (FencelineException e) {
@@ -76,8 +81,7 @@ final class ColumnPool implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.shutdownNow();
-    longRunThreads.shutdownNow();
+    threads.values().forEach(ExecutorService::shutdownNow);
   }
 
   private BarBlock evaluateBlock(

@@ -17,6 +17,18 @@ public final class BatchThreads {
         .factory();
   }
 
+  /**
+   * Creates the threads of interrupted tasks. These have a deadline, and on a saturated host a
+   * lower priority would leave them almost no CPU time.
+   */
+  public static ThreadFactory createRetryFactory(String namePrefix) {
+    return Thread.ofPlatform()
+        .daemon()
+        .priority(Thread.NORM_PRIORITY)
+        .name(namePrefix, 0)
+        .factory();
+  }
+
   /** Creates the threads of runs that take seconds, which short runs should preempt too. */
   public static ThreadFactory createLongRunFactory(String namePrefix) {
     return Thread.ofPlatform().daemon().priority(Thread.MIN_PRIORITY).name(namePrefix, 0).factory();

@@ -14,6 +14,8 @@ public final class TaskThreads implements AutoCloseable {
 
   private final ExecutorService streamThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-", 0).factory());
+  private final ExecutorService retryThreads =
+      Executors.newCachedThreadPool(BatchThreads.createRetryFactory("retry-task-"));
   private final ExecutorService shortRunThreads =
       Executors.newCachedThreadPool(BatchThreads.createFactory("task-"));
   private final ExecutorService longRunThreads =
@@ -23,11 +25,15 @@ public final class TaskThreads implements AutoCloseable {
     if (assignment.run().isStream()) {
       return streamThreads;
     }
+    if (assignment.attemptIndex() > 0) {
+      return retryThreads;
+    }
     return assignment.isLong() ? longRunThreads : shortRunThreads;
   }
 
   @Override
   public void close() {
-    List.of(streamThreads, shortRunThreads, longRunThreads).forEach(ExecutorService::shutdown);
+    List.of(streamThreads, retryThreads, shortRunThreads, longRunThreads)
+        .forEach(ExecutorService::shutdown);
   }
 }
