@@ -96,6 +96,10 @@ record Recovery(Attempt attempt, long loggedTime, long endTime) {
     Attempt previous = null;
     for (Attempt next : successors) {
       listPublicationTimes(next, provenances, verifiesWindows).forEach(endTimes::add);
+      Long missingWindowEnd = next.firstWindowEnd();
+      if (missingWindowEnd != null) {
+        listProgressTimes(attempt, missingWindowEnd, statuses, provenances).forEach(endTimes::add);
+      }
       // A verified window keeps its provenance, so only the next attempt's start shows that commit.
       if (verifiesWindows
           && previous != null
@@ -106,6 +110,31 @@ record Recovery(Attempt attempt, long loggedTime, long endTime) {
       previous = next;
     }
     return new Recovery(attempt, loggedTime, Math.max(loggedTime, Collections.min(endTimes)));
+  }
+
+  /**
+   * Returns times by which the run had committed a window that it still lacked after {@code lost}'s
+   * lease had ended. No attempt shows such a commit if it was a hedge's, or a verification.
+   */
+  private static Stream<Long> listProgressTimes(
+      Attempt lost, long windowEnd, List<RunStatus> statuses, List<Provenance> provenances) {
+    long loggedTime = Objects.requireNonNull(lost.endTime());
+    // A status shows only the run's first missing window, so this must have been it.
+    boolean wasMissing =
+        statuses.stream()
+            .anyMatch(status ->
+                status.span().sendTime() >= loggedTime
+                    && status.publishedThrough() == windowEnd - lost.flow().getBarNanos());
+    return Stream.concat(
+        provenances.stream()
+            .filter(provenance ->
+                provenance.windowEnd() == windowEnd
+                    && provenance.runId().equals(lost.runId())
+                    && provenance.commitTime() >= loggedTime)
+            .map(Provenance::commitTime),
+        statuses.stream()
+            .filter(status -> wasMissing && status.publishedThrough() >= windowEnd)
+            .map(status -> status.span().receiveTime()));
   }
 
   /** Counts from 10 s after the lease's last renewal, unless it was revoked before that. */
