@@ -205,6 +205,67 @@ class CheckTest {
         .hasSize(expectedViolationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"72, 0", "73, 1", "11, 1"})
+  void countsAHedgesCommitOnlyAfterTheLossAndBeforeTheDeadline(
+      int commitSecond, int expectedViolationCount) {
+    events.removeIf(event -> event instanceof Attempt);
+    events.add(createAttempt("run", 1, "range", 1, SECOND, 12 * SECOND, "expired", List.of()));
+    events.add(
+        createAttempt("run", 1, "range", 3, 2 * SECOND, 100 * SECOND, "completed", List.of()));
+    replaceEvent(REPUBLICATION, createProvenance(2, commitSecond));
+    assertThat(Check.TASKS_RECOVER_WITHIN_DEADLINE.findViolations(new History(events)))
+        .hasSize(expectedViolationCount);
+  }
+
+  /**
+   * The replay lacks its second window at {@code missingSecond}, and loses its lease at second 12.
+   */
+  @ParameterizedTest
+  @CsvSource({"20, 71, 0", "20, 73, 1", "11, 71, 1"})
+  void countsAReplaysProgressOnlyAfterTheLossAndBeforeTheDeadline(
+      int missingSecond, int progressSecond, int expectedViolationCount) {
+    events.add(
+        new RunStatus(
+            createSpan(missingSecond),
+            "other",
+            "replay",
+            FLOW,
+            "replay",
+            0,
+            null,
+            "running",
+            SECOND,
+            null,
+            ""));
+    events.add(
+        new RunStatus(
+            createSpan(progressSecond),
+            "other",
+            "replay",
+            FLOW,
+            "replay",
+            0,
+            null,
+            "running",
+            2 * SECOND,
+            null,
+            ""));
+    events.add(
+        createAttempt("replay", 2, "range", 3, 2 * SECOND, 12 * SECOND, "expired", List.of()));
+    events.add(
+        createAttempt("replay", 2, "range", 4, 2 * SECOND, 100 * SECOND, "completed", List.of()));
+    assertThat(Check.TASKS_RECOVER_WITHIN_DEADLINE.findViolations(new History(events)))
+        .hasSize(expectedViolationCount);
+  }
+
+  @Test
+  void detectsAWindowThatAnAliasSkips() {
+    events.add(new Delivery(createSpan(5), "name@alias", FLOW, SECOND, "h1", FIRST_ROWS));
+    events.add(new Delivery(createSpan(6), "name@alias", FLOW, 3 * SECOND, "h3", List.of()));
+    assertViolated(Check.STREAMS_ARE_CONTIGUOUS);
+  }
+
   /** The lease ends at second 12, and a second outage lasts from second 90 to 95. */
   @ParameterizedTest
   @CsvSource({
