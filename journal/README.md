@@ -6,6 +6,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 ## Evaluation
 
 - [Fragments and shared columns](shared-columns.md)
+- [Where an interactive run's time goes](interactive-runs.md)
 - [Keeping long runs from short ones](long-runs.md)
 - [Pooled forecasts and dense revisions](panels-and-dense-revisions.md)
 - [Kernels and revisions on a real desk](vector-kernels.md)

@@ -76,6 +76,23 @@ The old preference converged to every worker having everything, because each ove
 fetches least, but its failure would put the library's columns on the next runs' critical path. I had expected a far larger gain.
 Lookbacks cross ranges, tasks are not aligned to them, and bar blocks are still owned by their segments' hashes.
 
+One owner for all columns of a range failed on 32 machines: six of them sent at their links' limit, and the cluster completed 85
+runs a second where 16 machines completed 102. A range now has one owner for every four workers, chosen by the column's id. The table's
+last two rows were measured before that.
+
+## Latency
+
+`bin/benchmark DeskBenchmark --classes interactive,sweep,risk --warm-up 20 --seconds 45 --drain 12 --no-check`, with all faults, in
+alternating trials on an otherwise idle machine of 32 vCPUs. The later commit also has the release's other changes.
+
+| commit | interactive p50 | p99 | sweep | slowest risk run | seconds that vCPUs waited for the host |
+|---|---|---|---|---|---|
+| 59c6d106 | 0.256, 0.236, 0.250 | 1.39, 1.33, 1.02 | 8.3, 8.9, 8.7 | 3.4, 3.9, 3.6 | 19, 11, 3 |
+| fc3d3932 | 0.170, 0.169, 0.376 | 0.64, 0.65, 1.99 | 8.0, 6.0, unfinished | 6.8, 4.9, unfinished | 3, 3, 461 |
+
+The third trial's host was overloaded, and `CorePool` then left long runs one core of each worker. In the other two, the slowest
+runs had 2.4 to 3.5 s of evaluation on two or three workers, bought a column, or met the pause.
+
 ## What failed
 
 - **A faster gather.** It is a tenth of the workers' time, but runs at the memory's bandwidth. Microseconds for one row of 6,800 keys:

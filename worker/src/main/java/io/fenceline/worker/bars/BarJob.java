@@ -41,7 +41,7 @@ record BarJob(FlowDescriptor flow, BarBlockGroup group, Map<BlockPriority, ScanP
   }
 
   @Override
-  public OptionalLong findPlacementKey() {
+  public OptionalLong findPlacementKey(int workerCount) {
     long rowCount =
         ScanPool.listSegments(group).stream()
             .mapToLong(segment -> segment.statistics().rowCount())

@@ -26,7 +26,7 @@ interface BlockJob {
   BlockJob selectBlocks(List<Integer> indexes);
 
   /** Returns a key for rendezvous hashing, or nothing if computing costs less than fetching. */
-  OptionalLong findPlacementKey();
+  OptionalLong findPlacementKey(int workerCount);
 
   BlockRecipe getRecipe();
 

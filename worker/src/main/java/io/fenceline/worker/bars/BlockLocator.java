@@ -51,7 +51,8 @@ final class BlockLocator {
   /** Returns a future for each block of {@code job}. Never blocks. */
   List<CompletableFuture<Entry>> getBlocks(BlockJob job, BlockPriority priority, Pins pins) {
     BlockPriority queuePriority = priority.getQueuePriority();
-    return priority == BlockPriority.LOCAL || job.findPlacementKey().isEmpty()
+    return priority == BlockPriority.LOCAL
+            || job.findPlacementKey(owners.countKnownWorkers()).isEmpty()
         ? getLocalBlocks(job, queuePriority, pins)
         : cache.getBlocks(
             job,
@@ -73,7 +74,7 @@ final class BlockLocator {
   private List<Entry> fetchOrComputeBlocks(BlockJob job, BlockPriority priority, Pins pins) {
     Optional<List<Payload>> payloads =
         owners.fetchBlocks(
-            job.findPlacementKey().orElseThrow(),
+            job.findPlacementKey(owners.countKnownWorkers()).orElseThrow(),
             job.listBlockIds(),
             KeyBucket.ALL,
             new GetBlocks.Definition(job.getRecipe(), priority));
@@ -90,7 +91,7 @@ final class BlockLocator {
     KeyBucket bucket = job.group().extent().bucket();
     try (Pins wholePins = cache.getMemory().openPins()) {
       List<Entry> entries = cache.findBlocks(whole.listBlockIds(), wholePins);
-      OptionalLong placementKey = whole.findPlacementKey();
+      OptionalLong placementKey = whole.findPlacementKey(owners.countKnownWorkers());
       if (entries.isEmpty() && placementKey.isPresent()) {
         Optional<List<Payload>> slices =
             owners.fetchBlocks(

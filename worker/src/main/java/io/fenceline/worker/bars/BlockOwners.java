@@ -119,6 +119,11 @@ final class BlockOwners {
     return progressCount.sum();
   }
 
+  /** Counts also the workers that are down, so that a failure moves only their blocks. */
+  int countKnownWorkers() {
+    return workers.get().size();
+  }
+
   /** Tells whether every worker would fail in the same way. */
   static boolean isDeterministic(FencelineException failure) {
     return failure.getErrorCode().getCategory() == ErrorCode.Category.USER;

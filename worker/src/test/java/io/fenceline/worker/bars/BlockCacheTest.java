@@ -194,7 +194,7 @@ class BlockCacheTest {
     }
 
     @Override
-    public OptionalLong findPlacementKey() {
+    public OptionalLong findPlacementKey(int workerCount) {
       return OptionalLong.empty();
     }
 
