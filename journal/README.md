@@ -34,6 +34,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 ## Live streams
 
 - [Folding the feed once, in bounded memory](live-partitions.md)
+- [Revisions, standbys and the start of many streams](live-revisions.md)
 - [Publishing a step's windows together](joint-commits.md)
 - [The feed path and compaction](feed-path.md)
 - [Recovery from a burst](feed-bursts.md)

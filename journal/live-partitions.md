@@ -104,7 +104,9 @@ A shorter trial with that change and the same heaps, 10.4 GB resident, had first
 (maximum), and lag p99 of 102 ms until a worker was killed. The other three then refused streams for lack of memory,
 one still ran out of heap, and 15% of the windows were missing. So this load does not survive a fault in 12 GB.
 
-## What is left
+## What was left
+
+[A later entry](live-revisions.md) continues with each of these.
 
 - The scheduler places streams without knowing the memory of hosts and mirrors.
 - Refolds are 63% of a host's time. A revision of a busy key refolds its whole bar, because `previous` and
