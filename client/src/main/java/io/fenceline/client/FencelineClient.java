@@ -8,6 +8,7 @@ import io.fenceline.client.datasets.Dataset;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotApi;
 import io.fenceline.client.datasets.SnapshotSummary;
+import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.client.flows.AliasApi;
 import io.fenceline.client.flows.CalendarApi;
 import io.fenceline.client.flows.FlowApi;
@@ -35,6 +36,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -132,6 +134,12 @@ public final class FencelineClient {
   public SnapshotSummary sealSnapshot(List<String> datasets, @Nullable Instant frontier) {
     return connection.call(
         SnapshotApi.SEAL_SNAPSHOT, new SnapshotApi.SealRequest(datasets, frontier));
+  }
+
+  /** Adds an XGBoost JSON file or a LightGBM text file as a version of a model. */
+  public ExtensionApi.ModelVersion addModel(ExtensionApi.AddModelRequest request, Path file) {
+    ImportClient.requireReadableFile(file);
+    return connection.upload(ExtensionApi.ADD_MODEL, request, output -> Files.copy(file, output));
   }
 
   public List<CalendarApi.CalendarSummary> listCalendars() {

@@ -3,8 +3,6 @@ package io.fenceline.cli.extensions;
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.extensions.ExtensionApi;
-import io.fenceline.client.ingest.ImportClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,13 +38,10 @@ public final class AddModelCommand extends ClientCommand {
 
   @Override
   protected void execute() {
-    ImportClient.requireReadableFile(file);
+
     var request =
         new ExtensionApi.AddModelRequest(name, knownTime, timezone, isLive, privacy.isSet());
-    ExtensionApi.ModelVersion version =
-        createClient()
-            .getConnection()
-            .upload(ExtensionApi.ADD_MODEL, request, output -> Files.copy(file, output));
+    ExtensionApi.ModelVersion version = createClient().addModel(request, file);
     printStatus(
         "Model %s has %s trees over %s features from %s"
             .formatted(name, version.treeCount(), version.featureCount(), version.knownTime()));
