@@ -8,6 +8,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Fragments and shared columns](shared-columns.md)
 - [Where an interactive run's time goes](interactive-runs.md)
 - [Keeping long runs from short ones](long-runs.md)
+- [Bar blocks for buckets of keys](bucket-blocks.md)
 - [Pooled forecasts and dense revisions](panels-and-dense-revisions.md)
 - [Kernels and revisions on a real desk](vector-kernels.md)
 - [Version 2 of `panel_forecast`](panel-sums.md). *Its buckets are superseded by [panels-and-dense-revisions](panels-and-dense-revisions.md).*

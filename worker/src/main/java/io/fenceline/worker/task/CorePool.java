@@ -149,7 +149,9 @@ public final class CorePool {
 
   private void addSample(long elapsedNanos, long cpuNanos) {
     double change = (cpuNanos - TARGET_CPU_FRACTION * elapsedNanos) / RESPONSE_NANOS;
-    unsaturatedCoreCount = Math.clamp(unsaturatedCoreCount + change, 1, coreCount);
+    // Fewer threads do not end a shortage that other machines or programs cause.
+    unsaturatedCoreCount =
+        Math.clamp(unsaturatedCoreCount + change, Math.ceilDiv(coreCount, 2), coreCount);
   }
 
   private void grantFreeCores() {

@@ -49,18 +49,17 @@ class CorePoolTest {
   }
 
   @Test
-  void keepsOneCoreOfASaturatedHostUntilTheStreamsHaveEnded() {
+  void keepsHalfTheCoresOfASaturatedHostUntilTheStreamsHaveEnded() {
     hasStreams = true;
     CorePool.Permit starved = acquirePermit(Use.LONG);
     nowNanos += Times.SECOND;
     starved.close();
-    acquirePermit(Use.LONG);
-    acquirePermit(Use.LONG);
-    assertThat(listOutcomes()).containsExactly(true, true, false);
+    Stream.of(Use.LONG, Use.LONG, Use.LONG).forEach(this::acquirePermit);
+    assertThat(listOutcomes()).containsExactly(true, true, true, false);
 
     hasStreams = false;
     acquirePermit(Use.LONG);
-    assertThat(listOutcomes()).containsOnly(true);
+    assertThat(listOutcomes()).containsExactly(true, true, true, true, false);
   }
 
   @Test
