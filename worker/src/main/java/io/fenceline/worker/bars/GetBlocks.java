@@ -82,13 +82,14 @@ record GetBlocks(
 
   /**
    * An owner that has accepted a scan is costly to replace, and its downloads delay its pings.
-   * Several silent owners indicate overload rather than a fault.
+   * Several silent owners indicate overload rather than a fault. A long run outwaits an owner's
+   * garbage collection, because computing its blocks twice costs more.
    */
   @Override
   public Duration getSilenceTimeout() {
     boolean isScan = definition != null && definition.recipe() instanceof BlockRecipe.Bars;
     return Duration.ofMillis(isScan ? 800 : 250)
-        .multipliedBy(failedOwnerCount == 0 ? 1 : 4)
+        .multipliedBy(failedOwnerCount == 0 && !isBackground ? 1 : 4)
         .plus(isFirstContact ? FIRST_CONTACT_TIMEOUT : Duration.ZERO)
         .plus(definition == null ? Duration.ZERO : definition.estimateDownloadTime());
   }
