@@ -12,14 +12,14 @@ import java.util.stream.IntStream;
 
 /** The desk's users, each with a token and a client. Thread-safe. */
 final class Analysts {
-  private static final int ANALYST_COUNT = 300;
+  static final int ANALYST_COUNT = 300;
 
   private final List<FencelineClient> clients;
 
-  Analysts(ClientConfig adminConfig, long serialNumber) {
+  Analysts(ClientConfig adminConfig, long serialNumber, int analystCount) {
     GatewayConnection admin = new FencelineClient(adminConfig).getConnection();
     clients =
-        IntStream.range(0, ANALYST_COUNT)
+        IntStream.range(0, analystCount)
             .parallel()
             .mapToObj(index ->
                 new UserApi.AddUserRequest(
@@ -33,12 +33,16 @@ final class Analysts {
             .toList();
   }
 
+  FencelineClient getAnalyst(int index) {
+    return clients.get(index);
+  }
+
   /** A tenth of the analysts are drawn a third of the time. */
   FencelineClient drawAnalyst(SplittableRandom random) {
-    int busyCount = ANALYST_COUNT / 10;
+    int busyCount = clients.size() / 10;
     return clients.get(
         random.nextInt(3) == 0
             ? random.nextInt(busyCount)
-            : random.nextInt(busyCount, ANALYST_COUNT));
+            : random.nextInt(busyCount, clients.size()));
   }
 }

@@ -95,7 +95,7 @@ public final class DeskBenchmark implements Callable<Integer> {
       batchClasses.add(LoadClass.LARGE);
     }
     ContentHash snapshotId = DeskOptions.sealTables(admin, batchClasses);
-    var analysts = new Analysts(config, options.serialNumber);
+    var analysts = new Analysts(config, options.serialNumber, Analysts.ANALYST_COUNT);
     var generator = new FlowGenerator(options.data, options.seed, options.serialNumber);
     var random = new SplittableRandom(~options.seed);
     int duration = schedule.getDurationSeconds();

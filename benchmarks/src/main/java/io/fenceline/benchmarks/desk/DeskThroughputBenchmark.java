@@ -3,6 +3,7 @@ package io.fenceline.benchmarks.desk;
 import io.fenceline.benchmarks.desk.RunExecutor.Outcome;
 import io.fenceline.benchmarks.desk.cluster.TrialClock;
 import io.fenceline.benchmarks.desk.cluster.TrialSchedule;
+import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
@@ -31,7 +32,7 @@ public final class DeskThroughputBenchmark implements Callable<Integer> {
   @Mixin private DeskOptions options = new DeskOptions();
   @Mixin private TrialSchedule schedule = new TrialSchedule();
 
-  @Option(names = "--concurrency", description = "The runs in progress at any time.")
+  @Option(names = "--concurrency", description = "The users, each with one run in progress.")
   private int concurrency = Runtime.getRuntime().availableProcessors();
 
   @Option(
@@ -52,20 +53,22 @@ public final class DeskThroughputBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     options.classes = Set.of(LoadClass.INTERACTIVE);
-    var client = new FencelineClient(options.prepareCluster());
-    ContentHash snapshotId = DeskOptions.sealTables(client, options.classes);
+    ClientConfig config = options.prepareCluster();
+    var analysts = new Analysts(config, options.serialNumber, concurrency);
+    ContentHash snapshotId = DeskOptions.sealTables(new FencelineClient(config), options.classes);
     var generator = new FlowGenerator(options.data, options.seed, options.serialNumber);
     int duration = schedule.getDurationSeconds();
     TrialClock clock = schedule.startClock();
     var executor = new RunExecutor(snapshotId, clock, duration + 60);
     IntStream.range(0, concurrency)
-        .mapToObj(_ ->
+        .mapToObj(index ->
             clock.scheduleTask(
                 -schedule.getWarmUpSeconds(),
                 () -> {
                   while (clock.getSecond() < duration) {
                     outcomes.add(
-                        executor.executeRun(client, generateRun(generator), clock.getSecond()));
+                        executor.executeRun(
+                            analysts.getAnalyst(index), generateRun(generator), clock.getSecond()));
                   }
                 }))
         .toList()
