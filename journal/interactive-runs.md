@@ -41,7 +41,7 @@ The first trial's machine was busier, by perhaps a fifth.
 | Tasks of sqrt(work × overhead / 4) | b990a762 | tasks of a five-year and a one-year run of the only user | 29, 14 | 14, 5 |
 | Packed downloads | 56bb5fe5 | see [result-downloads](result-downloads.md) | 127 ms | 64 ms |
 | Placement by time range | below | blocks fetched by 8 workers in 90 runs | 1,948 | 1,487 |
-| A column's price includes its transfers, and retentions start at 64 | 1829cad7 | MiB of blocks after 200 runs on one thread; columns after 720 planned runs | over 3,160; 134 | 2,222; 87 |
+| A column's price includes its transfers, and retentions start at 64 | 1829cad7 | MiB of blocks on one thread, after 120 runs before and 200 after; columns after 720 planned runs | 3,160; 134 | 2,222; 87 |
 | Both of the last two | | blocks in the memory of 4 workers after 80 runs | 8.0 GB | 4.3 GB |
 | Masks, columns and more operators in the warm-up | a9b9280e | the workers' compilers, for each of runs 41 to 80 | 168 ms | 129 ms |
 
@@ -56,8 +56,8 @@ These follow from reading the code or from single incidents, and were not measur
   or two tasks for 5 s more. The estimate is now shared, and falls at once.
 - **A universe's size** now comes from `cs_top`. It had been 30% of the keys, for universes of 6 to 45%.
 - **A restarted worker** was excluded only while three others were warm. The desk pauses one of four at that time, so the new one,
-  being the least loaded, got most tasks.
-- **Hedges** wait for a delay that exceeds the worker's recent ones. Under overload they had doubled the work.
+  being the least loaded, was preferred.
+- **Hedges** wait for a delay that exceeds the worker's recent ones. In an overloaded cluster, one worker had logged 100 fenced attempts in a minute.
 - **A sweep's submission** took 2 s of one thread before any run started. Half was cutting each plan twice, and hashing the calendar for
   each cut.
 
@@ -90,8 +90,20 @@ alternating trials on an otherwise idle machine of 32 vCPUs. The later commit al
 | 59c6d106 | 0.256, 0.236, 0.250 | 1.39, 1.33, 1.02 | 8.3, 8.9, 8.7 | 3.4, 3.9, 3.6 | 19, 11, 3 |
 | fc3d3932 | 0.170, 0.169, 0.376 | 0.64, 0.65, 1.99 | 8.0, 6.0, unfinished | 6.8, 4.9, unfinished | 3, 3, 461 |
 
-The third trial's host was overloaded, and `CorePool` then left long runs one core of each worker. In the other two, the slowest
+The third trial's host was overloaded, and `CorePool` then left long runs one core of each worker; its floor is now half of the slots.
+ In the other two, the slowest
 runs had 2.4 to 3.5 s of evaluation on two or three workers, bought a column, or met the pause.
+
+## Cost
+
+`bin/benchmark DeskCostBenchmark --classes interactive,sweep --sharing steady` on a new cluster of four workers, alternately, at a load of about 40:
+
+| commit | core-seconds of an interactive run | of a sweep's run |
+|---|---|---|
+| 59c6d106 | 1.79, 1.67 | 0.53, 0.52 |
+| 0eff2cfc | 1.18, 1.08 | 0.49, 0.50 |
+
+A sweep hardly gained. Of its workers' time, 28% evaluates, 25% reads columns and 23% computes the 20 signals.
 
 ## What failed
 
@@ -103,7 +115,7 @@ runs had 2.4 to 3.5 s of evaluation on two or three workers, bought a column, or
   | 2,000 | 5.1 | 5.8 | 4.4 | 6.9 | 5.4 |
   | 3,700 | 7.9 | 8.7 | 7.4 | 10.8 | 9.3 |
 
-  Huge pages for `malloc` changed nothing.
+  Huge pages for `malloc` changed nothing. Sparse rows took 2.2 ns a cell, 1.6 with a second loop for fully selected words, and 2.4 after a bulk copy.
 - **Not sharing cheap columns** such as an adjusted close, by requiring 8 reads' cost instead of 4. Runs 101 to 200 took 0.57 s instead of
   0.44, because `adjustment_factor` restates every retained bar.
 
