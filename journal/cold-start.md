@@ -88,3 +88,30 @@ times its thresholds. These are the means of eight idle workers of two processor
 Pausing the warm-up while the host is busy was not built. It would return about 3 s to an import that follows the cluster's start, and
 add most of that to the first run. Priorities cannot do it either: each node has its own session, and Linux's automatic groups
 divide the CPU between sessions before they look at a thread's priority.
+
+### Result
+
+**Every target was missed.** `benchmarks/main_job.py --rounds 5 --warm-ups 5` alternated three times with 0.3.0 on an otherwise idle
+machine. Both cases ran at once, on 8 vCPUs each and one disk, and all answers equalled those of Polars. 125cea5e was installed from
+the release archive, and 0.3.0 ran from a checkout. Other changes of the release are included.
+
+| Times Polars' speed | `intraday` 0.3.0 | 125cea5e | `daily` 0.3.0 | 125cea5e | Target |
+|---|---|---|---|---|---|
+| no cached bars | 3.66, 3.57, 3.66 | 3.83, 3.71, 3.76 | 4.11, 3.86, 3.87 | 4.05, 3.96, 4.29 | 5 |
+| another parameter, with shared bars | 7.21, 6.78, 7.12 | 6.71, 6.84, 6.77 | 11.5, 11.7, 12.3 | 10.9, 10.1, 10.8 | |
+| new expression, through the command line | 1.63, 2.08, 2.10 | 2.95, 2.44, 2.23 | 1.48, 1.74, 1.69 | 2.19, 1.85, 1.90 | 5 |
+| the same, from submission to finish | 2.40, 3.14, 3.19 | 4.33, 3.51, 3.19 | 3.13, 3.63, 3.29 | 4.07, 3.36, 3.74 | |
+| cold | 0.40, 0.45, 0.43 | 1.07, 0.73, 0.26 | 0.26, 0.35, 0.34 | 0.55, 0.28, 0.57 | 1 |
+
+| Seconds | `intraday` 0.3.0 | 125cea5e | `daily` 0.3.0 | 125cea5e |
+|---|---|---|---|---|
+| Polars | 1.37, 1.61, 1.59 | 1.54, 1.54, 1.38 | 0.87, 0.94, 0.89 | 0.81, 0.88, 0.87 |
+| no cached bars | 0.38, 0.45, 0.43 | 0.40, 0.42, 0.37 | 0.21, 0.24, 0.23 | 0.20, 0.22, 0.20 |
+| shared bars | 0.19, 0.24, 0.22 | 0.23, 0.23, 0.20 | 0.075, 0.080, 0.073 | 0.074, 0.087, 0.081 |
+| new expression | 0.84, 0.78, 0.76 | 0.52, 0.63, 0.62 | 0.59, 0.54, 0.53 | 0.37, 0.47, 0.46 |
+| cold | 3.5, 3.6, 3.7 | 1.4, 2.1, 5.4 | 3.4, 2.7, 2.7 | 1.5, 3.1, 1.5 |
+| import (target 10) | 31.0, 16.0, 16.8 | 19.8, 19.3, 19.6 | 31.7, 16.1, 16.7 | 19.9, 21.0, 20.1 |
+
+Runs without cached bars are no faster than in the trials of 63de140 above, and about level with 0.3.0. The command's own time is 0.17
+to 0.23 s, against 0.26 to 0.31 s. Imports were slower on this machine for both releases, and still take a fifth longer than in 0.3.0.
+Two cold runs took two to four times as long as the best. I suspect the two clusters' writes to one disk, but did not trace them.
