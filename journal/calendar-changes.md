@@ -22,6 +22,7 @@ A batch run fixes its range at submission, so that its window numbers keep their
 - Changes were first stored by name. Two names with equal sessions give one flow id, so changing one would have published two sets of windows under that id. They are stored by the id of the original sessions.
 - Fixing the past seemed enough. But `sessions_left_in_month()` and the ends of weeks and months look ahead, so a closure would have changed published values of the whole month. Each change records the fixed time, and sessions that had begun keep those three properties.
 - Fixing through the as-of time would have refused the extension of any calendar whose flows have a delay past the next open. Only window ends matter.
+- A run's range is stored as window numbers, so closing a session before the start of a waiting stream made it skip a session. Such a change is refused while that run is running. Fixing the calendar through its start would have forbidden the closure permanently.
 - Embedding the changed calendar in each definition would add 59 KB to every XNYS run. A definition holds the list of edits.
 - A stream that read only flows had no clock: its inputs are complete up to their next window. Once its input's calendar had ended, it published two hours of future windows in two seconds, and fixed the calendar through them. It now waits for the wall time unless an input shows that the time has passed.
 

@@ -22,6 +22,7 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunStatus;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -139,6 +140,7 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
     // Refreshes the calendar by which the runs' windows get their times.
     var _ = cluster.calendars().readChanges(changeKey);
     long usedTime = findLastUsedTime(changeKey);
+    List<RunStatus> runningRuns = cluster.gate().listRunningRuns(null);
     cluster
         .calendars()
         .appendChange(
@@ -148,9 +150,11 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
               Optional<CalendarChange> change =
                   CalendarChange.findChange(
                       calendar, edit.apply(calendar), Math.max(usedTime, state.fixedTime()));
-              change.ifPresent(found ->
-                  found.checkApplicable(
-                      BuiltInCalendars.getChangeBase(original).applyChanges(state.changes())));
+              change.ifPresent(found -> {
+                found.checkApplicable(
+                    BuiltInCalendars.getChangeBase(original).applyChanges(state.changes()));
+                runningRuns.forEach(run -> checkRunStart(run, changeKey, state.changes(), found));
+              });
               if (change.isPresent() && state.changes().size() == MAX_CHANGE_COUNT) {
                 throw new FencelineException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -162,6 +166,35 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
     // After the reply, no gateway has the earlier version.
     Futures.sleep(CalendarClient.MAX_AGE);
     return registry.describeCalendar(name);
+  }
+
+  /**
+   * Refuses a change that renumbers the first window of a run. A live or on-seal run fixes no
+   * session before it has published a window, and would then skip windows or start too early.
+   */
+  private void checkRunStart(
+      RunStatus run, ContentHash changeKey, List<CalendarChange> changes, CalendarChange change) {
+    RunMetadata metadata = RunMetadata.decode(run.metadata());
+    String name = metadata.calendarName();
+    if (run.cursor() > run.windows().start() || name == null || !hasChangeKey(name, changeKey)) {
+      return;
+    }
+    Calendar calendar = registry.findOriginal(name).orElseThrow().applyChanges(changes);
+    Schedule schedule = metadata.createSchedule(_ -> Optional.of(calendar));
+    Schedule changed =
+        metadata.createSchedule(_ -> Optional.of(calendar.applyChanges(List.of(change))));
+    long previousWindow = Math.min(run.windows().start() - 1, schedule.getLastWindow());
+    if (previousWindow >= schedule.getFirstWindow()
+        && changed.findWindowAtOrBefore(schedule.getWindowEnd(previousWindow)) != previousWindow) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "The change would move the start of run %s of %s, which waits for its first window. Cancel that run, change the calendar, and submit the run again"
+              .formatted(run.runId(), run.owner()));
+    }
+  }
+
+  private boolean hasChangeKey(String name, ContentHash changeKey) {
+    return registry.findChangeKey(name).orElseThrow().equals(changeKey);
   }
 
   /** Covers runs whose fixed time the catalog lacks: those of 0.3.0, or before a restore. */
@@ -181,9 +214,7 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
             ? run.cursor()
             : run.windows().end();
     String name = metadata.calendarName();
-    if (name == null
-        || end <= run.windows().start()
-        || !registry.findChangeKey(name).orElseThrow().equals(changeKey)) {
+    if (name == null || end <= run.windows().start() || !hasChangeKey(name, changeKey)) {
       return Long.MIN_VALUE;
     }
     Schedule schedule = metadata.createSchedule(registry::findCalendar);

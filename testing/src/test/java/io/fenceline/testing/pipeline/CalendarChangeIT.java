@@ -109,6 +109,26 @@ class CalendarChangeIT {
     client.cancelRun(run.runId());
   }
 
+  @Test
+  void closureCannotMoveTheStartOfAWaitingRun() {
+    pipelines.importDays("waiting", 1, 3);
+    client.addCalendar("TEN", formatSessions(Instant.parse("2024-01-01T00:00:00Z"), 10, 86_400));
+    Run run =
+        client.runFlow(
+            RunRequest.builder(
+                    "input waiting\ncalendar TEN\nbar 1d\noutput x = last(waiting.price)")
+                .setOnSeal(true)
+                .setFrom(Instant.parse("2024-01-07T00:00:00Z"))
+                .build());
+
+    assertThat(cluster.runCli("calendar", "close", "TEN", "2024-01-05").stderr())
+        .contains("would move the start of run " + run.runId());
+    cluster.runCli("calendar", "close", "TEN", "2024-01-06T12:00Z").requireOutput();
+    cluster.runCli("calendar", "close", "TEN", "2024-01-07").requireOutput();
+    client.cancelRun(run.runId());
+    cluster.runCli("calendar", "close", "TEN", "2024-01-05").requireOutput();
+  }
+
   /** The streams wait for a close tomorrow, which moves to the present and is followed by more. */
   @Test
   void runningChainFollowsAChange() {
