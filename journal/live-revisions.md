@@ -81,18 +81,19 @@ An idle machine with 32 vCPUs, one run each of `DeskBenchmark --classes live --r
 | resident GB of the workers; of the others | 21.3; 7.5 | 21.7; 6.9 |
 
 The 2.18 s matches the timeout for a stream without a standby. Idle standbys counted against the scheduler's limit
-for computing ones, which now grows with a worker's slots. That change was not measured.
+for computing ones, which now grows with a worker's slots. At a3c88f11 the worst window took 0.54 s, on the shared machine
+with 5 recorded minutes and heaps of 4,000 MiB.
 
 A replay now folds on several threads. In `LiveBenchmark`, 53 windows went from 29 and 32 times real time to 68 and 86.
 
 ## What is left
 
 - **Beside research.** With the interactive, risk and minute classes and worker faults on the idle machine, lag p50
-  and p99 were 0.23 and 0.86 s, and first windows took 22 to 33 s. Steps reached the mirrors within 100 ms, and
-  commits took under 50 ms. That leaves evaluation, staging and delivery, which were not separated. The workers' garbage
+  and p99 were 0.23 and 0.86 s, and first windows took 22 to 33 s. In an 8 s sample, 98% of the steps reached the mirrors within
+  100 ms, and 99% of the commits took under 50 ms. That leaves evaluation, staging and delivery, which were not separated. The workers' garbage
   collections stop streams too, for 100 to 250 ms on the busy machine. Workers that run only streams would avoid that.
 - **A late step costs more.** Its windows miss each other's batches, and late subscribers leave the shared poll.
 - **Memory.** The workers' heaps grow to their limit whatever is live. The streams reserved 6.5 GB, before idle standbys
   reserved less. With heaps of 2,000 MiB no worker runs out, but two of them cannot hold all 500 streams.
-- A replay of 78 windows of the 300-bar watchlist, with the burst among them, took 11 s before its scans had shards.
+- A replay of 78 windows of the 300-bar watchlist, with the burst among them, took 11 s, and one of 75 took 5.7 s once its scans had shards.
   It first folds 45 million rows of lookback.
