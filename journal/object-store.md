@@ -35,7 +35,7 @@ Safety does not depend on a listing's order or consistency, because only the gro
 
 The first sketch named objects by group and token under the configured prefix. A cluster restored beside its original would then have deleted the original's objects, and its restored locations would have made its stores drop the restored blobs. A restore now deletes the tier's tables, and the next move chooses a random namespace.
 
-A forced recovery can lose the commit of a move whose local copies are gone, and with it results that are weeks old. So an object is a self-describing pack, and the collector copies back the blobs of any object whose token the group does not know. That fails only if the survivor also lacks the group's very first move, and so its namespace. The objects then stay untouched under their old keys.
+A forced recovery can lose the commit of a move whose local copies are gone, and with it results that are weeks old. So an object is a self-describing pack, and the collector copies back the blobs of any object whose token the group does not know. A survivor that lacks the group's very first move lacks its namespace too, and at first the blobs were then lost although their objects were intact. Searching the whole prefix would read other clusters' objects, so each store records the namespaces that it has seen. That fails only if all those stores' disks are lost as well.
 
 ## Wrong guesses
 

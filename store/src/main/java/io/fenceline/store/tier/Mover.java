@@ -36,14 +36,21 @@ final class Mover implements AutoCloseable {
   private final Bucket bucket;
   private final BlobDisk disk;
   private final LocalCopies copies;
+  private final KnownNamespaces namespaces;
   private final LeaseKeeper leaseKeeper;
   private final LongAdder movedByteCount;
 
-  Mover(NodeContext context, Bucket bucket, BlobDisk disk, LocalCopies copies) {
+  Mover(
+      NodeContext context,
+      Bucket bucket,
+      BlobDisk disk,
+      LocalCopies copies,
+      KnownNamespaces namespaces) {
     this.context = context;
     this.bucket = bucket;
     this.disk = disk;
     this.copies = copies;
+    this.namespaces = namespaces;
     leaseKeeper =
         new LeaseKeeper(
             renewal -> context.getGroupClient().send(new TierCommand.RenewMoves(renewal)));
@@ -62,6 +69,7 @@ final class Mover implements AutoCloseable {
           throw reportDamage(List.of(blob.blobId()), "The local copy");
         }
       }
+      namespaces.addNamespace(groupId, move.objectId().namespace());
       var image = new PackImage(disk.getReader(), move.lease().fenceToken(), claimedBlobIds);
       uploadObject(move, image);
       verifyObject(move, image);

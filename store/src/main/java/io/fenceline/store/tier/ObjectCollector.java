@@ -21,6 +21,7 @@ import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.store.disk.PackImage;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,33 +42,49 @@ final class ObjectCollector {
   private final GroupId groupId;
   private final Bucket bucket;
   private final LocalCopies copies;
+  private final KnownNamespaces namespaces;
   private final LongAdder deletedObjectCount;
 
   /** The unknown objects that have nothing more to give, so that each is downloaded once. */
   private final Set<ObjectId> salvagedObjectIds = new HashSet<>();
 
-  private String previousKey = "";
+  private final Map<String, String> previousKeysByNamespace = new HashMap<>();
 
-  ObjectCollector(NodeContext context, GroupId groupId, Bucket bucket, LocalCopies copies) {
+  ObjectCollector(
+      NodeContext context,
+      GroupId groupId,
+      Bucket bucket,
+      LocalCopies copies,
+      KnownNamespaces namespaces) {
     this.context = context;
     this.groupId = groupId;
     this.bucket = bucket;
     this.copies = copies;
+    this.namespaces = namespaces;
     deletedObjectCount = context.getMetrics().getCounter("object_store_deleted_count");
   }
 
-  void collectNextPage() {
-    if (!isResponsible()) {
-      return;
+  /** Each store salvages the lost namespaces that it knows, because it may be the only one. */
+  void collectNextPages() {
+    String currentNamespace =
+        context.getGroupClient().call(new TierQuery.GetTierState(groupId)).namespace();
+    if (currentNamespace != null) {
+      namespaces.addNamespace(groupId, currentNamespace);
     }
+    for (String namespace : namespaces.listNamespaces(groupId)) {
+      if (!namespace.equals(currentNamespace) || isResponsible()) {
+        collectNextPage(namespace);
+      }
+    }
+  }
+
+  private void collectNextPage(String namespace) {
     GroupClient groupClient = context.getGroupClient();
-    String namespace = groupClient.call(new TierQuery.GetTierState(groupId)).namespace();
-    if (namespace == null) {
-      return;
-    }
     String directory = ObjectKeys.formatDirectory(groupId, namespace);
-    List<String> keys = bucket.listKeys(directory, previousKey.isEmpty() ? directory : previousKey);
-    previousKey = keys.size() < Bucket.PAGE_SIZE ? "" : keys.getLast();
+    List<String> keys =
+        bucket.listKeys(directory, previousKeysByNamespace.getOrDefault(namespace, directory));
+    previousKeysByNamespace.put(
+        namespace, keys.size() < Bucket.PAGE_SIZE ? directory : keys.getLast());
     List<ObjectId> objectIds =
         keys.stream()
             .flatMap(key -> ObjectKeys.parseKey(groupId, namespace, key).stream())

@@ -30,6 +30,7 @@ public final class ObjectTier implements AutoCloseable {
   private final TierSettings settings;
   private final LocalCopies copies;
   private final Bucket bucket;
+  private final KnownNamespaces namespaces;
   private final MoveScheduler scheduler;
   private final Mover mover;
   private final MovedBlobReader reader;
@@ -49,7 +50,8 @@ public final class ObjectTier implements AutoCloseable {
     this.copies = copies;
     bucket = new Bucket(settings, context.getMetrics());
     scheduler = new MoveScheduler(context, settings, disk, copies);
-    mover = new Mover(context, bucket, disk, copies);
+    namespaces = new KnownNamespaces(context.getDataDirectory().resolve("namespaces"));
+    mover = new Mover(context, bucket, disk, copies, namespaces);
     reader = new MovedBlobReader(context, bucket);
     context.getMetrics().registerGauge(TierMetrics.FAILING_SECONDS, this::getFailingSeconds);
     context
@@ -81,7 +83,7 @@ public final class ObjectTier implements AutoCloseable {
           PeriodicTask.start(
               "collect-objects-" + groupId,
               settings.scaleDelay(MAX_COLLECTION_INTERVAL),
-              new ObjectCollector(context, groupId, bucket, copies)::collectNextPage));
+              new ObjectCollector(context, groupId, bucket, copies, namespaces)::collectNextPages));
     }
   }
 

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ObjectStoreIT {
   private static final Duration SOON = Duration.ofSeconds(1);
@@ -139,14 +141,21 @@ class ObjectStoreIT {
     }
   }
 
-  @Test
-  void recoversBlobsWhoseMoveAForcedRecoveryHasLost() throws IOException {
+  /** A survivor that lacks the group's first move does not know the objects' namespace either. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversBlobsWhoseMoveAForcedRecoveryHasLost(boolean isFirstMove) throws IOException {
     try (var tier =
         TieredCluster.start(
-            createSmallCluster().coordinators(3).create(), BUCKET, "recovery", SOON)) {
+            createSmallCluster().coordinators(3).create(),
+            BUCKET,
+            "recovery-" + isFirstMove,
+            isFirstMove ? Duration.ofDays(7) : SOON)) {
       TestCluster cluster = tier.cluster();
-      history.publishNextDay(cluster);
-      tier.awaitAllMoved();
+      if (!isFirstMove) {
+        history.publishNextDay(cluster);
+        tier.awaitAllMoved();
+      }
       BUCKET.getProxy().setFault(Fault.DOWN);
       String expected = tier.importPrices("later", 10);
       NodeProcess survivor = cluster.getNode("coordinator-3");
@@ -156,9 +165,17 @@ class ObjectStoreIT {
           .until(() -> cluster.readMetric(survivor, "recovering_group_count") == 0);
       survivor.kill();
       BUCKET.getProxy().setFault(Fault.NONE);
+      NodeProcess store = cluster.getNode("store-1");
+      if (isFirstMove) {
+        cluster.getDirectory().writeTierSettings(BUCKET.createSettings(tier.prefix(), SOON));
+        cluster.restartNode(store);
+      }
       tier.awaitAllMoved();
-      cluster.wipeNode(cluster.getNode("store-1"));
-      cluster.startNode(cluster.getNode("store-1"));
+      cluster.wipeNode(store);
+      cluster.startNode(store);
+      // The new store learns the namespace with this move at the latest.
+      tier.importPrices("lost", 10);
+      tier.awaitAllMoved();
       cluster.getNode("coordinator-1").kill();
       cluster.getNode("coordinator-2").kill();
       cluster.getLauncher().startNodes(List.of(survivor));
