@@ -47,6 +47,6 @@ One key of a moved result still takes two thirds of the time of all keys. Its ch
 
 ## Measuring on a busy machine
 
-Alternating desk trials could not resolve a difference of 20% in p99, which is the third slowest of 270 runs. Single stalls of 1 to 4 s decided it, in three trials with a bucket and one without. Pairs of trials that ran at the same time differed by 5%, 6% and 16%. That cancels the other work, but would also hide a stall that the tier causes on the shared disk. The stores used 0.4 cores instead of 0.2. [The figures](../docs/object-store.md#measurements) need repeating on a quiet machine, with the bucket on another disk.
+Alternating desk trials could not resolve a difference of 20% in p99, which is the third slowest of 270 runs. Single stalls of 1 to 4 s decided it, in four of six trials with a bucket and three of six without. A probe of the disk ran during the last three pairs, and its slow fsyncs coincided with gigabytes of other writes. The pair with the least other work had 0.21 s against 0.17 s. Pairs of trials that ran at the same time differed by 5%, 6% and 16%. That cancels the other work, but would also hide a stall that the tier causes on the shared disk. The stores used 0.4 cores instead of 0.2. [The figures](../docs/object-store.md#measurements) need repeating on a quiet machine, with the bucket on another disk.
 
 60 live streams ran for 90 s with `--move-after=3s`, while workers, a gate leader and a store were killed. None failed, the lag's p99 was 0.07 s before the feed's burst, and the replays agreed.
