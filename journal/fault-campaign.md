@@ -290,3 +290,55 @@ membership. Its feeds are slow, so a partition host is never short of memory.
 | The cases removed from `RevocationTest` | `HedgeTest` and `StandbyTest` have their counterparts, or the rule is gone, as the rate limit is. One had none: a worker that reports but never receives its assignment. It is restored, but the task now moves when its lease expires, after 10 s instead of 3.5 |
 | `refusesAFlowThatFitsNoWorkerWithTheFigure` | As strict. Its old flow is now split and fits, so it uses one that cannot be split |
 | The live aggregator's tests | `LiveAggregatorTest`, `SharedAggregatorTest` and `ViewMemoryTest` replace most, and mapped views are gone. Nothing replaced `FolderLimitTest`'s rule that a limit fails only the stream that exceeds it; `SharedSeriesFailureIT` now does. No test fails a load beside running streams |
+
+## The last check of release 0.4.0, on 4f7533a2
+
+A model that wrote none of the checked features extended the load again. It also wrote the fixes below, and those of the catalog and the
+transport in [scale-out](scale-out.md). Another model reviewed its change to the recovery check; nobody reviewed the rest.
+
+| promise of the manual | load | check |
+|---|---|---|
+| An alias gives each window its version, without a gap at a move | Each step publishes a new version for one minute, and moves the alias while a subscriber waits | The oracle, for downloads and deliveries. The list of moves must be the acknowledged one |
+| An on-seal run publishes each seal | One follows that dataset | The oracle, and the order of its deliveries |
+| Extending a calendar changes no id or value | A stream's calendar is never more than 150 s ahead. The on-seal run's grows with its data | The oracle, which knows no calendar |
+| The tier loses nothing, and collects orphans | Blobs move after 5 s. The bucket has seven kinds of fault, and stores stop at six steps of a move | All checks, and the bucket's bytes against the committed objects |
+
+Reverts and a state's checkpoints were in the load already. Closures of sessions are not.
+
+### Findings
+
+No run showed a wrong value, a changed result, lost or repeated input, or an accepted stale write.
+
+1. **One damaged disk destroyed two replicas.** A follower downloaded the leader's snapshot 0.7 s after a bit had flipped in it, found
+   the damage while loading it, and discarded its own state. The leader did the same at its restart, and the group never had a quorum
+   again. A download is now verified before it replaces anything. Refusing the file through JRaft's `addFile` stopped the replica too,
+   because JRaft takes that for a failure of the local disk. The leader still does not notice its damage until it restarts.
+2. **The recovery check reported two tasks as late that were not.** A hedge had republished one after 16 s, and a status showed the other,
+   a replay, advancing after 55 s. The check now accepts both kinds of evidence, if they follow the loss of the lease. Its limits are unchanged.
+3. **Open: the campaign still fails on 4 vCPUs.** The load saturates such a machine without any fault: the load average was 86, five coordinators took
+   1.3 cores, and the batch tasks of one worker about 0.1. The load's one user never pauses for 0.5 s, so all its runs form one burst. That burst is
+   long for good, and its tasks get the lowest priority and one core permit. Neither explains the failure alone, as the table shows: the work
+   does not fit between the restarts, with kernels that C1 compiles badly. The test was not changed.
+4. **Two trials did not start,** because a gateway's port was taken. Those machines' ephemeral ports begin at 16,384, and the launcher assumes 32,768.
+
+### Runs
+
+| build | vCPUs | seeds | faults | result |
+|---|---|---|---|---|
+| 59c6d106 | 4 of a shared 32 | 9201 | 179 | no violation |
+| after the package moves | the same | 9202 | stopped | **no quorum** (finding 1) |
+| with the new load; two with a bucket | 4 | 9201 to 9204 | 552 | **23 `CLIENTS_FINISH`**, and one of finding 2 |
+| with long runs' retries served first, under a profiler | 4 | 9201 to 9204 | three stopped | **timeouts in two**, and one of finding 2 |
+| with retries at normal thread priority (kept) | 4 | 9201 to 9204 | three stopped | **1, 4 and 10 timeouts**; one had not begun its faults |
+| and no thread priorities at all (not kept) | 4 | 9201, 9202, 9204 | stopped | **7 and 8 timeouts**; one had only begun its faults |
+| priorities again, and retries without core permits (not kept) | 4 | 9201 to 9204 | one stopped | **18, 2, 2 and 8 timeouts** |
+| 4f7533a2; the even seeds with a bucket | 8 | 9601 to 9608 | 1,559 | no violation. Seed 9606 was started twice (finding 4) |
+
+Normal priority for retries showed no gain in these trials. It was kept because a retry has a deadline, and trial 8 of the desk had no failure with it.
+
+In the last row, 6 runs failed at their deadline and one with `CORRUPT_DATA`; all succeeded when retried. The 45 responses with `CORRUPT_DATA`
+all fell within faults that damaged the bucket's downloads. No fault struck at the exit of `TIER_VERIFY`.
+
+On 4f7533a2, `SimulationSweep` had no failure in 50,000 seeds, and `bin/check-mutations` caught all 33 mutations. `FaultHistory` ran for 290 s against
+three machines of 4 vCPUs with TLS, with 4 partitions of 20 s, two of them one-way, a power loss of one machine and 2 of all. It had no violation or
+warning in 12,209 commits, and its longest recovery took 24.2 s.

@@ -219,3 +219,43 @@ the first run has no record by the minute.
   topology. The slowest had not finished after 220 s. With each on its own machine's gateway, the import took 86 s.
 - **The script then sealed the dataset without its last day.** The gateway refused that day, as it must, and the
   reference check failed on a window whose lookback includes it. A fresh cluster with all days passed.
+
+## The whole desk on 256 vCPUs
+
+All trials used 32 machines of 8 vCPUs with TLS, 3.0 billion minute bars and 1,000 streams. Workers' caches were on a disk
+of 8 GB, so each held 2.6 GB. Each row is one run, and other changes landed between the rows.
+
+| trial | build | workers a machine | seconds | interactive p50, p99 | lag p50, p99 | outcome |
+|---|---|---|---|---|---|---|
+| 1 | 59c6d106 and the benchmark | 1 | 120 | 1.8, 9.7 | 0.30, 8.3 | Void: one client's link carried 270 MB/s of downloads, and the windows waited behind them |
+| 2 | 4f09042f and the benchmark | 30 | 60 | none read | | The catalog's leader collapsed |
+| 3 | the same | 1 | 240 | 1.5, 14 | 0.38, missing | 11 workers ran out of heap, mostly for live steps. 3 minute runs failed |
+| 4 | 126af255 | 1 | 120 | 2.7, 18 | 0.80, 3.8 | No worker died. The whole-history run failed at its deadline after one fault |
+| 5 | the same | 30 | 60 | none read | | Machines were saturated and had as little as 2.5 GB free; coordinators lost their quorum |
+| 6 | with a connection for long runs' blocks | 1 | 80, no faults | 1.2, 11 | 0.35, 1.9 | The whole history took 90 s |
+| 7 | and a 128 KiB window on all of a worker's bulk replies (not kept) | 1 | 80, no faults | 1.8, 14 | 0.22, 0.73 | 92 s, but a stream's first window took 21 s instead of 4.6, and large runs 41 s instead of 15 |
+| 8 | 3a442b63 | 1 | 900 | 0.62, 5.8 | 0.097, 1.7 | No failure. docs/performance.md has the figures |
+
+- **The catalog's collapse.** A new worker's first task asks for many blocks at once, and each request listed all 960 workers with
+  all their metrics. 1,387 such requests waited in the leader, beside those for a manifest that it decoded under the group's lock.
+  They timed out and were repeated. A worker now shares one listing that has only the uptime, and the leader keeps large manifest
+  pages. That was not enough for trial 5, in which manifest reads still timed out, so its gain by itself is not established.
+- **1,000 nodes do not fit these machines.** A small worker under this load grows to about 1 GB and compiles the same code as its 29
+  neighbours, and a large flow needs 1,000 MiB where a 600 MiB heap offers 290. The coordinators shared those machines, which was a
+  mistake; dedicated ones were not tried. The remedy would be to give work to only a few workers of such a host. It was not built.
+- **The links limit the rest.** Each machine sent 40 to 115 MB/s on average in trial 8, and up to 280 while the whole-history run
+  began. The separate connection has no clean comparison, because trial 4 had faults and trial 6 none. Trial 7 suggests the next step:
+  give that small window to the segment reads of long runs alone. They carry no priority today.
+- **Unverified samples.** In trial 8 the batch runs over the recorded feed failed with `DISK_FULL`, because the segments in use exceeded
+  the disk cache and 4 GiB of memory. The same five checks passed in trial 3, with a shorter feed. The two checks of a large run
+  exceeded their 4 minutes. The cluster counted no hash mismatch.
+
+**Saturation.** With all of a time range's columns on one owner, 32 machines gave about 85 runs a second and 16 gave 102: six owners sent 200 to
+450 MB/s. Those runs had a second flaw, as had the 41 runs a second of four workers a machine: one user submitted everything, so the
+scheduler took it for a sweep. With a range's columns spread over several owners and a user for each run in progress, 4b2c1251 gave 33.8
+runs a second on 4 machines and 238 on 32. The two changes were not measured separately. In the smaller cluster, stores and coordinators
+ran on further machines, which favours it.
+
+**Commit rate.** On 1,003 new nodes, a ramp to 3,100 runs a second gave 99,806 commits a minute at 4f09042f, and a second ramp on the same
+nodes 182,914. At 4f7533a2 the first ramp gave 124,285, and ended at 2,261 runs a second; there was no second one. At 4b2c1251 a longer
+ramp of 130 s had not ended after 200 s, and its output was lost. Whether the final build reaches 180,000 once warm is therefore open.
