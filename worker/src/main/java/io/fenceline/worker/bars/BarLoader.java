@@ -91,7 +91,7 @@ public final class BarLoader {
                 !task.isLong()
                     ? CorePool.Use.SHORT
                     : task.isRecovering() ? CorePool.Use.LONG_RETRY : CorePool.Use.LONG,
-            future -> task.awaitWork(future, service::getProgressCount));
+            future -> awaitBlocks(task, future));
   }
 
   /** Loads the bars that the task's whole plan reads for one sealed window, on all workers. */

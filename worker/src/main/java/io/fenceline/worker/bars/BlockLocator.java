@@ -72,17 +72,9 @@ final class BlockLocator {
   }
 
   private List<Entry> fetchOrComputeBlocks(BlockJob job, BlockPriority priority, Pins pins) {
-    Optional<List<Payload>> payloads =
-        owners.fetchBlocks(
-            job.findPlacementKey(owners.countKnownWorkers()).orElseThrow(),
-            job.listBlockIds(),
-            KeyBucket.ALL,
-            new GetBlocks.Definition(job.getRecipe(), priority));
-    if (payloads.isEmpty()) {
-      return getLocalBlocks(job, priority, pins).stream().map(Futures::await).toList();
-    }
-    fetchedBlockCount.add(payloads.get().size());
-    return addPayloads(job, payloads.get(), pins);
+    return fetchPayloads(job, KeyBucket.ALL, priority)
+        .map(payloads -> addPayloads(job, payloads, pins))
+        .orElseGet(() -> computeBlocks(job, priority, pins));
   }
 
   /** The owner of the whole blocks sends only the bucket's keys, and keeps no copy of them. */
@@ -91,24 +83,36 @@ final class BlockLocator {
     KeyBucket bucket = job.group().extent().bucket();
     try (Pins wholePins = cache.getMemory().openPins()) {
       List<Entry> entries = cache.findBlocks(whole.listBlockIds(), wholePins);
-      OptionalLong placementKey = whole.findPlacementKey(owners.countKnownWorkers());
-      if (entries.isEmpty() && placementKey.isPresent()) {
-        Optional<List<Payload>> slices =
-            owners.fetchBlocks(
-                placementKey.getAsLong(),
-                whole.listBlockIds(),
-                bucket,
-                new GetBlocks.Definition(whole.getRecipe(), priority));
+      if (entries.isEmpty()) {
+        Optional<List<Payload>> slices = fetchPayloads(whole, bucket, priority);
         if (slices.isPresent()) {
-          fetchedBlockCount.add(slices.get().size());
           return addPayloads(job, slices.get(), pins);
         }
-      }
-      if (entries.isEmpty()) {
-        entries = getLocalBlocks(whole, priority, wholePins).stream().map(Futures::await).toList();
+        entries = computeBlocks(whole, priority, wholePins);
       }
       return addPayloads(job, sliceBlocks(entries, bucket), pins);
     }
+  }
+
+  /** Returns empty if this worker should compute the blocks. */
+  private Optional<List<Payload>> fetchPayloads(
+      BlockJob job, KeyBucket bucket, BlockPriority priority) {
+    OptionalLong placementKey = job.findPlacementKey(owners.countKnownWorkers());
+    if (placementKey.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<List<Payload>> payloads =
+        owners.fetchBlocks(
+            placementKey.getAsLong(),
+            job.listBlockIds(),
+            bucket,
+            new GetBlocks.Definition(job.getRecipe(), priority));
+    payloads.ifPresent(blocks -> fetchedBlockCount.add(blocks.size()));
+    return payloads;
+  }
+
+  private List<Entry> computeBlocks(BlockJob job, BlockPriority priority, Pins pins) {
+    return getLocalBlocks(job, priority, pins).stream().map(Futures::await).toList();
   }
 
   List<Payload> sliceBlocks(List<Entry> entries, KeyBucket bucket) {

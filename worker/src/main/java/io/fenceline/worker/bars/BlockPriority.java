@@ -38,10 +38,6 @@ enum BlockPriority {
     };
   }
 
-  boolean isUrgent() {
-    return this == URGENT || this == LOCAL;
-  }
-
   /** Returns the priority whose queues the computation uses. */
   BlockPriority getQueuePriority() {
     return this == LOCAL ? URGENT : this;

@@ -50,12 +50,6 @@ final class BlockSection {
     return Double.longBitsToDouble(getLong(index));
   }
 
-  void fillWithNulls(int fromIndex, int toIndex) {
-    for (int index = fromIndex; index < toIndex; index++) {
-      setLong(index, Double.doubleToRawLongBits(Double.NaN));
-    }
-  }
-
   void writeDoubles(int index, double[] source, int count) {
     MemorySegment.copy(
         source, 0, memory, JAVA_DOUBLE_UNALIGNED, (long) Double.BYTES * index, count);

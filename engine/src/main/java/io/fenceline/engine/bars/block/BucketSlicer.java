@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Copies one bucket's keys out of aggregates' blocks, which costs far less than a scan. */
+/** Copies one bucket's keys out of aggregates' blocks, so that the bucket needs no scan. */
 public final class BucketSlicer {
   private static final StringCodes UNCHANGED_CODES =
       new StringCodes(StringTable.encode(new String[0]), _ -> 0);
