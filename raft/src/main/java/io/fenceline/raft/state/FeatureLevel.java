@@ -10,8 +10,10 @@ public final class FeatureLevel {
 
   public static final int RELEASE_0_4 = 1;
 
+  public static final int RELEASE_0_5 = 2;
+
   /** The level that this release logs, and the greatest that it can apply. */
-  public static final int CURRENT = RELEASE_0_4;
+  public static final int CURRENT = RELEASE_0_5;
 
   private FeatureLevel() {}
 }
