@@ -15,6 +15,7 @@ from fenceline.packed_windows import CONTENT_CODING
 _MAX_IDLE_CONNECTION_COUNT = 16
 _CONNECT_TIMEOUT_SECONDS = 3
 _SILENCE_TIMEOUT_MILLIS = 5_000
+_WRITE_SLICE_BYTE_COUNT = 64 << 10
 
 
 def create_pool(config: ClientConfig) -> urllib3.PoolManager:
@@ -51,6 +52,12 @@ class _PromptConnection(HTTPConnection):
             self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, millis)
         super().request(method, url, body, *args, **kwargs)
 
+    def send(self, data: Any) -> None:
+        """Write `data` in slices, because the socket's timeout covers one whole `sendall`."""
+        view = memoryview(data)
+        for offset in range(0, len(view), _WRITE_SLICE_BYTE_COUNT):
+            super().send(view[offset : offset + _WRITE_SLICE_BYTE_COUNT])
+
 
 class _PromptTlsConnection(_PromptConnection, HTTPSConnection):
     pass
@@ -68,6 +75,8 @@ def _list_socket_options() -> list[tuple[int, int, int]]:
     """Make the kernel close a connection whose peer acknowledges nothing for 5 seconds."""
     tcp_options = {
         "TCP_NODELAY": 1,
+        # Bytes that are unsent after the last write count against the read timeout.
+        "TCP_NOTSENT_LOWAT": 2 * _WRITE_SLICE_BYTE_COUNT,
         "TCP_KEEPIDLE": 2,
         "TCP_KEEPALIVE": 2,  # The name of TCP_KEEPIDLE on macOS.
         "TCP_KEEPINTVL": 1,

@@ -27,7 +27,15 @@ class Rows(ABC):
     def to_arrow(self) -> pa.Table: ...
 
     def to_pandas(self) -> "pd.DataFrame":
-        return self.to_arrow().to_pandas()
+        """An int64 column with nulls becomes `Int64`, because float64 would round its values."""
+        import pandas as pd
+
+        table = self.to_arrow()
+        frame = table.to_pandas()
+        for index, column in enumerate(table.columns):
+            if column.type == pa.int64() and column.null_count:
+                frame.isetitem(index, column.to_pandas(types_mapper=lambda _: pd.Int64Dtype()))
+        return frame
 
     def to_polars(self) -> "pl.DataFrame":
         return convert_to_polars(self.to_arrow().to_reader())
@@ -49,8 +57,24 @@ def convert_to_table(frame: Frame) -> pa.Table:
     """Convert `frame`. The named levels of a pandas index become columns."""
     if type(frame).__module__.partition(".")[0] == "pandas":
         levels = [name for name in frame.index.names if name and name not in frame.columns]
-        return pa.Table.from_pandas(frame.reset_index(levels), preserve_index=False)
-    return pa.table(frame)
+        table = pa.Table.from_pandas(frame.reset_index(levels), preserve_index=False)
+    else:
+        table = pa.table(frame)
+    schema = pa.schema(map(_replace_view_types, table.schema), table.schema.metadata)
+    return table if schema == table.schema else table.cast(schema)
+
+
+def _replace_view_types(field: pa.Field) -> pa.Field:
+    """Arrow's IPC writer repeats all data buffers of a view array for each of its slices."""
+    if field.type == pa.string_view():
+        return field.with_type(pa.large_string())
+    if field.type == pa.binary_view():
+        return field.with_type(pa.large_binary())
+    if pa.types.is_struct(field.type):
+        return field.with_type(pa.struct(map(_replace_view_types, field.type)))
+    if pa.types.is_large_list(field.type):
+        return field.with_type(pa.large_list(_replace_view_types(field.type.value_field)))
+    return field
 
 
 def encode_table(table: pa.Table) -> Iterator[bytes]:

@@ -1,6 +1,7 @@
 """Exactly-once appends to a live dataset."""
 
 import contextlib
+import os
 import threading
 import uuid
 from collections import deque
@@ -45,6 +46,8 @@ class Producer:
 
         self._settings = settings
         self._session_id = str(uuid.uuid4())
+        self._process_id = os.getpid()
+        self._unencoded_frames: list[Frame] = []  # At most one.
         self._pending_batches: deque[tuple[int, bytes]] = deque()
         self._lease_lock = threading.Lock()
         self._close_event = threading.Event()
@@ -61,16 +64,19 @@ class Producer:
 
         After `UnavailableError` or an interrupt, call `flush` instead of appending them again.
         """
+        self._check_process()
         if self._close_event.is_set():
             raise ConflictError("INVALID_STATE", "The producer is closed")
-        if self._pending_batches:
+        if self._unencoded_frames or self._pending_batches:
             raise ConflictError("INVALID_STATE", "An earlier append is unfinished: call flush()")
-        batches = list(_encode_batches(convert_to_table(frame)))
-        self._pending_batches.extend(enumerate(batches, self._next_sequence))
+        self._unencoded_frames.append(frame)
         self.flush()
 
     def flush(self) -> None:
         """Finish an interrupted append."""
+        self._check_process()
+        if self._unencoded_frames:
+            self._encode_frame()
         appended_row_count = 0
         while self._pending_batches:
             sequence, batch = self._pending_batches[0]
@@ -99,6 +105,24 @@ class Producer:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _check_process(self) -> None:
+        if os.getpid() != self._process_id:
+            raise ConflictError(
+                "INVALID_STATE",
+                f"The producer belongs to process {self._process_id}."
+                " Open a producer with another producer_id in each forked process",
+            )
+
+    def _encode_frame(self) -> None:
+        """Idempotent, so that `flush` can repeat it after an interrupt at any point."""
+        try:
+            batches = _encode_batches(convert_to_table(self._unencoded_frames[0]))
+            self._pending_batches = deque(enumerate(batches, self._next_sequence))
+        except (TypeError, ValueError, LookupError, OverflowError, pa.ArrowException):
+            self._unencoded_frames.clear()  # The frame is invalid, so a repeat would fail too.
+            raise
+        self._unencoded_frames.clear()
 
     def _commit_batch(self, sequence: int, batch: bytes) -> Json:
         for _ in range(_MAX_RESUME_COUNT):

@@ -4,6 +4,7 @@ import base64
 import io
 import json
 import math
+import os
 import struct
 import time
 import warnings
@@ -105,11 +106,12 @@ def _receive_events(transport: Transport, source: str, query: Json) -> Iterator[
     """Yield one connection's events, and raise when it ends."""
     path = build_path("results", source, "subscription")
     reason = "it ended early"
+    process_id = os.getpid()  # A forked process must resume on a connection of its own.
     with transport.open_stream(Request(path, query, None, _SILENCE_TIMEOUT_SECONDS)) as response:
         line = bytearray()
         try:
             # `stream` waits for the end of an HTTP chunk, which arrives only with the next one.
-            while chunk := response.read1(_MAX_READ_BYTE_COUNT):
+            while os.getpid() == process_id and (chunk := response.read1(_MAX_READ_BYTE_COUNT)):
                 for piece in io.BytesIO(chunk):
                     line += piece
                     if piece.endswith(b"\n"):

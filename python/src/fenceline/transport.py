@@ -1,6 +1,7 @@
 """HTTP calls that fail over between gateways."""
 
 import json
+import os
 import random
 import time
 from collections.abc import Callable, Iterable, Mapping
@@ -10,7 +11,7 @@ from typing import TypeVar
 import pyarrow as pa
 import urllib3
 from urllib3 import BaseHTTPResponse
-from urllib3.exceptions import HTTPError, ReadTimeoutError
+from urllib3.exceptions import HTTPError, ProtocolError, ReadTimeoutError
 
 from fenceline.config import ClientConfig
 from fenceline.connections import create_pool
@@ -47,7 +48,9 @@ class Transport:
         self._gateway_index = random.randrange(len(config.gateways))
         self._retry_timeout_seconds = retry_timeout_seconds
         self._has_connected = False
+        self._config = config
         self._pool = create_pool(config)
+        self._pool_process_id = os.getpid()
 
     def post_json(self, path: str, body: Mapping[str, object], timeout_seconds: float = 60) -> Json:
         return self.fetch_json(Request(path, {}, encode_json(body).encode, timeout_seconds))
@@ -82,6 +85,13 @@ class Transport:
     def select_next_gateway(self) -> None:
         self._gateway_index = (self._gateway_index + 1) % len(self._gateways)
 
+    def _get_pool(self) -> urllib3.PoolManager:
+        """Return this process's pool. Inherited sockets carry other processes' responses."""
+        if self._pool_process_id != os.getpid():
+            self._pool = create_pool(self._config)
+            self._pool_process_id = os.getpid()
+        return self._pool
+
     def _call_with_failover(self, request: Request, consume: Callable[[BaseHTTPResponse], T]) -> T:
         deadline = time.monotonic() + self._retry_timeout_seconds
         first_index = self._gateway_index
@@ -105,7 +115,7 @@ class Transport:
         self, gateway: str, request: Request, consume: Callable[[BaseHTTPResponse], T]
     ) -> T:
         try:
-            response = self._pool.request(
+            response = self._get_pool().request(
                 "POST" if request.create_body else "GET",
                 f"{gateway}{request.path}?{encode_query(request.query)}".removesuffix("?"),
                 body=request.create_body() if request.create_body else None,
@@ -114,6 +124,13 @@ class Transport:
                 redirect=False,
             )
             self._has_connected = True
+            # http.client takes the end of the stream for the end of the headers.
+            if not response.chunked and response.length_remaining is None:
+                response.close()
+                raise ProtocolError(
+                    f"its response with status {response.status} has neither Content-Length"
+                    " nor chunked encoding, so it may be truncated"
+                )
             if response.status != 200:
                 raise _read_error(gateway, response)
             return consume(response)
