@@ -8,6 +8,7 @@ import io.fenceline.client.results.PackedWindowWriter;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,6 +35,10 @@ import tools.jackson.core.JacksonException;
 final class HttpExchanges {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final int UPLOAD_CHUNK_BYTES = 256 << 10;
+
+  /** Such a body fits in a socket's send buffer, so writing it needs no timeout. */
+  private static final int MAX_BUFFERED_BODY_BYTES = 8 << 10;
+
   private static final Duration MAX_WRITE_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_ERROR_BYTES = 1 << 20;
 
@@ -48,7 +53,7 @@ final class HttpExchanges {
 
   /** Sends a request and returns the body of its successful response. */
   InputStream sendBytes(String url, Endpoint<?, ?> endpoint, byte[] body) throws IOException {
-    if (body.length > UPLOAD_CHUNK_BYTES) {
+    if (body.length > MAX_BUFFERED_BODY_BYTES) {
       return sendStream(url, endpoint, output -> output.write(body));
     }
     HttpURLConnection connection = openConnection(url, endpoint);
@@ -62,18 +67,18 @@ final class HttpExchanges {
   InputStream sendStream(String url, Endpoint<?, ?> endpoint, BodyWriter body) throws IOException {
     HttpURLConnection connection = openConnection(url, endpoint);
     connection.setChunkedStreamingMode(UPLOAD_CHUNK_BYTES);
+    var watchdog =
+        new WriteWatchdog(
+            connection, Collections.min(List.of(endpoint.readTimeout(), MAX_WRITE_TIMEOUT)));
     try {
       OutputStream output = connection.getOutputStream();
-      var watchdog =
-          new WriteWatchdog(
-              connection, Collections.min(List.of(endpoint.readTimeout(), MAX_WRITE_TIMEOUT)));
-      body.writeTo(watchdog.guardStream(output));
-      try (var _ = watchdog.startTimer()) {
-        output.close();
-      }
+      var buffer = new BufferedOutputStream(watchdog.guardStream(output), UPLOAD_CHUNK_BYTES);
+      body.writeTo(buffer);
+      buffer.flush();
+      watchdog.runWrite(output::close);
     } catch (IOException | RuntimeException e) {
       // Closing the output would send the last chunk, and a partial body would look complete.
-      connection.disconnect();
+      watchdog.abortConnection();
       throw e;
     }
     return readResponse(connection);
@@ -102,6 +107,13 @@ final class HttpExchanges {
   private static InputStream readResponse(HttpURLConnection connection) throws IOException {
     int status = connection.getResponseCode();
     if (status == HttpURLConnection.HTTP_OK) {
+      // The JDK takes the end of the stream for the end of the headers.
+      if (connection.getContentLengthLong() < 0
+          && !"chunked".equalsIgnoreCase(connection.getHeaderField("Transfer-Encoding"))) {
+        connection.disconnect();
+        throw new IOException(
+            "its response has neither Content-Length nor chunked encoding, so it may be truncated");
+      }
       InputStream body = connection.getInputStream();
       return PackedWindowWriter.CONTENT_CODING.equals(connection.getContentEncoding())
           ? new PackedArrowStream(body)

@@ -1,42 +1,58 @@
 package io.fenceline.client.http;
 
+import io.fenceline.core.Futures;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Bounds writes to a connection. {@link HttpURLConnection} has no write timeout, so a paused
  * gateway would block a body that is larger than the socket's buffers for ever.
  */
 record WriteWatchdog(HttpURLConnection connection, Duration timeout) {
-  /** A running timer, which closing cancels. Closing throws if it has expired. */
-  interface Timer extends AutoCloseable {
-    @Override
-    void close() throws IOException;
+  private static final int SLICE_BYTE_COUNT = 256 << 10;
+
+  /** A call that can block until the peer reads. */
+  interface BlockingWrite {
+    void run() throws IOException;
   }
 
-  /** Disconnects after the timeout, which fails the blocked call. */
-  Timer startTimer() {
-    var timer =
-        new CompletableFuture<Boolean>()
-            .completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS);
-    timer.thenAccept(hasExpired -> {
-      if (hasExpired) {
-        Thread.startVirtualThread(connection::disconnect);
-      }
-    });
-    return () -> {
-      if (!timer.complete(false)) {
-        throw new SocketTimeoutException("Write timed out");
-      }
-    };
+  /**
+   * Runs {@code write} on a virtual thread, whose interruption closes the socket that blocks it.
+   * Disconnecting would not fail the write, because closing a TLS socket waits for its writer.
+   */
+  void runWrite(BlockingWrite write) throws IOException {
+    var task =
+        new FutureTask<Boolean>(() -> {
+          write.run();
+          return true;
+        });
+    Thread.startVirtualThread(task);
+    try {
+      task.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new SocketTimeoutException("Write timed out");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      throw Futures.toCancellation(e);
+    } finally {
+      task.cancel(true);
+    }
   }
 
-  /** Returns a stream that applies the timeout to each write. */
+  /** Disconnects without waiting, because closing a TLS socket writes to it. */
+  void abortConnection() {
+    Thread.startVirtualThread(connection::disconnect);
+  }
+
+  /** Returns a stream that applies the timeout to each slice of a write. */
   OutputStream guardStream(OutputStream output) {
     return new OutputStream() {
       @Override
@@ -46,8 +62,10 @@ record WriteWatchdog(HttpURLConnection connection, Duration timeout) {
 
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
-        try (Timer _ = startTimer()) {
-          output.write(bytes, offset, length);
+        for (int index = 0; index < length; index += SLICE_BYTE_COUNT) {
+          int sliceOffset = offset + index;
+          int sliceLength = Math.min(SLICE_BYTE_COUNT, length - index);
+          runWrite(() -> output.write(bytes, sliceOffset, sliceLength));
         }
       }
     };
