@@ -10,9 +10,14 @@ import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The files that each generation has imported. Confined to its state machine. */
 final class FileTable {
+  /** Each entry has a copy of its import's flags, which can have 256 KiB. */
+  private static final int PAGE_SIZE = 128;
+
   private record FileEntry(ImportedFile file, long firstOrdinal) {}
 
   private final RecordStore records;
@@ -39,7 +44,7 @@ final class FileTable {
 
   /** Gives {@code target} the files whose rows it took from {@code source}. */
   void copyFiles(Dataset source, Dataset target) {
-    listEntries(source).stream()
+    streamEntries(source)
         .filter(entry -> entry.firstOrdinal() < target.getRowCount())
         .forEach(entry -> putEntry(target, entry));
   }
@@ -50,7 +55,7 @@ final class FileTable {
    */
   void revertOldFiles(Dataset current, long rowCount) {
     long oldRowCount =
-        listEntries(current).stream()
+        streamEntries(current)
             .mapToLong(FileEntry::firstOrdinal)
             .min()
             .orElse(current.getRowCount());
@@ -69,8 +74,16 @@ final class FileTable {
                 .map(_ -> new ImportedFile(fileId, null)));
   }
 
-  private List<FileEntry> listEntries(Dataset dataset) {
-    return records.listPrefix(createPrefix(dataset), FileEntry.class);
+  /** Holds one page at a time. No scan is open while the consumer runs, so it may write. */
+  private Stream<FileEntry> streamEntries(Dataset dataset) {
+    Key prefix = createPrefix(dataset);
+    Function<Key, List<FileEntry>> pageReader =
+        fromKey -> records.listRange(fromKey, prefix.getPrefixEnd(), PAGE_SIZE, FileEntry.class);
+    return Stream.iterate(
+            pageReader.apply(prefix),
+            page -> !page.isEmpty(),
+            page -> pageReader.apply(prefix.add(page.getLast().file().fileId()).getPrefixEnd()))
+        .flatMap(List::stream);
   }
 
   private void putEntry(Dataset dataset, FileEntry entry) {
