@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.client.flows.CalendarApi;
 import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.BuiltInCalendars;
@@ -14,20 +15,28 @@ import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The calendars by name. Invariant: a name's original sessions never change. Thread-safe. */
+/**
+ * The calendars by name. A name's original sessions never change, but a forced recovery can lose
+ * them, so only {@link #findCalendar} uses a cached entry. Thread-safe.
+ */
 public final class CalendarRegistry {
   private static final String NAMESPACE = "calendars";
 
-  private record Original(Calendar calendar, ContentHash changeKey) {}
+  private record Original(Calendar calendar, ContentHash calendarId, ContentHash changeKey) {
+    Original(Calendar calendar) {
+      this(calendar, calendar.getId(), BuiltInCalendars.getChangeKey(calendar));
+    }
+  }
 
-  private record Version(String name, int changeCount) {}
+  /** Identifies a calendar by content, since a recovery can replace a change with another. */
+  private record Version(ContentHash calendarId, ContentHash changesHash) {}
 
   private final CatalogClient catalog;
   private final CalendarClient changes;
-  private final Cache<String, Original> originals = Caffeine.newBuilder().maximumSize(64).build();
+  private final Cache<String, Original> originals =
+      Caffeine.newBuilder().maximumSize(64).expireAfterWrite(CalendarClient.MAX_AGE).build();
   private final Cache<Version, Calendar> versions = Caffeine.newBuilder().maximumSize(64).build();
 
   public CalendarRegistry(CatalogClient catalog, CalendarClient changes) {
@@ -37,22 +46,21 @@ public final class CalendarRegistry {
 
   /** Finds a calendar with its changes as of {@link CalendarClient#listChanges}. */
   public Optional<Calendar> findCalendar(String name) {
-    return findVersion(name, changes::listChanges);
+    return Optional.ofNullable(originals.getIfPresent(name))
+        .or(() -> loadOriginal(name))
+        .map(original -> applyChanges(original, changes.listChanges(original.changeKey)));
   }
 
   /** Finds a calendar with all the changes so far. */
   public Optional<Calendar> readCalendar(String name) {
-    return findVersion(name, changes::readChanges);
+    return loadOriginal(name)
+        .map(original -> applyChanges(original, changes.readChanges(original.changeKey)));
   }
 
-  private Optional<Calendar> findVersion(
-      String name, Function<ContentHash, List<CalendarChange>> changeLister) {
-    return loadOriginal(name)
-        .map(original -> {
-          List<CalendarChange> applied = changeLister.apply(original.changeKey);
-          return versions.get(
-              new Version(name, applied.size()), _ -> original.calendar.applyChanges(applied));
-        });
+  private Calendar applyChanges(Original original, List<CalendarChange> applied) {
+    return versions.get(
+        new Version(original.calendarId, ContentHash.of(Codec.encode(applied))),
+        _ -> original.calendar.applyChanges(applied));
   }
 
   Optional<Calendar> findOriginal(String name) {
@@ -69,7 +77,7 @@ public final class CalendarRegistry {
 
   private Optional<Original> loadOriginal(String name) {
     Original cached = originals.getIfPresent(name);
-    if (cached != null) {
+    if (cached != null && BuiltInCalendars.NAMES.contains(name)) {
       return Optional.of(cached);
     }
     Optional<Original> original =
@@ -78,8 +86,8 @@ public final class CalendarRegistry {
                 catalog
                     .findEntry(NAMESPACE, name)
                     .map(entry -> VersionedRecords.decode(entry.value(), Calendar.class)))
-            .map(calendar -> new Original(calendar, BuiltInCalendars.getChangeKey(calendar)));
-    original.ifPresent(found -> originals.put(name, found));
+            .map(Original::new);
+    original.ifPresentOrElse(found -> originals.put(name, found), () -> originals.invalidate(name));
     return original;
   }
 

@@ -45,7 +45,10 @@ public final class FlowAliases {
   }
 
   List<History> listHistories(FlowApi.NamedFlow flow) {
-    return catalog.listEntries(ALIASES, createKey(flow, "")).stream()
+    String prefix = createKey(flow, "");
+    // A further slash belongs to the name of another flow.
+    return catalog.listEntries(ALIASES, prefix).stream()
+        .filter(entry -> entry.key().indexOf('/', prefix.length()) < 0)
         .map(FlowAliases::decodeHistory)
         .toList();
   }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.client.flows.FlowApi.FlowVersion;
 import io.fenceline.client.flows.FlowApi.NamedFlow;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -11,43 +12,58 @@ import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the definitions that have run under each owner's flow name.
  *
- * <p>Invariant: a name's versions are dense from 1, each has a different flow id, and none ever
- * changes. A gateway creates version n + 1 only if it is absent, having seen versions 1 to n, so
- * gateways need no other coordination and can cache versions for ever. Thread-safe.
+ * <p>Invariant: a version's number is in its key, and its entry never changes. A gateway creates
+ * version n + 1 only if it is absent, having seen all versions up to n. A forced recovery can lose
+ * the newest entries, and it or a restore can lose the runs that entries name. Thread-safe.
  */
 public final class FlowRegistry {
   private static final String NAMES = "flow-names";
   private static final String VERSIONS = "flow-versions";
   private static final String STREAMS = "flow-streams";
+  private static final Pattern VERSION_SUFFIX = Pattern.compile("[0-9a-f]{16}");
 
   private final ClusterClients cluster;
+  private final FlowClient flows;
   private final FlowAliases aliases;
   private final LoadingCache<NamedFlow, History> histories =
       Caffeine.newBuilder().maximumSize(10_000).softValues().build(History::new);
 
+  /** {@code writeId} is random, so that an entry never equals one that a recovery has lost. */
   private record StoredVersion(
-      ContentHash flowId, Map<String, Double> params, long createTime, RunId runId) {}
+      ContentHash flowId,
+      Map<String, Double> params,
+      long createTime,
+      RunId runId,
+      @Nullable Long writeId) {}
 
   private record StoredStream(RunId runId) {}
 
   public FlowRegistry(ClusterClients cluster) {
     this.cluster = cluster;
+    flows = new FlowClient(cluster.node());
     aliases = new FlowAliases(cluster.catalog());
   }
 
@@ -58,14 +74,25 @@ public final class FlowRegistry {
   /** Gives the run's definition a version of {@code flowName}, unless it has one. */
   public void registerRun(String flowName, Map<String, Double> params, RunStatus run) {
     History history = histories.get(new NamedFlow(run.owner(), flowName));
-    long version =
-        history.addVersion(new StoredVersion(run.flowId(), params, run.submitTime(), run.runId()));
-    if (run.windows().end() == WindowRange.UNBOUNDED_END && run.state() == RunState.RUNNING) {
+    Map.Entry<Long, StoredVersion> version =
+        history.addVersion(
+            new StoredVersion(
+                run.flowId(),
+                params,
+                run.submitTime(),
+                run.runId(),
+                ThreadLocalRandom.current().nextLong()));
+    String key = history.getKey(version.getKey());
+    RunId firstRunId = version.getValue().runId();
+    if (isRunningStream(run)
+        || (!firstRunId.equals(run.runId())
+            && flows.findRun(firstRunId).isEmpty()
+            && findStreamId(key).flatMap(flows::findRun).isEmpty())) {
       cluster
           .catalog()
           .putEntry(
               STREAMS,
-              history.getKey(version),
+              key,
               VersionedRecords.encode(new StoredStream(run.runId())),
               RegistryEntry.ANY_VERSION);
     }
@@ -81,7 +108,9 @@ public final class FlowRegistry {
   public FlowVersion getVersion(FlowReference reference) {
     NamedFlow flow = reference.flow();
     if (reference.selector().equals("latest")) {
-      return listVersions(flow, Long.MAX_VALUE, 1).getFirst();
+      return listVersions(flow, Long.MAX_VALUE, 1).stream()
+          .findFirst()
+          .orElseThrow(() -> createUnknownFlowError(flow));
     }
     long version =
         FlowReference.isAlias(reference.selector())
@@ -96,44 +125,77 @@ public final class FlowRegistry {
                 "Flow %s:%s has no version %d".formatted(flow.owner(), flow.name(), version)));
   }
 
-  /** Returns the newest {@code limit} versions below {@code beforeVersion}, newest first. */
+  /**
+   * Returns the newest {@code limit} versions below {@code beforeVersion}, newest first. A version
+   * whose runs are all lost is left out until it runs again.
+   */
   public List<FlowVersion> listVersions(NamedFlow flow, long beforeVersion, int limit) {
     History history = histories.get(flow);
-    List<StoredVersion> storedVersions = history.reloadVersions();
+    NavigableMap<Long, StoredVersion> storedVersions = history.readVersions();
     if (storedVersions.isEmpty()) {
-      throw new FencelineException(
-          ErrorCode.NOT_FOUND,
-          "User %s has no flow named '%s'".formatted(flow.owner(), flow.name()));
+      throw createUnknownFlowError(flow);
     }
-    Map<String, RunId> streams =
-        cluster.catalog().listEntries(STREAMS, history.keyPrefix).stream()
-            .collect(
-                Collectors.toMap(
-                    RegistryEntry::key,
-                    entry -> VersionedRecords.decode(entry.value(), StoredStream.class).runId()));
     var versions = new ArrayList<FlowVersion>();
-    for (int version = Math.clamp(beforeVersion, 1, storedVersions.size() + 1) - 1;
-        version > 0 && versions.size() < limit;
-        version--) {
-      StoredVersion stored = storedVersions.get(version - 1);
-      RunId runId = streams.getOrDefault(history.getKey(version), stored.runId());
-      versions.add(
-          new FlowVersion(
-              version,
-              stored.flowId(),
-              stored.params(),
-              Times.toInstant(stored.createTime()),
-              runId.text()));
+    for (var entry = storedVersions.lowerEntry(beforeVersion);
+        entry != null && versions.size() < limit;
+        entry = storedVersions.lowerEntry(entry.getKey())) {
+      long version = entry.getKey();
+      StoredVersion stored = entry.getValue();
+      resolveRun(flow, history.getKey(version), stored)
+          .ifPresent(run ->
+              versions.add(
+                  new FlowVersion(
+                      version,
+                      stored.flowId(),
+                      stored.params(),
+                      Times.toInstant(stored.createTime()),
+                      run.runId().text())));
     }
     return versions;
   }
 
-  /** A prefix of one name's versions. */
+  /** Prefers a running stream of the version, then its last stream, and then its first run. */
+  private Optional<RunStatus> resolveRun(NamedFlow flow, String key, StoredVersion version) {
+    Optional<RunId> streamId = findStreamId(key);
+    Optional<RunStatus> lastStream = streamId.flatMap(flows::findRun);
+    return lastStream
+        .filter(FlowRegistry::isRunningStream)
+        .or(() -> streamId.flatMap(_ -> findRunningStream(flow, version.flowId())))
+        .or(() -> lastStream)
+        .or(() -> flows.findRun(version.runId()));
+  }
+
+  private Optional<RunStatus> findRunningStream(NamedFlow flow, ContentHash flowId) {
+    return flows.getFlowState(flowId, new WindowRange(0, 0)).runs().stream()
+        .map(RunningRun::status)
+        .filter(run -> isRunningStream(run) && run.owner().equals(flow.owner()))
+        .filter(run -> RunMetadata.decode(run.metadata()).isSubmittedAs(flow.name()))
+        .max(Comparator.comparingLong(RunStatus::submitTime));
+  }
+
+  private Optional<RunId> findStreamId(String key) {
+    return cluster
+        .catalog()
+        .findEntry(STREAMS, key)
+        .map(entry -> VersionedRecords.decode(entry.value(), StoredStream.class).runId());
+  }
+
+  private static boolean isRunningStream(RunStatus run) {
+    return run.windows().end() == WindowRange.UNBOUNDED_END && run.state() == RunState.RUNNING;
+  }
+
+  private static FencelineException createUnknownFlowError(NamedFlow flow) {
+    return new FencelineException(
+        ErrorCode.NOT_FOUND, "User %s has no flow named '%s'".formatted(flow.owner(), flow.name()));
+  }
+
+  /** A cached prefix of one name's versions, which each use checks against the catalog. */
   private final class History {
     private final NamedFlow flow;
     private final String keyPrefix;
-    private final List<StoredVersion> versions = new ArrayList<>();
-    private final Map<ContentHash, Integer> versionByFlowId = new HashMap<>();
+    private final NavigableMap<Long, StoredVersion> versions = new TreeMap<>();
+    private final Map<ContentHash, Map.Entry<Long, StoredVersion>> versionByFlowId =
+        new HashMap<>();
 
     History(NamedFlow flow) {
       this.flow = flow;
@@ -144,14 +206,15 @@ public final class FlowRegistry {
       return keyPrefix + HexFormat.of().toHexDigits(version);
     }
 
-    synchronized long addVersion(StoredVersion version) {
-      if (versions.isEmpty() && reloadVersions().isEmpty()) {
+    synchronized Map.Entry<Long, StoredVersion> addVersion(StoredVersion version) {
+      reloadVersions();
+      if (versions.isEmpty()) {
         VersionedRecords.putIfAbsent(cluster.catalog(), NAMES, keyPrefix, flow);
       }
       while (!versionByFlowId.containsKey(version.flowId())) {
-        if (VersionedRecords.putIfAbsent(
-            cluster.catalog(), VERSIONS, getKey(versions.size() + 1L), version)) {
-          appendVersion(version);
+        long number = versions.isEmpty() ? 1 : versions.lastKey() + 1;
+        if (VersionedRecords.putIfAbsent(cluster.catalog(), VERSIONS, getKey(number), version)) {
+          appendVersion(number, version);
         } else {
           reloadVersions();
         }
@@ -159,22 +222,46 @@ public final class FlowRegistry {
       return versionByFlowId.get(version.flowId());
     }
 
-    synchronized List<StoredVersion> reloadVersions() {
-      List<RegistryEntry> page;
-      do {
-        page =
-            cluster
-                .catalog()
-                .call(new CatalogQuery.ListEntries(VERSIONS, keyPrefix, getKey(versions.size())));
-        page.forEach(
-            entry -> appendVersion(VersionedRecords.decode(entry.value(), StoredVersion.class)));
-      } while (CatalogQuery.ListEntries.isFullPage(page));
-      return List.copyOf(versions);
+    synchronized NavigableMap<Long, StoredVersion> readVersions() {
+      reloadVersions();
+      return new TreeMap<>(versions);
     }
 
-    private void appendVersion(StoredVersion version) {
-      versions.add(version);
-      versionByFlowId.put(version.flowId(), versions.size());
+    /** A recovery loses only a log's tail, so the cache is valid if its last entry is stored. */
+    private void reloadVersions() {
+      Map.Entry<Long, StoredVersion> last = versions.lastEntry();
+      Map<Long, StoredVersion> stored = fetchVersions(last == null ? 1 : last.getKey());
+      if (last != null && !last.getValue().equals(stored.get(last.getKey()))) {
+        stored = fetchVersions(1);
+        versions.clear();
+        versionByFlowId.clear();
+      }
+      stored.forEach(this::appendVersion);
+    }
+
+    /** Skips the keys of other flows, whose names continue this one's after a slash. */
+    private Map<Long, StoredVersion> fetchVersions(long firstVersion) {
+      Map<Long, StoredVersion> stored = new TreeMap<>();
+      String afterKey = getKey(firstVersion - 1);
+      List<RegistryEntry> page;
+      do {
+        page = cluster.catalog().call(new CatalogQuery.ListEntries(VERSIONS, keyPrefix, afterKey));
+        for (RegistryEntry entry : page) {
+          afterKey = entry.key();
+          String suffix = afterKey.substring(keyPrefix.length());
+          if (VERSION_SUFFIX.matcher(suffix).matches()) {
+            stored.put(
+                HexFormat.fromHexDigitsToLong(suffix),
+                VersionedRecords.decode(entry.value(), StoredVersion.class));
+          }
+        }
+      } while (CatalogQuery.ListEntries.isFullPage(page));
+      return stored;
+    }
+
+    private void appendVersion(long number, StoredVersion version) {
+      versions.put(number, version);
+      versionByFlowId.put(version.flowId(), Map.entry(number, version));
     }
   }
 }

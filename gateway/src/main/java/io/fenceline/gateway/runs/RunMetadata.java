@@ -91,4 +91,12 @@ public record RunMetadata(
     Calendar calendar = calendarName == null ? null : calendars.apply(calendarName).orElseThrow();
     return new Schedule(calendar, barDuration, windowDuration, delay, hasWholeSessionDays);
   }
+
+  /**
+   * Returns whether a user, and not the cluster, submitted the run under the flow name {@code
+   * name}.
+   */
+  public boolean isSubmittedAs(String name) {
+    return flowName.equals(name) && (links == null || links.origin() == null);
+  }
 }

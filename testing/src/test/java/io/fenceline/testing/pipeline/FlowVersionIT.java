@@ -1,0 +1,154 @@
+package io.fenceline.testing.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.flows.FlowApi;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Versions and calendars, also in the states that a restore or a forced recovery leaves. */
+@Timeout(120)
+class FlowVersionIT {
+  private static final String FLOW =
+      "flow \"%s\"\ninput prices\nbar 1d\noutput x = %d * last(prices.price)";
+
+  @AutoClose private static TestCluster cluster;
+  private static Pipelines pipelines;
+  private static CatalogClient catalog;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).gateways(1).start();
+    pipelines = new Pipelines(cluster);
+    catalog = new CatalogClient(cluster.getContext());
+    pipelines.importDays("prices", 1, 1);
+  }
+
+  @Test
+  void nameWithSlashAddsNoVersionToItsPrefix() {
+    runVersion("momentum", 1);
+    runVersion("momentum/fast", 2);
+
+    assertThat(pipelines.readRows("momentum@latest")).containsExactly("A,1.0");
+    runVersion("momentum", 3);
+    assertThat(listVersions("momentum"))
+        .extracting(FlowApi.FlowVersion::version)
+        .containsExactly(2L, 1L);
+  }
+
+  @Test
+  void gatewayForgetsAVersionThatTheCatalogLost() {
+    runVersion("lost", 1);
+    runVersion("lost", 2);
+    catalog.call(new CatalogCommand.DeleteEntry("flow-versions", createKey("lost", 2)));
+
+    runVersion("lost", 3);
+
+    assertThat(listVersions("lost")).hasSize(2);
+    assertThat(pipelines.readRows("lost@2")).containsExactly("A,3.0");
+  }
+
+  @Test
+  void versionsKeepTheirNumbersAfterAStoredGap() {
+    for (int factor = 1; factor <= 4; factor++) {
+      runVersion("gap", factor);
+    }
+    catalog.call(new CatalogCommand.DeleteEntry("flow-versions", createKey("gap", 2)));
+    cluster.restartNode(cluster.getNode("gateway-1"));
+
+    assertThat(pipelines.readRows("gap@3")).containsExactly("A,3.0");
+    assertThat(listVersions("gap"))
+        .extracting(FlowApi.FlowVersion::version)
+        .containsExactly(4L, 3L, 1L);
+  }
+
+  @Test
+  void versionWhoseStreamIsLostResolvesToItsFirstRun() {
+    runVersion("streamed", 5);
+    Run stream = startOnSealRun("streamed", 5);
+    cluster.getClient().cancelRun(stream.runId());
+    replaceWithUnknownRun("flow-streams", createKey("streamed", 1), stream);
+
+    assertThat(pipelines.readRows("streamed@1")).containsExactly("A,5.0");
+  }
+
+  @Test
+  void versionWithoutARunIsAbsentUntilItRunsAgain() {
+    runVersion("restored", 1);
+    replaceWithUnknownRun("flow-versions", createKey("restored", 2), runVersion("restored", 2));
+
+    assertThat(pipelines.readRows("restored@latest")).containsExactly("A,1.0");
+    runVersion("restored", 2);
+    assertThat(pipelines.readRows("restored@2")).containsExactly("A,2.0");
+  }
+
+  @Test
+  void versionResolvesToARunningStreamAfterItsDuplicateEnds() {
+    Run first = startOnSealRun("duplicated", 6);
+    cluster.getClient().cancelRun(startOnSealRun("duplicated", 6).runId());
+
+    assertThat(listVersions("duplicated").getFirst().runId()).isEqualTo(first.runId());
+  }
+
+  @Test
+  void storesALostCalendarAgainAlsoWithOtherSessions() {
+    for (String close : List.of("16", "16", "17")) {
+      Path file =
+          cluster.writeFile(
+              "sessions.csv", "open,close\n2024-01-02T09:00Z,2024-01-02T%s:00Z\n".formatted(close));
+      cluster.runCli("calendar", "add", "desk", file).requireOutput();
+
+      assertThat(cluster.runCli("calendar", "list").requireOutput())
+          .contains("desk", "2024-01-02T" + close);
+      catalog.call(new CatalogCommand.DeleteEntry("calendars", "desk"));
+    }
+  }
+
+  private static Run runVersion(String name, int factor) {
+    return pipelines.runFlow(FLOW.formatted(name, factor));
+  }
+
+  private static Run startOnSealRun(String name, int factor) {
+    return cluster
+        .getClient()
+        .submitRun(RunRequest.builder(FLOW.formatted(name, factor)).setOnSeal(true).build());
+  }
+
+  private static List<FlowApi.FlowVersion> listVersions(String name) {
+    return cluster
+        .getClient()
+        .getConnection()
+        .call(FlowApi.LIST_VERSIONS, new FlowApi.ListVersionsRequest("admin", name, null, null))
+        .versions();
+  }
+
+  private static String createKey(String name, long version) {
+    return "admin/%s/%016x".formatted(name, version);
+  }
+
+  /** Makes an entry name a run that the gate lacks instead of {@code run}. */
+  private static void replaceWithUnknownRun(String namespace, String key, Run run) {
+    String unknownId =
+        new GateClient(cluster.getContext()).createRunId(run.flowId(), "admin", "unknown").text();
+    RegistryEntry entry = catalog.findEntry(namespace, key).orElseThrow();
+    String value = new String(entry.value(), StandardCharsets.ISO_8859_1);
+    assertThat(value).contains(run.runId());
+    catalog.putEntry(
+        namespace,
+        key,
+        value.replace(run.runId(), unknownId).getBytes(StandardCharsets.ISO_8859_1),
+        entry.version());
+  }
+}
